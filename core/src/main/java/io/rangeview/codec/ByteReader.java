@@ -1,0 +1,140 @@
+package io.rangeview.codec;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes what {@link ByteWriter} encodes. Malformed input throws {@link DecodingException}, and never allocates more
+ * than the input's length.
+ */
+public final class ByteReader {
+    private final byte[] array;
+    private final int limit;
+    private int position;
+
+    public ByteReader(byte[] array) {
+        this(array, 0, array.length);
+    }
+
+    public ByteReader(byte[] array, int offset, int length) {
+        this.array = array;
+        this.position = offset;
+        this.limit = offset + length;
+    }
+
+    /** Returns the next byte as a value from 0 to 255. */
+    public int readByte() {
+        return array[skip(1)] & 0xFF;
+    }
+
+    public boolean readBoolean() {
+        return readByte() != 0;
+    }
+
+    public <E extends Enum<E>> E readEnum(E[] constants) {
+        int ordinal = readByte();
+        if (ordinal >= constants.length) {
+            throw new DecodingException("enum ordinal " + ordinal + " must be below " + constants.length);
+        }
+        return constants[ordinal];
+    }
+
+    public int readInt() {
+        return (int) ByteWriter.INT_VIEW.get(array, skip(Integer.BYTES));
+    }
+
+    public long readLong() {
+        return (long) ByteWriter.LONG_VIEW.get(array, skip(Long.BYTES));
+    }
+
+    public long readVarLong() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            int nextByte = readByte();
+            value |= (long) (nextByte & 0x7F) << shift;
+            if (nextByte < 0x80) {
+                return value;
+            }
+        }
+        throw new DecodingException("variable-length integer before offset " + position + " exceeds 10 bytes");
+    }
+
+    /** Reads a variable-length integer from 0 to {@link Integer#MAX_VALUE}. */
+    public int readVarInt() {
+        long value = readVarLong();
+        if (value < 0 || value > Integer.MAX_VALUE) {
+            throw new DecodingException("value " + value + " before offset " + position + " is not an int");
+        }
+        return (int) value;
+    }
+
+    /** Reads the element count of a sequence whose elements take at least one byte each. */
+    public int readCount() {
+        int count = readVarInt();
+        checkRemaining(count);
+        return count;
+    }
+
+    public byte[] readRaw(int byteCount) {
+        int offset = skip(byteCount);
+        return Arrays.copyOfRange(array, offset, offset + byteCount);
+    }
+
+    public byte[] readBytes() {
+        return readRaw(readVarInt());
+    }
+
+    public byte @Nullable [] readNullableBytes() {
+        int lengthPlusOne = readVarInt();
+        return lengthPlusOne == 0 ? null : readRaw(lengthPlusOne - 1);
+    }
+
+    public String readString() {
+        return new String(readBytes(), StandardCharsets.UTF_8);
+    }
+
+    public <T> List<T> readList(Function<ByteReader, T> elementDecoder) {
+        int count = readCount();
+        List<T> elements = new ArrayList<>(count);
+        for (int index = 0; index < count; index++) {
+            elements.add(elementDecoder.apply(this));
+        }
+        return elements;
+    }
+
+    /** Advances past {@code byteCount} bytes and returns the array offset of the first. */
+    public int skip(int byteCount) {
+        checkRemaining(byteCount);
+        int offset = position;
+        position += byteCount;
+        return offset;
+    }
+
+    /** Returns the array offset of the next byte. */
+    public int getPosition() {
+        return position;
+    }
+
+    public byte[] getArray() {
+        return array;
+    }
+
+    public int getRemaining() {
+        return limit - position;
+    }
+
+    public boolean hasRemaining() {
+        return position < limit;
+    }
+
+    private void checkRemaining(int byteCount) {
+        if (byteCount < 0 || byteCount > limit - position) {
+            throw new DecodingException(
+                    "expected " + byteCount + " bytes at offset " + position + ", found " + (limit - position));
+        }
+    }
+}

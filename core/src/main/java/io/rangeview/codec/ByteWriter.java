@@ -1,0 +1,135 @@
+package io.rangeview.codec;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes the primitives of all disk and wire formats into a growing array. {@link ByteReader} decodes them.
+ *
+ * <p>Fixed-width integers are big-endian. A variable-length integer is unsigned LEB128. A byte string or list starts
+ * with its length as a variable-length integer.
+ */
+public final class ByteWriter {
+    static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final int MAX_VAR_LONG_BYTES = 10;
+
+    private byte[] array;
+    private int length;
+
+    public ByteWriter() {
+        this(128);
+    }
+
+    public ByteWriter(int initialCapacity) {
+        array = new byte[initialCapacity];
+    }
+
+    public ByteWriter writeByte(int value) {
+        ensureCapacity(1);
+        array[length++] = (byte) value;
+        return this;
+    }
+
+    public ByteWriter writeBoolean(boolean value) {
+        return writeByte(value ? 1 : 0);
+    }
+
+    public ByteWriter writeEnum(Enum<?> value) {
+        return writeByte(value.ordinal());
+    }
+
+    public ByteWriter writeInt(int value) {
+        ensureCapacity(Integer.BYTES);
+        INT_VIEW.set(array, length, value);
+        length += Integer.BYTES;
+        return this;
+    }
+
+    public ByteWriter writeLong(long value) {
+        ensureCapacity(Long.BYTES);
+        LONG_VIEW.set(array, length, value);
+        length += Long.BYTES;
+        return this;
+    }
+
+    /** Writes 1 to 10 bytes; a negative {@code value} takes 10. */
+    public ByteWriter writeVarLong(long value) {
+        ensureCapacity(MAX_VAR_LONG_BYTES);
+        long remainingBits = value;
+        while ((remainingBits & ~0x7FL) != 0) {
+            array[length++] = (byte) (remainingBits | 0x80);
+            remainingBits >>>= 7;
+        }
+        array[length++] = (byte) remainingBits;
+        return this;
+    }
+
+    /** Writes {@code bytes} without a length. */
+    public ByteWriter writeRaw(byte[] bytes) {
+        return writeRaw(bytes, 0, bytes.length);
+    }
+
+    public ByteWriter writeRaw(byte[] bytes, int offset, int byteCount) {
+        ensureCapacity(byteCount);
+        System.arraycopy(bytes, offset, array, length, byteCount);
+        length += byteCount;
+        return this;
+    }
+
+    public ByteWriter writeBytes(byte[] bytes) {
+        return writeVarLong(bytes.length).writeRaw(bytes);
+    }
+
+    /** Writes 0 for null, otherwise the length plus one and the bytes. */
+    public ByteWriter writeNullableBytes(byte @Nullable [] bytes) {
+        return bytes == null ? writeVarLong(0) : writeVarLong(bytes.length + 1L).writeRaw(bytes);
+    }
+
+    public ByteWriter writeString(String text) {
+        return writeBytes(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public <T> ByteWriter writeList(List<T> elements, BiConsumer<T, ByteWriter> elementEncoder) {
+        writeVarLong(elements.size());
+        for (T element : elements) {
+            elementEncoder.accept(element, this);
+        }
+        return this;
+    }
+
+    /** Overwrites the four bytes at {@code offset}, to fill in a length that was unknown when it was written. */
+    public void setInt(int offset, int value) {
+        INT_VIEW.set(array, offset, value);
+    }
+
+    public int getLength() {
+        return length;
+    }
+
+    /** Discards the bytes from {@code newLength} on. */
+    public void truncate(int newLength) {
+        length = newLength;
+    }
+
+    /** Returns the backing array, whose first {@link #getLength} bytes are valid until the next write. */
+    public byte[] getArray() {
+        return array;
+    }
+
+    public byte[] toByteArray() {
+        return Arrays.copyOf(array, length);
+    }
+
+    private void ensureCapacity(int additionalBytes) {
+        if (array.length - length < additionalBytes) {
+            array = Arrays.copyOf(array, Math.max(Math.addExact(length, additionalBytes), array.length * 2));
+        }
+    }
+}

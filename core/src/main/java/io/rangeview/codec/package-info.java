@@ -1,0 +1,5 @@
+/** Binary and JSON encoding primitives. */
+@NullMarked
+package io.rangeview.codec;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,23 @@
+package io.rangeview.runtime;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Runs work that may block on the disk, so that an event loop never does. Tasks run in any order. An exception that
+ * escapes a task stops the node. Callers bound the number of tasks that they submit.
+ */
+public interface WorkerPool {
+    /** Runs {@code task} on a worker thread, then passes its result to {@code callback} on the shard's event loop. */
+    <T> void submit(Supplier<T> task, Consumer<T> callback);
+
+    /** As {@link #submit}, for a task without a result. */
+    default void run(Runnable task, Runnable callback) {
+        submit(
+                () -> {
+                    task.run();
+                    return Boolean.TRUE;
+                },
+                _ -> callback.run());
+    }
+}

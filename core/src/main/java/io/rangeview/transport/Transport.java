@@ -1,0 +1,54 @@
+package io.rangeview.transport;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.Encodable;
+import java.net.InetSocketAddress;
+import java.util.List;
+
+/**
+ * Messages between one shard and the same shard of other nodes. Not thread-safe: only the shard's event loop calls it,
+ * and it calls handlers and listeners on that loop, never inside {@link #send}.
+ *
+ * <p>All messages sent to one node in one turn of the loop travel in one write. A connection delivers in order, but
+ * users must tolerate loss, duplication and delay. A node may send to itself.
+ */
+public interface Transport {
+    /** The largest encoded message. */
+    int MAX_MESSAGE_BYTES = 64 << 20;
+
+    /** Receives the messages of one channel. */
+    @FunctionalInterface
+    interface MessageHandler {
+        /** Handles one message. The bytes behind {@code reader} are valid only during this call. */
+        void handleMessage(long senderId, ByteReader reader);
+    }
+
+    /** Observes {@link #isReachable}. */
+    @FunctionalInterface
+    interface PeerListener {
+        /** Reports a change. A lost connection is always reported, even if a new one replaces it at once. */
+        void handleReachabilityChange(long nodeId, boolean isReachable);
+    }
+
+    /** Encodes {@code message} now. It is dropped if the node has no connection or its bounded queue is full. */
+    void send(long nodeId, Channel channel, Encodable message);
+
+    void setHandler(Channel channel, MessageHandler handler);
+
+    void addPeerListener(PeerListener listener);
+
+    /** Returns whether the node is this one, or is connected and has sent any bytes within about a second. */
+    boolean isReachable(long nodeId);
+
+    /** Returns the ids of the other reachable nodes, in ascending order. */
+    List<Long> getReachablePeers();
+
+    /** Returns the bytes accepted by {@link #send} for the node and not yet written to its socket. */
+    long getQueuedBytes(long nodeId);
+
+    /**
+     * Keeps a connection to whichever node of this cluster listens at each of {@code addresses}. Node ids come from the
+     * handshake. Incoming connections from other addresses are accepted too.
+     */
+    void setPeerAddresses(List<InetSocketAddress> addresses);
+}

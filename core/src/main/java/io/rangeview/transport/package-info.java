@@ -1,0 +1,5 @@
+/** Messages between nodes. */
+@NullMarked
+package io.rangeview.transport;
+
+import org.jspecify.annotations.NullMarked;
