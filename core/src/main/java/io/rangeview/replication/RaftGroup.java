@@ -1,0 +1,88 @@
+package io.rangeview.replication;
+
+import io.rangeview.raft.AppliedPosition;
+import io.rangeview.raft.Entry;
+import io.rangeview.raft.Membership;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/** This node's replica of one Raft group. Not thread-safe: only the shard's event loop calls it. */
+public interface RaftGroup {
+    boolean isLeader();
+
+    /** Returns the leader that this replica follows, itself included, or 0 if it knows none. */
+    long getLeaderId();
+
+    long getTerm();
+
+    long getCommitIndex();
+
+    /** Returns the last membership in the log, committed or not. */
+    Membership getMembership();
+
+    /** Returns whether {@link #getMembership} is committed and not joint. */
+    boolean isMembershipCommitted();
+
+    /**
+     * Appends {@code command} in the current term. It is committed if the committed entry at the returned index has
+     * that term.
+     *
+     * @return the entry's index, or -1 if this replica is not the leader or is transferring leadership
+     */
+    long propose(byte[] command);
+
+    /** Returns the size of the entries after the commit index, by which the caller limits its proposals. */
+    long getUncommittedBytes();
+
+    /**
+     * Obtains an index that is at least that of every entry committed before this call. Works on a leader, follower or
+     * learner. Concurrent requests share rounds.
+     *
+     * @param callback called once, never inside this call, with the index, or with -1 after a leader change, the
+     *     group's removal or about 500 ms
+     */
+    void requestReadIndex(LongConsumer callback);
+
+    /**
+     * Returns consecutive committed entries of all types from {@code afterIndex + 1}: at most {@code maxBytes}, but at
+     * least one entry. The list is empty if there is none, or while they are loading from disk, in which case {@link
+     * StateMachine#handleCommit} follows.
+     */
+    List<Entry> getCommittedEntries(long afterIndex, int maxBytes);
+
+    /** Reports the last applied entry, so that earlier entries may leave memory. */
+    void setAppliedIndex(long index);
+
+    /** Reports the last entry whose effects survive a crash, so that earlier entries may leave the disk. */
+    void setDurableIndex(long index);
+
+    /**
+     * Reports that the state machine now durably holds {@code position}. Later log entries stay if the log matches
+     * {@code position}. The term, the vote and acknowledged entries are never taken back.
+     */
+    void restoreFromSnapshot(AppliedPosition position);
+
+    /**
+     * Sets whether this replica should lead; the default is true. An ineligible replica still appends and votes. It
+     * campaigns only after the others have failed to elect a leader, and as leader hands over as soon as it can.
+     */
+    void setEligibleForLeadership(boolean isEligible);
+
+    /**
+     * Starts a change to {@code target}, which must not be joint. A change of voters passes through a joint membership,
+     * which the leader leaves by itself. A leader that {@code target} removes hands over afterward.
+     *
+     * @return false if this replica is not the leader, or cannot start a change yet
+     */
+    boolean changeMembership(Membership target);
+
+    /**
+     * Starts a transfer of leadership, which is abandoned after an election timeout.
+     *
+     * @return false if this replica is not the leader, or {@code nodeId} is not another responsive, eligible voter
+     */
+    boolean transferLeadership(long nodeId);
+
+    /** Returns whether this replica is the leader, and the node responds and holds the recently committed entries. */
+    boolean isCaughtUp(long nodeId);
+}

@@ -1,0 +1,23 @@
+package io.rangeview.replication;
+
+/**
+ * The user of one {@link RaftGroup}. The host calls it on the shard's event loop, never inside a method of the group or
+ * the host, so it may call both.
+ */
+public interface StateMachine {
+    /** Reports that {@link RaftGroup#getCommittedEntries} may return more entries. */
+    void handleCommit();
+
+    /** Reports that the leader, the term or this replica's role changed. */
+    void handleLeaderChange();
+
+    /**
+     * Reports that the log cannot bring the state machine up to date. It pulls a snapshot with an index of at least
+     * {@code minIndex} from a peer, makes it durable and calls {@link RaftGroup#restoreFromSnapshot}. The call repeats
+     * until then.
+     */
+    void handleSnapshotRequired(long minIndex);
+
+    /** Reports that this group blocks log deletion. It flushes, then calls {@link RaftGroup#setDurableIndex}. */
+    void handleFlushRequired();
+}
