@@ -1,0 +1,24 @@
+package io.rangeview.storage;
+
+/**
+ * An ordered key-value store without a write-ahead log. Thread-safe. Methods block unless they say otherwise, and throw
+ * {@link StorageException} on failure.
+ *
+ * <p>A crash rewinds all families together to a boundary between two {@link #write} calls, no earlier than the start of
+ * the last completed {@link #flush}.
+ */
+public interface Store extends StoreReader {
+    /** Applies {@code writes} atomically. They are visible on return, but not durable. */
+    void write(WriteSet writes);
+
+    StoreSnapshot openSnapshot();
+
+    /** Returns when all earlier writes are durable. Cheap when they already are. */
+    void flush();
+
+    /** Returns whether flushes or compactions lag so far that writes will soon block. Never blocks. */
+    boolean isNearWriteStall();
+
+    /** Returns a recent size of the store's files. Never blocks. */
+    long getDiskBytes();
+}

@@ -1,0 +1,61 @@
+package io.rangeview.storage;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Writes that a {@link Store} applies atomically and in order. It keeps references to the arrays, so the caller must
+ * not change them afterwards. Not thread-safe.
+ */
+public final class WriteSet {
+    /** One write. */
+    public sealed interface Operation {}
+
+    public record Put(Family family, byte[] key, byte[] value) implements Operation {}
+
+    public record Delete(Family family, byte[] key) implements Operation {}
+
+    public record DeleteRange(Family family, byte[] start, byte[] end) implements Operation {}
+
+    private final List<Operation> operations = new ArrayList<>();
+    private long byteCount;
+
+    public void put(Family family, byte[] key, byte[] value) {
+        operations.add(new Put(family, key, value));
+        byteCount += key.length + value.length;
+    }
+
+    public void delete(Family family, byte[] key) {
+        operations.add(new Delete(family, key));
+        byteCount += key.length;
+    }
+
+    /** Deletes the keys in {@code [start, end)}, in unsigned byte order. Does nothing unless {@code start < end}. */
+    public void deleteRange(Family family, byte[] start, byte[] end) {
+        if (Arrays.compareUnsigned(start, end) < 0) {
+            operations.add(new DeleteRange(family, start, end));
+            byteCount += start.length + end.length;
+        }
+    }
+
+    /** Appends the writes of {@code other}. */
+    public void addAll(WriteSet other) {
+        operations.addAll(other.operations);
+        byteCount += other.byteCount;
+    }
+
+    /** Returns the total length of the keys and values. */
+    public long getByteCount() {
+        return byteCount;
+    }
+
+    public boolean isEmpty() {
+        return operations.isEmpty();
+    }
+
+    public List<Operation> getOperations() {
+        return Collections.unmodifiableList(operations);
+    }
+}
