@@ -10,6 +10,10 @@
 
   <artifactId>rangeview-cli</artifactId>
 
+  <properties>
+    <distribution.directory>${project.build.directory}/distribution</distribution.directory>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.rangeview</groupId>
@@ -33,4 +37,76 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <!-- target/distribution holds rangeview.jar, its dependencies in lib/ and RocksDB's library in native/. -->
+  <build>
+    <finalName>rangeview</finalName>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <outputDirectory>${distribution.directory}</outputDirectory>
+          <archive>
+            <manifest>
+              <mainClass>io.rangeview.cli.RangeviewCommand</mainClass>
+              <addClasspath>true</addClasspath>
+              <classpathPrefix>lib/</classpathPrefix>
+              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+            </manifest>
+          </archive>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>copy-libraries</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <overWriteSnapshots>true</overWriteSnapshots>
+              <outputDirectory>${distribution.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+          <!-- Otherwise each node extracts the library into the temporary directory, and a killed node leaks it. -->
+          <execution>
+            <id>unpack-native-library</id>
+            <phase>package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>rocksdbjni</includeArtifactIds>
+              <includes>*-linux64.so,*-linux-aarch64.so,*-osx-arm64.jnilib</includes>
+              <outputDirectory>${distribution.directory}/native</outputDirectory>
+              <markersDirectory>${distribution.directory}/native</markersDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <classesDirectory>${project.build.outputDirectory}</classesDirectory>
+          <environmentVariables>
+            <RANGEVIEW_DISTRIBUTION>${distribution.directory}</RANGEVIEW_DISTRIBUTION>
+          </environmentVariables>
+          <systemPropertyVariables>
+            <rangeview.launcher>${project.basedir}/../bin/rangeview</rangeview.launcher>
+          </systemPropertyVariables>
+        </configuration>
+        <executions>
+          <execution>
+            <goals>
+              <goal>integration-test</goal>
+              <goal>verify</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>
