@@ -1,0 +1,52 @@
+package io.rangeview.schema;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A condition on one column. It has no operand for {@code IS NOT NULL}, any number for {@code IN}, otherwise one. */
+public record ColumnFilter(int columnId, CqlType type, Operator operator, List<byte[]> operands) {
+    public ColumnFilter {
+        operands = List.copyOf(operands);
+    }
+
+    /** Returns whether {@code value} satisfies the condition. Null satisfies none. */
+    public boolean matches(byte @Nullable [] value) {
+        if (value == null) {
+            return false;
+        }
+        return switch (operator) {
+            case IS_NOT_NULL -> true;
+            case EQUAL, IN -> isOperand(value);
+            case NOT_EQUAL -> !isOperand(value);
+            case LESS -> type.compare(value, operands.getFirst()) < 0;
+            case LESS_OR_EQUAL -> type.compare(value, operands.getFirst()) <= 0;
+            case GREATER -> type.compare(value, operands.getFirst()) > 0;
+            case GREATER_OR_EQUAL -> type.compare(value, operands.getFirst()) >= 0;
+        };
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof ColumnFilter filter
+                && columnId == filter.columnId
+                && type.equals(filter.type)
+                && operator == filter.operator
+                && Arrays.deepEquals(operands.toArray(), filter.operands.toArray());
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(columnId, operator.getSymbol(), Arrays.deepHashCode(operands.toArray()));
+    }
+
+    private boolean isOperand(byte[] value) {
+        for (byte[] operand : operands) {
+            if (type.compare(value, operand) == 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

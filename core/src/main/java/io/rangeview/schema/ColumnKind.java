@@ -1,0 +1,8 @@
+package io.rangeview.schema;
+
+/** The role of a column in its table or view. */
+public enum ColumnKind {
+    PARTITION_KEY,
+    CLUSTERING,
+    REGULAR
+}

@@ -1,0 +1,40 @@
+package io.rangeview.schema;
+
+/** The operator of a restriction in a {@code WHERE} clause. */
+public enum Operator {
+    EQUAL("="),
+    NOT_EQUAL("!="),
+    LESS("<"),
+    LESS_OR_EQUAL("<="),
+    GREATER(">"),
+    GREATER_OR_EQUAL(">="),
+    IN("IN"),
+    IS_NOT_NULL("IS NOT NULL");
+
+    private final String symbol;
+
+    Operator(String symbol) {
+        this.symbol = symbol;
+    }
+
+    public String getSymbol() {
+        return symbol;
+    }
+
+    public boolean isLowerBound() {
+        return this == GREATER || this == GREATER_OR_EQUAL;
+    }
+
+    public boolean isUpperBound() {
+        return this == LESS || this == LESS_OR_EQUAL;
+    }
+
+    public boolean isSlice() {
+        return isLowerBound() || isUpperBound();
+    }
+
+    /** Returns whether a value equal to the operand satisfies the operator. */
+    public boolean isInclusive() {
+        return this != NOT_EQUAL && this != LESS && this != GREATER;
+    }
+}

@@ -1,0 +1,112 @@
+package io.rangeview.schema;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The keys of rows, whose unsigned byte order is CQL's order: by table, token, partition and clustering.
+ *
+ * <pre>
+ * partition prefix   table id (4 bytes), token with the sign bit inverted (8), length (varint), serialized partition key
+ * partition header   partition prefix, 0x00
+ * row                partition prefix, 0x01, the comparable encoding of each clustering value
+ * </pre>
+ *
+ * No row key is a prefix of another.
+ */
+public final class RowKeys {
+    /** The length of the table id and the token. */
+    public static final int TOKEN_PREFIX_BYTES = Integer.BYTES + Long.BYTES;
+
+    private static final int HEADER_TAG = 0;
+    private static final int ROW_TAG = 1;
+    private static final int MAX_LENGTH_BYTES = 10;
+    private static final int ESTIMATED_CLUSTERING_BYTES = 48;
+
+    private RowKeys() {}
+
+    public static byte[] encodePartitionPrefix(Table table, List<byte[]> partitionKey) {
+        byte[] serializedKey = Tokens.serializePartitionKey(partitionKey);
+        return new ByteWriter(TOKEN_PREFIX_BYTES + MAX_LENGTH_BYTES + serializedKey.length)
+                .writeInt(table.id())
+                .writeLong(Tokens.computeToken(serializedKey) ^ Long.MIN_VALUE)
+                .writeBytes(serializedKey)
+                .toByteArray();
+    }
+
+    /** Returns a row's key, or with fewer {@code clustering} values the common prefix of the rows that have them. */
+    public static byte[] encodeRowKey(Table table, List<byte[]> partitionKey, List<byte[]> clustering) {
+        return encodeRowKey(table, encodePartitionPrefix(table, partitionKey), clustering);
+    }
+
+    /** Returns a row's key, or with fewer {@code clustering} values the common prefix of the rows that have them. */
+    public static byte[] encodeRowKey(Table table, byte[] partitionPrefix, List<byte[]> clustering) {
+        if (clustering.isEmpty()) {
+            return appendTag(partitionPrefix, ROW_TAG);
+        }
+        ByteWriter writer = new ByteWriter(partitionPrefix.length + ESTIMATED_CLUSTERING_BYTES);
+        writer.writeRaw(partitionPrefix).writeByte(ROW_TAG);
+        for (int index = 0; index < clustering.size(); index++) {
+            Column column = table.clusteringKey().get(index);
+            column.type().writeComparable(clustering.get(index), column.isDescending(), writer);
+        }
+        return writer.toByteArray();
+    }
+
+    public static byte[] getPartitionHeaderKey(byte[] partitionPrefix) {
+        return appendTag(partitionPrefix, HEADER_TAG);
+    }
+
+    /** Returns whether {@code key}, a row key or a partition header key, is the latter. */
+    public static boolean isPartitionHeaderKey(byte[] key) {
+        return key[getPartitionPrefixLength(key)] == HEADER_TAG;
+    }
+
+    /** Returns the length of the partition prefix that {@code key} starts with. */
+    public static int getPartitionPrefixLength(byte[] key) {
+        ByteReader reader = new ByteReader(key, TOKEN_PREFIX_BYTES, key.length - TOKEN_PREFIX_BYTES);
+        int serializedKeyLength = reader.readVarInt();
+        return reader.getPosition() + serializedKeyLength;
+    }
+
+    /** Returns the partition prefix that {@code key} starts with. */
+    public static byte[] getPartitionPrefix(byte[] key) {
+        return Arrays.copyOf(key, getPartitionPrefixLength(key));
+    }
+
+    public static int getTableId(byte[] key) {
+        return new ByteReader(key).readInt();
+    }
+
+    /** Returns the token of a key or of the start of a key range. Missing bytes count as zero. */
+    public static long getToken(byte[] key) {
+        byte[] paddedKey = key.length < TOKEN_PREFIX_BYTES ? Arrays.copyOf(key, TOKEN_PREFIX_BYTES) : key;
+        return new ByteReader(paddedKey, Integer.BYTES, Long.BYTES).readLong() ^ Long.MIN_VALUE;
+    }
+
+    /** Returns the keys of a table from {@code firstToken} to {@code lastToken}, both inclusive. */
+    public static KeyRange getTokenKeyRange(int tableId, long firstToken, long lastToken) {
+        byte[] end =
+                lastToken == Long.MAX_VALUE ? Values.encodeInt(tableId + 1) : encodeTokenPrefix(tableId, lastToken + 1);
+        return new KeyRange(encodeTokenPrefix(tableId, firstToken), end);
+    }
+
+    public static KeyRange getKeyRange(int tableId, RangeLayout layout, int range) {
+        return getTokenKeyRange(tableId, layout.getFirstToken(range), layout.getLastToken(range));
+    }
+
+    private static byte[] encodeTokenPrefix(int tableId, long token) {
+        return new ByteWriter(TOKEN_PREFIX_BYTES)
+                .writeInt(tableId)
+                .writeLong(token ^ Long.MIN_VALUE)
+                .toByteArray();
+    }
+
+    private static byte[] appendTag(byte[] partitionPrefix, int tag) {
+        byte[] key = Arrays.copyOf(partitionPrefix, partitionPrefix.length + 1);
+        key[partitionPrefix.length] = (byte) tag;
+        return key;
+    }
+}

@@ -1,0 +1,83 @@
+package io.rangeview.schema;
+
+import io.rangeview.codec.ByteWriter;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The CQL types without parameters. Only {@link #ASCII}, {@link #TEXT} and {@link #BLOB} have an empty value. */
+public enum ScalarType implements CqlType {
+    ASCII,
+    BIGINT,
+    BLOB,
+    BOOLEAN,
+    DATE,
+    DECIMAL,
+    DOUBLE,
+    /** Has no meaningful order, so it is not allowed in a key or a slice. */
+    DURATION,
+    FLOAT,
+    INET,
+    INT,
+    SMALLINT,
+    TEXT,
+    TIME,
+    TIMESTAMP,
+    TIMEUUID,
+    TINYINT,
+    UUID,
+    VARINT;
+
+    private final String cqlName = name().toLowerCase(Locale.ROOT);
+
+    /** Returns the type with the lower-case name {@code cqlName}, where {@code varchar} means {@link #TEXT}. */
+    public static @Nullable ScalarType findByName(String cqlName) {
+        for (ScalarType type : values()) {
+            if (type.cqlName.equals(cqlName)) {
+                return type;
+            }
+        }
+        return cqlName.equals("varchar") ? TEXT : null;
+    }
+
+    @Override
+    public String getCqlName() {
+        return cqlName;
+    }
+
+    @Override
+    public void validate(byte[] value) {
+        ValueValidator.validateScalar(this, value);
+    }
+
+    @Override
+    public int compare(byte[] left, byte[] right) {
+        return switch (this) {
+            case ASCII, BLOB, DATE, DURATION, INET, TEXT, TIME -> Arrays.compareUnsigned(left, right);
+            case BIGINT, INT, SMALLINT, TIMESTAMP, TINYINT ->
+                Long.compare(Values.decodeInteger(left), Values.decodeInteger(right));
+            case BOOLEAN -> Boolean.compare(left[0] != 0, right[0] != 0);
+            case DECIMAL -> Values.decodeDecimal(left).compareTo(Values.decodeDecimal(right));
+            case DOUBLE -> Double.compare(Values.decodeDouble(left), Values.decodeDouble(right));
+            case FLOAT -> Float.compare(Values.decodeFloat(left), Values.decodeFloat(right));
+            case TIMEUUID, UUID -> Arrays.compareUnsigned(encodeComparable(left), encodeComparable(right));
+            case VARINT -> new BigInteger(left).compareTo(new BigInteger(right));
+        };
+    }
+
+    @Override
+    public void writeComparable(byte[] value, boolean isDescending, ByteWriter writer) {
+        int offset = writer.getLength();
+        ComparableEncoding.writeScalar(this, value, writer);
+        if (isDescending) {
+            ComparableEncoding.invertFrom(offset, writer);
+        }
+    }
+
+    private byte[] encodeComparable(byte[] value) {
+        ByteWriter writer = new ByteWriter(value.length);
+        ComparableEncoding.writeScalar(this, value, writer);
+        return writer.toByteArray();
+    }
+}

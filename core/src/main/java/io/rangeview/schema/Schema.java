@@ -1,0 +1,143 @@
+package io.rangeview.schema;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One immutable version of all keyspaces, tables and views. It is a class rather than a record because it holds
+ * indexes, which make the lookups constant-time. Table ids start at 1 and are never reused.
+ */
+public final class Schema {
+    public static final Schema EMPTY = new Schema(0, List.of(), List.of(), 1);
+
+    private final long version;
+    private final List<Keyspace> keyspaces;
+    private final List<Table> tables;
+    private final int nextTableId;
+
+    private final transient List<Table> views;
+    private final transient Map<String, Keyspace> keyspacesByName = new HashMap<>();
+    private final transient Map<String, Map<String, Table>> tablesByKeyspace = new HashMap<>();
+    private final transient Int2ObjectHashMap<Table> tablesById = new Int2ObjectHashMap<>();
+    private final transient Int2ObjectHashMap<List<Table>> viewsByBaseTableId = new Int2ObjectHashMap<>();
+
+    @JsonCreator
+    public Schema(
+            @JsonProperty("version") long version,
+            @JsonProperty("keyspaces") List<Keyspace> keyspaces,
+            @JsonProperty("tables") List<Table> tables,
+            @JsonProperty("next_table_id") int nextTableId) {
+        this.version = version;
+        this.keyspaces = List.copyOf(keyspaces);
+        this.tables = List.copyOf(tables);
+        this.nextTableId = nextTableId;
+        this.views = tables.stream().filter(Table::isView).toList();
+        for (Keyspace keyspace : keyspaces) {
+            keyspacesByName.put(keyspace.name(), keyspace);
+        }
+        for (Table table : tables) {
+            indexTable(table);
+        }
+    }
+
+    public long version() {
+        return version;
+    }
+
+    public List<Keyspace> keyspaces() {
+        return keyspaces;
+    }
+
+    /** Returns the base tables and the views. */
+    public List<Table> tables() {
+        return tables;
+    }
+
+    public int nextTableId() {
+        return nextTableId;
+    }
+
+    public @Nullable Keyspace findKeyspace(String name) {
+        return keyspacesByName.get(name);
+    }
+
+    public @Nullable Table findTable(int id) {
+        return tablesById.get(id);
+    }
+
+    public @Nullable Table findTable(String keyspace, String name) {
+        Map<String, Table> tablesByName = tablesByKeyspace.get(keyspace);
+        return tablesByName == null ? null : tablesByName.get(name);
+    }
+
+    public List<Table> getViews() {
+        return views;
+    }
+
+    public List<Table> getViewsOf(int baseTableId) {
+        return viewsByBaseTableId.getOrDefault(baseTableId, List.of());
+    }
+
+    /** Returns the next version, with {@code newKeyspaces}. */
+    public Schema withKeyspaces(List<Keyspace> newKeyspaces) {
+        return withContent(newKeyspaces, tables);
+    }
+
+    /** Returns the next version, with {@code newTables}. */
+    public Schema withTables(List<Table> newTables) {
+        return withContent(keyspaces, newTables);
+    }
+
+    /** Returns the next version, with {@code table} added. */
+    public Schema withTable(Table table) {
+        List<Table> newTables = new ArrayList<>(tables);
+        newTables.add(table);
+        return withTables(newTables);
+    }
+
+    /** Returns the next version, whose {@link #nextTableId} is above every id in {@code newTables}. */
+    public Schema withContent(List<Keyspace> newKeyspaces, List<Table> newTables) {
+        int newNextTableId = nextTableId;
+        for (Table table : newTables) {
+            newNextTableId = Math.max(newNextTableId, table.id() + 1);
+        }
+        return new Schema(version + 1, newKeyspaces, newTables, newNextTableId);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Schema schema
+                && version == schema.version
+                && nextTableId == schema.nextTableId
+                && keyspaces.equals(schema.keyspaces)
+                && tables.equals(schema.tables);
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(version, nextTableId);
+    }
+
+    @Override
+    public String toString() {
+        return "Schema[version=" + version + ", keyspaces=" + keyspaces + ", tables=" + tables + "]";
+    }
+
+    private void indexTable(Table table) {
+        tablesById.put(table.id(), table);
+        tablesByKeyspace.computeIfAbsent(table.keyspace(), _ -> new HashMap<>()).put(table.name(), table);
+        ViewDefinition view = table.view();
+        if (view != null) {
+            List<Table> baseViews = new ArrayList<>(getViewsOf(view.baseTableId()));
+            baseViews.add(table);
+            viewsByBaseTableId.put(view.baseTableId(), List.copyOf(baseViews));
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package io.rangeview.schema;
+
+import io.rangeview.codec.ByteWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.List;
+
+/**
+ * The tokens of Cassandra's {@code Murmur3Partitioner}, which drivers compute to route requests.
+ *
+ * <p>A token is the first half of MurmurHash3 x64 128 with seed 0, with two deviations: the bytes after the last full
+ * block are sign-extended, so no library's MurmurHash3 gives the same value, and the minimum becomes the maximum.
+ */
+public final class Tokens {
+    private static final VarHandle BLOCK_VIEW =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int BLOCK_BYTES = 16;
+    private static final long FIRST_MULTIPLIER = 0x87c37b91114253d5L;
+    private static final long SECOND_MULTIPLIER = 0x4cf5ad432745937fL;
+
+    private Tokens() {}
+
+    /** Returns the only value unchanged, or each of several as a 2-byte length, the value and a zero byte. */
+    public static byte[] serializePartitionKey(List<byte[]> partitionKey) {
+        if (partitionKey.size() == 1) {
+            return partitionKey.getFirst();
+        }
+        ByteWriter writer = new ByteWriter();
+        for (byte[] value : partitionKey) {
+            writer.writeByte(value.length >> Byte.SIZE).writeByte(value.length);
+            writer.writeRaw(value).writeByte(0);
+        }
+        return writer.toByteArray();
+    }
+
+    public static long computeToken(byte[] serializedPartitionKey) {
+        int length = serializedPartitionKey.length;
+        long firstHash = 0;
+        long secondHash = 0;
+        int offset = 0;
+        for (; offset + BLOCK_BYTES <= length; offset += BLOCK_BYTES) {
+            firstHash ^= mixFirstWord((long) BLOCK_VIEW.get(serializedPartitionKey, offset));
+            firstHash = (Long.rotateLeft(firstHash, 27) + secondHash) * 5 + 0x52dce729;
+            secondHash ^= mixSecondWord((long) BLOCK_VIEW.get(serializedPartitionKey, offset + Long.BYTES));
+            secondHash = (Long.rotateLeft(secondHash, 31) + firstHash) * 5 + 0x38495ab5;
+        }
+        firstHash ^= mixFirstWord(readTailWord(serializedPartitionKey, offset)) ^ length;
+        secondHash ^= mixSecondWord(readTailWord(serializedPartitionKey, offset + Long.BYTES)) ^ length;
+        firstHash += secondHash;
+        secondHash += firstHash;
+        long token = finalizeHash(firstHash) + finalizeHash(secondHash);
+        return token == Long.MIN_VALUE ? Long.MAX_VALUE : token;
+    }
+
+    private static long readTailWord(byte[] bytes, int offset) {
+        long word = 0;
+        for (int index = 0; index < Long.BYTES && offset + index < bytes.length; index++) {
+            word ^= (long) bytes[offset + index] << (Byte.SIZE * index);
+        }
+        return word;
+    }
+
+    private static long mixFirstWord(long word) {
+        return Long.rotateLeft(word * FIRST_MULTIPLIER, 31) * SECOND_MULTIPLIER;
+    }
+
+    private static long mixSecondWord(long word) {
+        return Long.rotateLeft(word * SECOND_MULTIPLIER, 33) * FIRST_MULTIPLIER;
+    }
+
+    private static long finalizeHash(long hash) {
+        long mixedHash = (hash ^ (hash >>> 33)) * 0xff51afd7ed558ccdL;
+        mixedHash = (mixedHash ^ (mixedHash >>> 33)) * 0xc4ceb9fe1a85ec53L;
+        return mixedHash ^ (mixedHash >>> 33);
+    }
+}
