@@ -1,0 +1,86 @@
+package io.rangeview.cluster;
+
+import io.rangeview.schema.RangeLayout;
+import io.rangeview.schema.Schema;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One immutable version of the metadata group's state.
+ *
+ * @param version rises with every change; 0 on a node that has not joined
+ * @param members in joining order
+ * @param ranges by range index; empty until {@code identity.initialNodeCount()} nodes have joined
+ * @param jobs all jobs that have not ended and the latest that have, by ascending id
+ * @param removedNodes the most recently removed members
+ * @param unreportedDrift drift that the cluster fixed by itself since an operator's last repair
+ */
+public record ClusterMetadata(
+        long version,
+        ClusterIdentity identity,
+        List<Member> members,
+        List<RangePlacement> ranges,
+        Schema schema,
+        List<Job> jobs,
+        List<Role> roles,
+        List<RemovedNode> removedNodes,
+        JobTotals unreportedDrift) {
+    public ClusterMetadata {
+        members = List.copyOf(members);
+        ranges = List.copyOf(ranges);
+        jobs = List.copyOf(jobs);
+        roles = List.copyOf(roles);
+        removedNodes = List.copyOf(removedNodes);
+    }
+
+    /** Creates metadata without roles, removed nodes or drift. */
+    public ClusterMetadata(
+            long version,
+            ClusterIdentity identity,
+            List<Member> members,
+            List<RangePlacement> ranges,
+            Schema schema,
+            List<Job> jobs) {
+        this(version, identity, members, ranges, schema, jobs, List.of(), List.of(), JobTotals.ZERO);
+    }
+
+    /** Returns version 0. */
+    public static ClusterMetadata createEmpty(ClusterIdentity identity) {
+        return new ClusterMetadata(0, identity, List.of(), List.of(), Schema.EMPTY, List.of());
+    }
+
+    public RangeLayout getLayout() {
+        return new RangeLayout(identity.rangeCount());
+    }
+
+    public @Nullable Member findMember(long nodeId) {
+        return findFirst(members, member -> member.getId() == nodeId);
+    }
+
+    public @Nullable RemovedNode findRemovedNode(long nodeId) {
+        return findFirst(removedNodes, node -> node.id() == nodeId);
+    }
+
+    public @Nullable Job findJob(long jobId) {
+        return findFirst(jobs, job -> job.id() == jobId);
+    }
+
+    public @Nullable Role findRole(String name) {
+        return findFirst(roles, role -> role.name().equals(name));
+    }
+
+    public ClusterMetadata withSchema(Schema newSchema) {
+        return new ClusterMetadata(
+                version + 1, identity, members, ranges, newSchema, jobs, roles, removedNodes, unreportedDrift);
+    }
+
+    private static <T> @Nullable T findFirst(List<T> elements, Predicate<T> predicate) {
+        for (T element : elements) {
+            if (predicate.test(element)) {
+                return element;
+            }
+        }
+        return null;
+    }
+}

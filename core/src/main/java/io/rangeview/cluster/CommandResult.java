@@ -1,0 +1,15 @@
+package io.rangeview.cluster;
+
+/**
+ * The outcome of a {@link MetadataCommand}. A refused command changed nothing.
+ *
+ * @param message the cause of a refusal, otherwise empty
+ * @param jobId the job that the command started, otherwise 0
+ */
+public record CommandResult(boolean isAccepted, String message, long jobId) {
+    public static final CommandResult ACCEPTED = new CommandResult(true, "", 0);
+
+    public static CommandResult createRefusal(String message) {
+        return new CommandResult(false, message, 0);
+    }
+}

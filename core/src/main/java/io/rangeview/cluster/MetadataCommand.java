@@ -1,0 +1,51 @@
+package io.rangeview.cluster;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.rangeview.schema.Schema;
+
+/** A change of the {@link ClusterMetadata}. Commands are stored as JSON, so record and component names are a format. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "command")
+public sealed interface MetadataCommand {
+    /**
+     * Replaces the schema if its version is {@code expectedVersion}. Starts a {@code BUILD} for each new view, and
+     * returns the id of the last.
+     */
+    record UpdateSchema(long expectedVersion, Schema schema) implements MetadataCommand {}
+
+    /** Moves a live or dead member's replicas to the others, then removes it. */
+    record RemoveNode(long nodeId) implements MetadataCommand {}
+
+    /**
+     * Makes {@code survivorId} the only replica of a range that lost its majority for good, in a new epoch. Writes that
+     * the survivor had not applied are lost. Refused unless the range is in {@code expectedEpoch} and a majority of its
+     * replicas is unreachable.
+     */
+    record OverrideRange(int range, int expectedEpoch, long survivorId) implements MetadataCommand {}
+
+    /** Starts an operator's {@code REBUILD} or {@code REPAIR}. */
+    record StartJob(JobSpecification specification) implements MetadataCommand {}
+
+    /** Pauses ({@code PAUSED}), resumes ({@code RUNNING}) or cancels ({@code CANCELLED}) a job. */
+    record SetJobState(long jobId, JobState state) implements MetadataCommand {}
+
+    /** Replaces a node's progress. Refused if the job has ended or is in another phase. */
+    record ReportJobProgress(long jobId, long nodeId, JobProgress progress) implements MetadataCommand {}
+
+    /** Records that a base replica drifted, and starts an automatic {@code REPAIR} of its range. */
+    record ReportBaseDrift(long nodeId, int range) implements MetadataCommand {}
+
+    /** Records view drift that a node fixed outside any job. */
+    record ReportSegmentDrift(long nodeId, long segmentCount, long rebuiltRowCount) implements MetadataCommand {}
+
+    record CreateRole(Role role) implements MetadataCommand {}
+
+    record AlterRole(String name, PasswordHash passwordHash) implements MetadataCommand {}
+
+    /** Refused for the last role with {@link Grant#CLUSTER_ADMIN}. */
+    record DropRole(String name) implements MetadataCommand {}
+
+    record GrantPermission(String roleName, Grant grant) implements MetadataCommand {}
+
+    /** Refused for the last {@link Grant#CLUSTER_ADMIN}. */
+    record RevokePermission(String roleName, Grant grant) implements MetadataCommand {}
+}

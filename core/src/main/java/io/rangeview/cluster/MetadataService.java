@@ -1,0 +1,23 @@
+package io.rangeview.cluster;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** One node's access to the replicated metadata. Thread-safe. Futures complete on the event loop of shard 0. */
+public interface MetadataService {
+    /** Returns the local copy. It is never older than one that was returned before a restart. */
+    ClusterMetadata getMetadata();
+
+    /** Passes the current value, then later ones, in order, to {@code listener}. It may skip versions. */
+    void addListener(Executor executor, Consumer<ClusterMetadata> listener);
+
+    /**
+     * Applies {@code command} at most once, and completes when {@link #getMetadata} shows its effect. One node's
+     * commands apply in submission order. Fails with {@code TimeoutException} if the outcome is unknown.
+     */
+    CompletableFuture<CommandResult> submit(MetadataCommand command);
+
+    /** Returns metadata that holds every command completed before this call, or fails with {@code TimeoutException}. */
+    CompletableFuture<ClusterMetadata> readLatest();
+}

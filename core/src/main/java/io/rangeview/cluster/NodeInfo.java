@@ -1,0 +1,20 @@
+package io.rangeview.cluster;
+
+import java.net.InetSocketAddress;
+
+/**
+ * What a node states about itself.
+ *
+ * @param machine nodes with the same name share hardware, and hold no range together where that is possible
+ * @param address an IP address literal
+ */
+public record NodeInfo(
+        long id, String rack, String machine, String address, int internodePort, int cqlPort, int adminPort) {
+    public InetSocketAddress getInternodeAddress() {
+        return new InetSocketAddress(address, internodePort);
+    }
+
+    public boolean hasSameEndpoint(NodeInfo other) {
+        return address.equals(other.address) && internodePort == other.internodePort;
+    }
+}

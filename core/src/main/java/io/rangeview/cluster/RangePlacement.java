@@ -1,0 +1,70 @@
+package io.rangeview.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes that hold one range.
+ *
+ * @param version starts at 1 and rises whenever the set of replicas, {@code epoch} or {@code move} changes
+ * @param epoch starts at 0; only {@link MetadataCommand.OverrideRange} raises it
+ * @param replicas node ids in slot order
+ * @param founders the voters of the Raft group's initial membership in this epoch; a node leaves this list when it
+ *     leaves the range
+ * @param preferredLeaderId the replica that leads when it is able to
+ */
+public record RangePlacement(
+        long version,
+        int epoch,
+        List<Long> replicas,
+        List<Long> founders,
+        @Nullable ReplicaMove move,
+        long preferredLeaderId) {
+    /** The replica count of every range in a cluster that has enough nodes. */
+    public static final int REPLICA_COUNT = 3;
+
+    public RangePlacement {
+        replicas = List.copyOf(replicas);
+        founders = List.copyOf(founders);
+    }
+
+    public RangePlacement(
+            long version, int epoch, List<Long> replicas, List<Long> founders, @Nullable ReplicaMove move) {
+        this(version, epoch, replicas, founders, move, replicas.getFirst());
+    }
+
+    /** Returns whether the node is a replica or the target of the move. */
+    public boolean isHeldBy(long nodeId) {
+        return getSlot(nodeId) >= 0;
+    }
+
+    /** Returns the slot of a replica or of the move's target, or -1. */
+    public int getSlot(long nodeId) {
+        for (int slot = 0; slot < replicas.size(); slot++) {
+            if (replicas.get(slot) == nodeId) {
+                return slot;
+            }
+        }
+        return move != null && move.targetId() == nodeId ? move.slot() : -1;
+    }
+
+    /** Returns the replicas, in slot order, that the range has if its move succeeds. */
+    public List<Long> getReplicasAfterMove() {
+        if (move == null || move.step() == ReplicaMove.Step.ABORTING) {
+            return replicas;
+        }
+        List<Long> result = new ArrayList<>(replicas);
+        if (move.slot() == result.size()) {
+            result.add(move.targetId());
+        } else {
+            result.set(move.slot(), move.targetId());
+        }
+        return result;
+    }
+
+    /** Returns the next version of this placement, with {@code newMove}. */
+    public RangePlacement withMove(@Nullable ReplicaMove newMove) {
+        return new RangePlacement(version + 1, epoch, replicas, founders, newMove, preferredLeaderId);
+    }
+}
