@@ -1,0 +1,24 @@
+package io.rangeview.bench;
+
+/** The two materialized views of the {@code shipments} table. */
+public enum ShipmentView {
+    BY_DRIVER("shipments_by_driver", 120),
+    BY_DEPOT("shipments_by_depot", 500);
+
+    private final String tableName;
+    private final int pageRowLimit;
+
+    ShipmentView(String tableName, int pageRowLimit) {
+        this.tableName = tableName;
+        this.pageRowLimit = pageRowLimit;
+    }
+
+    /** Returns the view's name, without its keyspace. */
+    public String getTableName() {
+        return tableName;
+    }
+
+    int getPageRowLimit() {
+        return pageRowLimit;
+    }
+}
