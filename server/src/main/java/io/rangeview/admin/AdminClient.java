@@ -1,0 +1,142 @@
+package io.rangeview.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.rangeview.codec.DecodingException;
+import io.rangeview.codec.Json;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.HttpsURLConnection;
+import org.jspecify.annotations.Nullable;
+
+/** Calls the admin API of one node. Thread-safe. Every method blocks, and throws {@link AdminException} on failure. */
+public final class AdminClient {
+    private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+    private static final int READ_TIMEOUT_MILLIS = 20_000;
+
+    private final String host;
+    private final int port;
+    private final @Nullable ClientCredentials credentials;
+
+    /** Creates a client that uses HTTPS, or plain HTTP if {@code credentials} is null. */
+    public AdminClient(String host, int port, @Nullable ClientCredentials credentials) {
+        this.host = host;
+        this.port = port;
+        this.credentials = credentials;
+    }
+
+    public NodeDescription describeNode() {
+        return sendRequest("GET", "/v1/node", null, NodeDescription.class);
+    }
+
+    public ClusterStatus getStatus() {
+        return sendRequest("GET", "/v1/status", null, ClusterStatus.class);
+    }
+
+    /** Starts a repair and returns without waiting for it. */
+    public JobStatus startRepair(JobRequest request) {
+        return sendRequest("POST", "/v1/repair", request, JobStatus.class);
+    }
+
+    /** Starts a rebuild and returns without waiting for it. */
+    public JobStatus startRebuild(JobRequest request) {
+        return sendRequest("POST", "/v1/rebuild", request, JobStatus.class);
+    }
+
+    public List<JobStatus> listJobs() {
+        return List.of(sendRequest("GET", "/v1/jobs", null, JobStatus[].class));
+    }
+
+    public JobStatus getJob(long jobId) {
+        return sendRequest("GET", "/v1/jobs/" + jobId, null, JobStatus.class);
+    }
+
+    public JobStatus pauseJob(long jobId) {
+        return sendRequest("POST", "/v1/jobs/" + jobId + "/pause", Map.of(), JobStatus.class);
+    }
+
+    public JobStatus resumeJob(long jobId) {
+        return sendRequest("POST", "/v1/jobs/" + jobId + "/resume", Map.of(), JobStatus.class);
+    }
+
+    public JobStatus cancelJob(long jobId) {
+        return sendRequest("POST", "/v1/jobs/" + jobId + "/cancel", Map.of(), JobStatus.class);
+    }
+
+    /** Starts to move a node's share to the others. It has ended when {@link #getStatus} no longer lists the node. */
+    public void removeNode(String address) {
+        sendRequest("POST", "/v1/nodes/" + address + "/remove", Map.of(), MessageResponse.class);
+    }
+
+    /** Replaces the injected partition of this node. Needs {@code fault_injection}. */
+    public void setBlockedPeers(BlockedPeers blockedPeers) {
+        sendRequest("POST", "/v1/faults/blocked-peers", blockedPeers, MessageResponse.class);
+    }
+
+    private <T> T sendRequest(String method, String path, @Nullable Object body, Class<T> responseType) {
+        try {
+            HttpURLConnection connection = openConnection(method, path);
+            if (body != null) {
+                writeBody(connection, Json.encode(body));
+            }
+            int statusCode = connection.getResponseCode();
+            if (statusCode != HttpURLConnection.HTTP_OK) {
+                throw new AdminException(statusCode, readErrorMessage(connection));
+            }
+            try (InputStream input = connection.getInputStream()) {
+                return Json.decode(input.readAllBytes(), responseType);
+            }
+        } catch (IOException | URISyntaxException | DecodingException exception) {
+            throw new AdminException(
+                    "no valid response from the admin API at " + host + ":" + port + ": " + exception.getMessage(),
+                    exception);
+        }
+    }
+
+    private HttpURLConnection openConnection(String method, String path) throws IOException, URISyntaxException {
+        URI uri = new URI(credentials == null ? "http" : "https", null, host, port, path, null, null);
+        HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+        connection.setRequestMethod(method);
+        connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
+        connection.setReadTimeout(READ_TIMEOUT_MILLIS);
+        connection.setInstanceFollowRedirects(false);
+        // A reused connection may be closed, and a POST on it cannot be retried safely.
+        connection.setRequestProperty("Connection", "close");
+        if (credentials != null) {
+            ((HttpsURLConnection) connection)
+                    .setSSLSocketFactory(credentials.sslContext().getSocketFactory());
+            byte[] login = (credentials.userName() + ":" + credentials.password()).getBytes(UTF_8);
+            connection.setRequestProperty(
+                    "Authorization", "Basic " + Base64.getEncoder().encodeToString(login));
+        }
+        return connection;
+    }
+
+    private static void writeBody(HttpURLConnection connection, byte[] body) throws IOException {
+        connection.setRequestProperty("Content-Type", "application/json");
+        connection.setDoOutput(true);
+        // Streaming mode also disables the automatic retry of a POST.
+        connection.setFixedLengthStreamingMode(body.length);
+        try (OutputStream output = connection.getOutputStream()) {
+            output.write(body);
+        }
+    }
+
+    private String readErrorMessage(HttpURLConnection connection) throws IOException {
+        try (InputStream input = connection.getErrorStream()) {
+            if (input == null) {
+                return host + ":" + port + " answered HTTP " + connection.getResponseCode() + " "
+                        + connection.getResponseMessage();
+            }
+            return Json.decode(input.readAllBytes(), MessageResponse.class).message();
+        }
+    }
+}

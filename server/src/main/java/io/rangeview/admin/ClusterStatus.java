@@ -1,0 +1,62 @@
+package io.rangeview.admin;
+
+import java.util.List;
+
+/**
+ * The state of the cluster, as one node gathers it from all.
+ *
+ * @param healthy every range has all its replicas on live nodes, and every view replica is complete and fresh
+ * @param problems why {@code healthy} is false, one sentence each
+ */
+public record ClusterStatus(
+        boolean healthy,
+        List<String> problems,
+        String clusterName,
+        String clusterId,
+        long metadataVersion,
+        List<NodeSummary> nodes,
+        List<RangeSummary> ranges,
+        List<ViewSummary> views,
+        List<JobStatus> jobs) {
+
+    /**
+     * One member of the cluster.
+     *
+     * @param state {@code ACTIVE}, or {@code LEAVING} while its share is being moved away
+     * @param live whether it answered this status request
+     * @param replicaCount the ranges that the metadata assigns to it
+     * @param leaderCount the ranges that it leads
+     */
+    public record NodeSummary(
+            long id,
+            String address,
+            String rack,
+            String machine,
+            String state,
+            boolean live,
+            boolean metadataLeader,
+            int replicaCount,
+            int leaderCount,
+            long diskBytes) {}
+
+    /**
+     * One range.
+     *
+     * @param replicas node addresses in slot order
+     * @param readyReplicaCount the replicas that are on live nodes and serve
+     * @param leader a node address, or empty if the range has no leader
+     * @param moveTarget the address of the node that is receiving a replica, or empty
+     */
+    public record RangeSummary(
+            int range, List<String> replicas, int readyReplicaCount, String leader, String moveTarget) {}
+
+    /**
+     * One view. A view replica is one range of the view on one node.
+     *
+     * @param name {@code keyspace.view}
+     * @param freshReplicaCount the complete replicas whose proofs are younger than the view's {@code max_staleness}
+     * @param maxLagMillis the age of the oldest freshness proof on a complete replica: an upper bound on the lag
+     */
+    public record ViewSummary(
+            String name, int replicaCount, int completeReplicaCount, int freshReplicaCount, long maxLagMillis) {}
+}

@@ -1,0 +1,39 @@
+package io.rangeview.admin;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A build, rebuild or repair, with its progress summed over all nodes.
+ *
+ * @param kind {@code BUILD}, {@code REBUILD} or {@code REPAIR}
+ * @param view {@code keyspace.view}, or null for all views
+ * @param state {@code RUNNING}, {@code PAUSED}, {@code CANCELLED}, {@code FAILED} or {@code DONE}
+ * @param phase from 0 to {@code phaseCount - 1}
+ * @param completedUnitCount of the current phase
+ * @param endTimeMillis since the Unix epoch, or 0 until the job ends
+ */
+public record JobStatus(
+        long id,
+        String kind,
+        @Nullable String view,
+        int firstRange,
+        int lastRange,
+        boolean dryRun,
+        String state,
+        int phase,
+        int phaseCount,
+        long completedUnitCount,
+        long totalUnitCount,
+        List<Integer> driftedBaseRanges,
+        long driftedSegments,
+        long rebuiltRows,
+        long scannedBytes,
+        long startTimeMillis,
+        long endTimeMillis,
+        @Nullable String failure) {
+
+    public boolean hasEnded() {
+        return !state.equals("RUNNING") && !state.equals("PAUSED");
+    }
+}

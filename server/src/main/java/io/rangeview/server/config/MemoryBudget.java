@@ -1,0 +1,64 @@
+package io.rangeview.server.config;
+
+import java.util.List;
+
+/**
+ * Divides the {@code memory} setting. The JVM's own needs (classes, compiled code, stacks, collector tables) come off
+ * first; the heap, direct buffers and RocksDB share the rest.
+ */
+public record MemoryBudget(long totalBytes) {
+    private static final long MEBIBYTE = 1 << 20;
+    private static final long MIN_TOTAL_BYTES = 384 * MEBIBYTE;
+    private static final long FIXED_JVM_BYTES = 128 * MEBIBYTE;
+    private static final long MAX_DIRECT_BYTES = 1024 * MEBIBYTE;
+
+    /** Memory beyond this heap size is more useful as block cache. */
+    private static final long MAX_HEAP_BYTES = 8192 * MEBIBYTE;
+
+    public MemoryBudget {
+        if (totalBytes < MIN_TOTAL_BYTES) {
+            throw new ConfigurationException(
+                    "memory must be at least " + MIN_TOTAL_BYTES / MEBIBYTE + "m, got " + totalBytes / MEBIBYTE + "m");
+        }
+    }
+
+    /** Parses a size such as {@code 1g}. */
+    public static MemoryBudget parseSize(String text) {
+        return new MemoryBudget(Units.parseByteCount("memory", text));
+    }
+
+    public long getHeapBytes() {
+        return Math.min(MAX_HEAP_BYTES, getSharedBytes() / 2);
+    }
+
+    /** Returns the limit for socket and log buffers. */
+    public long getDirectBytes() {
+        return Math.min(MAX_DIRECT_BYTES, getSharedBytes() / 6);
+    }
+
+    /** Returns the limit for the memtables and block caches of both stores together. */
+    public long getStoreBytes() {
+        return getSharedBytes() - getHeapBytes() - getDirectBytes();
+    }
+
+    /** Returns the options of the {@code java} command that runs a node within this budget. */
+    public List<String> getJvmOptions() {
+        long heapMebibytes = getHeapBytes() / MEBIBYTE;
+        return List.of(
+                "-Xms" + heapMebibytes + "m",
+                "-Xmx" + heapMebibytes + "m",
+                "-XX:MaxDirectMemorySize=" + getDirectBytes() / MEBIBYTE + "m",
+                "-XX:+UseG1GC",
+                "-XX:MaxGCPauseMillis=15",
+                "-XX:+UseCompactObjectHeaders",
+                "-XX:+ExitOnOutOfMemoryError",
+                // The statistics file is memory-mapped, so a busy disk could block a safepoint.
+                "-XX:+PerfDisableSharedMem",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow");
+    }
+
+    private long getSharedBytes() {
+        return totalBytes - FIXED_JVM_BYTES - totalBytes / 32;
+    }
+}

@@ -1,0 +1,117 @@
+package io.rangeview.server.config;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The validated settings of one node. {@code docs/configuration.md} describes each key.
+ *
+ * @param clusterDirectory the output of {@code init}: the cluster's identity and credentials
+ * @param machine nodes with the same value share a failure domain
+ * @param requiresCredentials whether every port uses TLS and authenticates its peers
+ */
+public record NodeConfiguration(
+        Path clusterDirectory,
+        Path dataDirectory,
+        InetAddress address,
+        String rack,
+        String machine,
+        int internodePort,
+        int cqlPort,
+        int adminPort,
+        List<InetSocketAddress> seeds,
+        MemoryBudget memory,
+        Duration nodeDownTimeout,
+        Duration requestTimeout,
+        boolean requiresCredentials,
+        boolean isFaultInjectionEnabled,
+        String logLevel) {
+
+    public static final int DEFAULT_INTERNODE_PORT = 7000;
+    public static final int DEFAULT_CQL_PORT = 9042;
+    public static final int DEFAULT_ADMIN_PORT = 7180;
+    private static final int MAX_PORT = 65_535;
+    private static final List<String> LOG_LEVELS = List.of("error", "warn", "info", "debug");
+
+    /**
+     * Validates {@code settings}, which has the keys of the configuration file.
+     *
+     * @param baseDirectory the directory that relative paths start from
+     * @throws ConfigurationException if a key is unknown or a value is invalid
+     */
+    public static NodeConfiguration parseSettings(Map<String, ?> settings, Path baseDirectory) {
+        SettingReader reader = new SettingReader(settings);
+        InetAddress address = resolveAddress("address", reader.readString("address", "127.0.0.1"));
+        int internodePort = reader.readInt("internode_port", DEFAULT_INTERNODE_PORT, 1, MAX_PORT);
+        NodeConfiguration configuration = new NodeConfiguration(
+                baseDirectory
+                        .resolve(reader.readString("cluster_directory", "cluster"))
+                        .normalize(),
+                baseDirectory
+                        .resolve(reader.readString("data_directory", "data"))
+                        .normalize(),
+                address,
+                reader.readString("rack", "rack1"),
+                reader.readString("machine", address.getHostAddress()),
+                internodePort,
+                reader.readInt("cql_port", DEFAULT_CQL_PORT, 1, MAX_PORT),
+                reader.readInt("admin_port", DEFAULT_ADMIN_PORT, 1, MAX_PORT),
+                reader.readStringList("seeds").stream()
+                        .map(seed -> parseSeed(seed, internodePort))
+                        .toList(),
+                MemoryBudget.parseSize(reader.readString("memory", "1g")),
+                reader.readPositiveDuration("node_down_timeout", "5m"),
+                reader.readPositiveDuration("request_timeout", "1800ms"),
+                reader.readBoolean("require_credentials", !address.isLoopbackAddress()),
+                reader.readBoolean("fault_injection", false),
+                reader.readString("log_level", "info"));
+        reader.rejectUnknownKeys();
+        return configuration;
+    }
+
+    public NodeConfiguration {
+        if (!address.isLoopbackAddress() && !requiresCredentials) {
+            throw new ConfigurationException("require_credentials cannot be false, because address "
+                    + address.getHostAddress() + " is not a loopback address");
+        }
+        if (internodePort == cqlPort || internodePort == adminPort || cqlPort == adminPort) {
+            throw new ConfigurationException("internode_port, cql_port and admin_port must differ, got " + internodePort
+                    + ", " + cqlPort + " and " + adminPort);
+        }
+        if (!LOG_LEVELS.contains(logLevel)) {
+            throw new ConfigurationException("log_level must be one of " + LOG_LEVELS + ", got '" + logLevel + "'");
+        }
+        if (clusterDirectory.toAbsolutePath().startsWith(dataDirectory.toAbsolutePath())) {
+            throw new ConfigurationException(
+                    "cluster_directory " + clusterDirectory + " must be outside data_directory " + dataDirectory);
+        }
+    }
+
+    /** Parses {@code HOST}, {@code HOST:PORT} or {@code [IPV6]:PORT}. */
+    private static InetSocketAddress parseSeed(String seed, int defaultPort) {
+        int colonIndex = seed.lastIndexOf(':');
+        boolean hasPort = colonIndex > 0 && (seed.indexOf(':') == colonIndex || seed.charAt(colonIndex - 1) == ']');
+        if (!hasPort) {
+            return new InetSocketAddress(resolveAddress("seeds", seed), defaultPort);
+        }
+        int port = SettingReader.parseInt("the port of seed " + seed, seed.substring(colonIndex + 1), 1, MAX_PORT);
+        return new InetSocketAddress(resolveAddress("seeds", seed.substring(0, colonIndex)), port);
+    }
+
+    private static InetAddress resolveAddress(String key, String host) {
+        try {
+            InetAddress address = InetAddress.getByName(host);
+            if (address.isAnyLocalAddress() || address.isMulticastAddress()) {
+                throw new ConfigurationException(key + " must name one network interface, got '" + host + "'");
+            }
+            return address;
+        } catch (UnknownHostException exception) {
+            throw new ConfigurationException(key + " has the unknown host '" + host + "'", exception);
+        }
+    }
+}

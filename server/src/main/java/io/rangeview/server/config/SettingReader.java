@@ -1,0 +1,85 @@
+package io.rangeview.server.config;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Reads typed values from a map of settings, and finds the keys that nothing has read. */
+final class SettingReader {
+    private final Map<String, ?> settings;
+    private final Set<String> knownKeys = new TreeSet<>();
+
+    SettingReader(Map<String, ?> settings) {
+        this.settings = settings;
+    }
+
+    String readString(String key, String defaultValue) {
+        knownKeys.add(key);
+        return settings.containsKey(key) ? convertScalar(key, settings.get(key)) : defaultValue;
+    }
+
+    List<String> readStringList(String key) {
+        knownKeys.add(key);
+        if (!settings.containsKey(key)) {
+            return List.of();
+        }
+        if (!(settings.get(key) instanceof List<?> elements)) {
+            throw new ConfigurationException(key + " must be a list, got '" + settings.get(key) + "'");
+        }
+        return elements.stream().map(element -> convertScalar(key, element)).toList();
+    }
+
+    boolean readBoolean(String key, boolean defaultValue) {
+        String text = readString(key, String.valueOf(defaultValue));
+        if (!text.equals("true") && !text.equals("false")) {
+            throw new ConfigurationException(key + " must be true or false, got '" + text + "'");
+        }
+        return text.equals("true");
+    }
+
+    int readInt(String key, int defaultValue, int minValue, int maxValue) {
+        return parseInt(key, readString(key, String.valueOf(defaultValue)), minValue, maxValue);
+    }
+
+    Duration readPositiveDuration(String key, String defaultValue) {
+        String text = readString(key, defaultValue);
+        Duration duration = Units.parseDuration(key, text);
+        if (duration.isZero()) {
+            throw new ConfigurationException(key + " must be positive, got '" + text + "'");
+        }
+        return duration;
+    }
+
+    void rejectUnknownKeys() {
+        for (String key : settings.keySet()) {
+            if (!knownKeys.contains(key)) {
+                throw new ConfigurationException(
+                        "unknown key '" + key + "'; the keys are " + String.join(", ", knownKeys));
+            }
+        }
+    }
+
+    static int parseInt(String name, String text, int minValue, int maxValue) {
+        if (text.matches("\\d{1,9}")) {
+            int value = Integer.parseInt(text);
+            if (value >= minValue && value <= maxValue) {
+                return value;
+            }
+        }
+        throw new ConfigurationException(
+                name + " must be an integer from " + minValue + " to " + maxValue + ", got '" + text + "'");
+    }
+
+    private static String convertScalar(String key, @Nullable Object value) {
+        if (value == null
+                || value instanceof List
+                || value instanceof Map
+                || value.toString().isBlank()) {
+            throw new ConfigurationException(key + " must be a single non-empty value, got '" + value + "'");
+        }
+        return value.toString();
+    }
+}

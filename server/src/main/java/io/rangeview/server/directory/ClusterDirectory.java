@@ -1,0 +1,79 @@
+package io.rangeview.server.directory;
+
+import io.rangeview.cluster.ClusterIdentity;
+import io.rangeview.codec.DecodingException;
+import io.rangeview.codec.Json;
+import io.rangeview.server.config.ConfigurationException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+
+/**
+ * The files that {@code init} creates and the operator copies to every node. {@code cluster.json} holds a format version
+ * and the {@link ClusterIdentity}.
+ */
+public final class ClusterDirectory {
+    private static final int FORMAT_VERSION = 1;
+    private static final String IDENTITY_FILE = "cluster.json";
+
+    private record IdentityFile(int formatVersion, ClusterIdentity identity) {}
+
+    private final Path path;
+
+    public ClusterDirectory(Path path) {
+        this.path = path;
+    }
+
+    public boolean isInitialized() {
+        return Files.exists(path.resolve(IDENTITY_FILE));
+    }
+
+    /**
+     * Creates a cluster: writes its identity and credentials, and marks the data directory of its first node. Nothing
+     * else creates a cluster.
+     *
+     * @throws ConfigurationException if either directory is already initialized
+     */
+    public ClusterIdentity initializeCluster(ClusterSettings settings, Path founderDataDirectory) {
+        if (isInitialized()) {
+            throw new ConfigurationException(path + " already describes a cluster");
+        }
+        ClusterIdentity identity = new ClusterIdentity(
+                UUID.randomUUID(),
+                settings.clusterName(),
+                settings.rangeCount(),
+                settings.shardCount(),
+                settings.initialNodeCount());
+        try (DataDirectory dataDirectory = DataDirectory.lockDirectory(founderDataDirectory)) {
+            if (!dataDirectory.isEmpty()) {
+                throw new ConfigurationException("data directory " + founderDataDirectory + " already holds a node");
+            }
+            DurableFiles.createDirectory(path);
+            dataDirectory.createIdentity(identity.clusterId(), true);
+            DurableFiles.writeFile(
+                    path.resolve(IDENTITY_FILE), Json.encode(new IdentityFile(FORMAT_VERSION, identity)));
+            return identity;
+        } catch (IOException exception) {
+            throw new ConfigurationException("cannot write cluster directory " + path + ": " + exception, exception);
+        }
+    }
+
+    public ClusterIdentity readIdentity() {
+        Path file = path.resolve(IDENTITY_FILE);
+        if (!isInitialized()) {
+            throw new ConfigurationException(
+                    file + " does not exist; copy the cluster directory that 'rangeview init' created");
+        }
+        try {
+            IdentityFile content = Json.decode(Files.readAllBytes(file), IdentityFile.class);
+            if (content.formatVersion() != FORMAT_VERSION) {
+                throw new ConfigurationException(
+                        file + " has format version " + content.formatVersion() + ", expected " + FORMAT_VERSION);
+            }
+            return content.identity();
+        } catch (IOException | DecodingException exception) {
+            throw new ConfigurationException("cannot read " + file + ": " + exception.getMessage(), exception);
+        }
+    }
+}

@@ -1,0 +1,203 @@
+package io.rangeview.server.directory;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.rangeview.server.config.ConfigurationException;
+import io.rangeview.storage.CorruptionException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The locked data directory of one node:
+ *
+ * <pre>
+ * lock          held by the process that uses the directory
+ * identity      {@link NodeIdentity}
+ * metadata      the cluster metadata that this node has published
+ * log/          the Raft log
+ * base/, view/  the two stores
+ * untrusted     the reason why the entries above must not be used again
+ * set-aside-N/  the entries of an earlier identity; only the operator deletes them
+ * </pre>
+ *
+ * <p>Setting data aside writes {@code untrusted} first and moves it last, so the next start completes an interrupted
+ * move.
+ */
+public final class DataDirectory implements AutoCloseable {
+    private static final String IDENTITY_FILE = "identity";
+    private static final String METADATA_FILE = "metadata";
+    private static final String UNTRUSTED_FILE = "untrusted";
+    private static final String LOG_DIRECTORY = "log";
+    private static final List<String> DATA_SUBDIRECTORIES = List.of(LOG_DIRECTORY, "base", "view");
+    private static final List<String> NODE_ENTRIES =
+            List.of(IDENTITY_FILE, METADATA_FILE, LOG_DIRECTORY, "base", "view");
+
+    private final Path path;
+    private final FileChannel lockChannel;
+
+    private DataDirectory(Path path, FileChannel lockChannel) {
+        this.path = path;
+        this.lockChannel = lockChannel;
+    }
+
+    /**
+     * Creates {@code path} if necessary and locks it until {@link #close}.
+     *
+     * @throws ConfigurationException if a node is using it
+     */
+    public static DataDirectory lockDirectory(Path path) {
+        try {
+            DurableFiles.createDirectory(path);
+            FileChannel channel =
+                    FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            if (!tryLock(channel)) {
+                channel.close();
+                throw new ConfigurationException("data directory " + path + " is in use by a running node");
+            }
+            return new DataDirectory(path, channel);
+        } catch (IOException exception) {
+            throw new ConfigurationException("cannot use data directory " + path + ": " + exception, exception);
+        }
+    }
+
+    public Path getPath() {
+        return path;
+    }
+
+    public Path getLogDirectory() {
+        return path.resolve(LOG_DIRECTORY);
+    }
+
+    public Path getMetadataFile() {
+        return path.resolve(METADATA_FILE);
+    }
+
+    /** Returns whether the directory holds no identity and no data. */
+    public boolean isEmpty() {
+        return NODE_ENTRIES.stream().noneMatch(this::hasEntry);
+    }
+
+    /**
+     * Returns the stored identity. An empty directory gets a new one, which is never a founder's.
+     *
+     * @throws CorruptionException if the content must not be used; call {@link #setDataAside}
+     * @throws ConfigurationException if the directory belongs to another cluster or has another format version
+     */
+    public NodeIdentity loadIdentity(UUID clusterId) {
+        try {
+            if (hasEntry(UNTRUSTED_FILE)) {
+                throw new CorruptionException(new String(Files.readAllBytes(path.resolve(UNTRUSTED_FILE)), UTF_8));
+            }
+            if (isEmpty()) {
+                return createIdentity(clusterId, false);
+            }
+            checkEntryExists(IDENTITY_FILE);
+            NodeIdentity identity = NodeIdentity.fromBytes(Files.readAllBytes(path.resolve(IDENTITY_FILE)));
+            if (!identity.clusterId().equals(clusterId)) {
+                throw new ConfigurationException("data directory " + path + " belongs to cluster "
+                        + identity.clusterId() + ", but cluster_directory describes cluster " + clusterId);
+            }
+            if (identity.hasStarted()) {
+                DATA_SUBDIRECTORIES.forEach(this::checkEntryExists);
+            }
+            return identity;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Records that the log and both stores exist. */
+    public void markStarted(NodeIdentity identity) {
+        if (!identity.hasStarted()) {
+            NodeIdentity updated =
+                    new NodeIdentity(identity.clusterId(), identity.nodeId(), identity.isFounder(), true);
+            writeFile(IDENTITY_FILE, updated.toBytes());
+        }
+    }
+
+    /** Records durably that the content must never be served again. The log and the stores may still be open. */
+    public void markUntrusted(String reason) {
+        if (!hasEntry(UNTRUSTED_FILE)) {
+            writeFile(UNTRUSTED_FILE, reason.getBytes(UTF_8));
+        }
+    }
+
+    /** Moves the identity and all data to a new subdirectory, and returns it. The log and stores must be closed. */
+    public Path setDataAside(String reason) {
+        markUntrusted(reason);
+        int number = 1;
+        while (Files.exists(path.resolve("set-aside-" + number).resolve(UNTRUSTED_FILE))) {
+            number++;
+        }
+        Path target = path.resolve("set-aside-" + number);
+        try {
+            DurableFiles.createDirectory(target);
+            moveEntries(NODE_ENTRIES, target);
+            moveEntries(List.of(UNTRUSTED_FILE), target);
+            return target;
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot move the data to " + target + ": " + exception, exception);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            lockChannel.close();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    NodeIdentity createIdentity(UUID clusterId, boolean isFounder) {
+        long nodeId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+        NodeIdentity identity = new NodeIdentity(clusterId, nodeId, isFounder, false);
+        writeFile(IDENTITY_FILE, identity.toBytes());
+        return identity;
+    }
+
+    private void moveEntries(List<String> names, Path target) throws IOException {
+        for (String name : names) {
+            if (hasEntry(name)) {
+                Files.move(path.resolve(name), target.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+            }
+        }
+        DurableFiles.syncDirectory(target);
+        DurableFiles.syncDirectory(path);
+    }
+
+    private void writeFile(String name, byte[] content) {
+        try {
+            DurableFiles.writeFile(path.resolve(name), content);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot write " + path.resolve(name) + ": " + exception, exception);
+        }
+    }
+
+    private boolean hasEntry(String name) {
+        return Files.exists(path.resolve(name));
+    }
+
+    private void checkEntryExists(String name) {
+        if (!hasEntry(name)) {
+            throw new CorruptionException(path.resolve(name) + " is missing");
+        }
+    }
+
+    private static boolean tryLock(FileChannel channel) throws IOException {
+        try {
+            return channel.tryLock() != null;
+        } catch (OverlappingFileLockException _) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package io.rangeview.server.directory;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.server.config.ConfigurationException;
+import io.rangeview.storage.CorruptionException;
+import java.util.UUID;
+import java.util.zip.CRC32C;
+
+/**
+ * The identity file of a data directory:
+ * {@code [format version:4][cluster id:16][node id:8][isFounder:1][hasStarted:1][CRC-32C of the preceding bytes:4]}.
+ * The format version covers the whole directory. Every version keeps the first and the last field.
+ *
+ * @param isFounder {@code init} marked this directory, so the node creates the metadata group
+ * @param hasStarted the log and both stores were created, so a missing one means lost data
+ */
+public record NodeIdentity(UUID clusterId, long nodeId, boolean isFounder, boolean hasStarted) {
+    private static final int FORMAT_VERSION = 1;
+
+    byte[] toBytes() {
+        ByteWriter writer = new ByteWriter()
+                .writeInt(FORMAT_VERSION)
+                .writeLong(clusterId.getMostSignificantBits())
+                .writeLong(clusterId.getLeastSignificantBits())
+                .writeLong(nodeId)
+                .writeBoolean(isFounder)
+                .writeBoolean(hasStarted);
+        return writer.writeInt(computeChecksum(writer.getArray(), writer.getLength()))
+                .toByteArray();
+    }
+
+    static NodeIdentity fromBytes(byte[] bytes) {
+        int checksumOffset = bytes.length - Integer.BYTES;
+        if (checksumOffset < Integer.BYTES
+                || new ByteReader(bytes, checksumOffset, Integer.BYTES).readInt()
+                        != computeChecksum(bytes, checksumOffset)) {
+            throw new CorruptionException("the identity file has a wrong checksum");
+        }
+        ByteReader reader = new ByteReader(bytes);
+        int formatVersion = reader.readInt();
+        if (formatVersion != FORMAT_VERSION) {
+            throw new ConfigurationException("the data directory has format version " + formatVersion
+                    + ", and this program reads version " + FORMAT_VERSION);
+        }
+        UUID clusterId = new UUID(reader.readLong(), reader.readLong());
+        return new NodeIdentity(clusterId, reader.readLong(), reader.readBoolean(), reader.readBoolean());
+    }
+
+    private static int computeChecksum(byte[] bytes, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, 0, length);
+        return (int) checksum.getValue();
+    }
+}
