@@ -1,0 +1,50 @@
+package io.rangeview.coordinator;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.schema.Schema;
+import io.rangeview.table.PartitionWrite;
+import io.rangeview.table.ReadRequest;
+import io.rangeview.table.ReadResult;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/**
+ * The cluster as the query layer sees it from one node. Thread-safe and non-blocking.
+ *
+ * <p>Every future completes within the request timeout, usually on an event loop, so its dependants must not block. It
+ * fails with a {@link io.rangeview.table.RequestException}.
+ */
+public interface Database {
+    /** Returns this node's copy of the metadata, which includes the schema. */
+    ClusterMetadata getMetadata();
+
+    /** Passes the current metadata and later versions to {@code listener}, in order, on {@code executor}. */
+    void addMetadataListener(Executor executor, Consumer<ClusterMetadata> listener);
+
+    /** Completes once {@link #getMetadata} includes every change committed before this call. */
+    CompletableFuture<ClusterMetadata> refreshMetadata();
+
+    long getLocalNodeId();
+
+    /** Returns whether this node currently hears from {@code nodeId}. */
+    boolean isReachable(long nodeId);
+
+    /** Completes when a majority has synced {@code write} and the leader has applied it. It is applied at most once. */
+    CompletableFuture<Void> write(PartitionWrite write);
+
+    /**
+     * Reads the first rows of {@code request.keys()} from a base table or view. One call reads within one token range
+     * and returns a bounded number of bytes, so the result may be short, even empty, while more rows remain.
+     */
+    CompletableFuture<ReadResult> read(ReadRequest request);
+
+    /**
+     * Commits {@code change} of the latest schema, and calls it again if another change commits first. It returns its
+     * argument for no change, or a schema whose version is one higher; what it throws fails the future.
+     *
+     * @return whether the schema changed
+     */
+    CompletableFuture<Boolean> changeSchema(UnaryOperator<Schema> change);
+}

@@ -1,0 +1,43 @@
+package io.rangeview.table;
+
+import io.rangeview.transport.Channel;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+
+/** Faults that tests and drills ask one node to simulate. None is active by default. Thread-safe. */
+public final class FaultInjector {
+    private final AtomicInteger skippedWriteCount = new AtomicInteger();
+    private final AtomicIntegerArray droppedMessageCounts = new AtomicIntegerArray(Channel.values().length);
+    private volatile long copyChunkDelayNanos;
+
+    /** Makes this node's base replicas apply the next {@code writeCount} writes as if they changed nothing. */
+    public void skipWrites(int writeCount) {
+        skippedWriteCount.set(writeCount);
+    }
+
+    /** Discards the next {@code messageCount} messages that this node receives on {@code channel}. */
+    public void dropMessages(Channel channel, int messageCount) {
+        droppedMessageCounts.set(channel.ordinal(), messageCount);
+    }
+
+    /** Delays each chunk of each rebuild task that this node serves. */
+    public void setCopyChunkDelay(Duration delay) {
+        copyChunkDelayNanos = delay.toNanos();
+    }
+
+    public long getCopyChunkDelayNanos() {
+        return copyChunkDelayNanos;
+    }
+
+    /** Returns whether the caller must skip one write. */
+    public boolean consumeSkippedWrite() {
+        return skippedWriteCount.get() > 0 && skippedWriteCount.getAndDecrement() > 0;
+    }
+
+    /** Returns whether the caller must discard one message of {@code channel}. */
+    public boolean consumeDroppedMessage(Channel channel) {
+        int index = channel.ordinal();
+        return droppedMessageCounts.get(index) > 0 && droppedMessageCounts.getAndDecrement(index) > 0;
+    }
+}
