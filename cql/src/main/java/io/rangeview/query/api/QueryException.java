@@ -1,0 +1,82 @@
+package io.rangeview.query.api;
+
+/** A statement that did not succeed. The message is for the client. It has no stack trace. */
+public sealed class QueryException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+    private static final int MAX_MESSAGE_LENGTH = 2000;
+
+    /** The native protocol's error codes. Every kind but {@link #WRITE_TIMEOUT} guarantees that nothing changed. */
+    public enum Kind {
+        SYNTAX,
+        INVALID,
+        CONFIGURATION,
+        /** The exception is an {@link AlreadyExists}. */
+        ALREADY_EXISTS,
+        UNAUTHORIZED,
+        /** The client must prepare the statement again. */
+        UNPREPARED,
+        UNAVAILABLE,
+        OVERLOADED,
+        READ_TIMEOUT,
+        /** The write or schema change may be applied in full, in part or not at all. */
+        WRITE_TIMEOUT
+    }
+
+    /** A keyspace, table or view has the name that a statement tried to create. */
+    public static final class AlreadyExists extends QueryException {
+        private static final long serialVersionUID = 1;
+
+        private final String keyspace;
+        private final String table;
+
+        public AlreadyExists(String keyspace, String table) {
+            super(
+                    Kind.ALREADY_EXISTS,
+                    (table.isEmpty() ? "keyspace " + keyspace : "table " + keyspace + "." + table) + " already exists");
+            this.keyspace = keyspace;
+            this.table = table;
+        }
+
+        public String getKeyspace() {
+            return keyspace;
+        }
+
+        /** Returns the empty string for a keyspace. */
+        public String getTable() {
+            return table;
+        }
+    }
+
+    /** A refusal that newer metadata could lift: a missing keyspace, table or grant. */
+    public static final class MissingMetadata extends QueryException {
+        private static final long serialVersionUID = 1;
+
+        public MissingMetadata(Kind kind, String message) {
+            super(kind, message);
+        }
+    }
+
+    private final Kind kind;
+
+    public QueryException(Kind kind, String message) {
+        super(truncateMessage(message), null, false, false);
+        this.kind = kind;
+    }
+
+    public static QueryException createInvalid(String message) {
+        return new QueryException(Kind.INVALID, message);
+    }
+
+    /** Returns the error for valid CQL that Rangeview does not implement. */
+    public static QueryException createUnsupported(String feature) {
+        return createInvalid("unsupported feature: " + feature);
+    }
+
+    public Kind getKind() {
+        return kind;
+    }
+
+    private static String truncateMessage(String message) {
+        return message.length() <= MAX_MESSAGE_LENGTH ? message : message.substring(0, MAX_MESSAGE_LENGTH) + "...";
+    }
+}
