@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param kind {@code BUILD}, {@code REBUILD} or {@code REPAIR}
  * @param view {@code keyspace.view}, or null for all views
- * @param state {@code RUNNING}, {@code PAUSED}, {@code CANCELLED}, {@code FAILED} or {@code DONE}
+ * @param state {@code QUEUED}, {@code RUNNING}, {@code PAUSED}, {@code CANCELLED}, {@code FAILED} or {@code DONE}
  * @param phase from 0 to {@code phaseCount - 1}
  * @param completedUnitCount of the current phase
  * @param endTimeMillis since the Unix epoch, or 0 until the job ends
@@ -34,6 +34,6 @@ public record JobStatus(
         @Nullable String failure) {
 
     public boolean hasEnded() {
-        return !state.equals("RUNNING") && !state.equals("PAUSED");
+        return state.equals("DONE") || state.equals("FAILED") || state.equals("CANCELLED");
     }
 }

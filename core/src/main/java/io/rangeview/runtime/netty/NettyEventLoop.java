@@ -1,0 +1,117 @@
+package io.rangeview.runtime.netty;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
+import io.rangeview.runtime.EventLoop;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * An {@link EventLoop} on the thread that also serves the shard's sockets. One turn reads the ready sockets, runs due
+ * timers and queued tasks, then runs the end-of-turn tasks, which write to the sockets.
+ *
+ * <p>Tasks have their own queue because Netty runs its queue for up to a second without polling sockets or timers. This
+ * one yields after {@link #MAX_TASK_NANOS_PER_TURN}.
+ */
+public final class NettyEventLoop implements EventLoop {
+    private static final long MAX_TASK_NANOS_PER_TURN = MILLISECONDS.toNanos(2);
+
+    private final SingleThreadIoEventLoop nettyLoop;
+    private final SocketProvider socketProvider;
+    private final FailStop failStop;
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean isDrainQueued = new AtomicBoolean();
+    private final Runnable drainTask = this::drainTasks;
+
+    public NettyEventLoop(String threadName, SocketProvider socketProvider, FailStop failStop) {
+        this.nettyLoop = new SingleThreadIoEventLoop(
+                null, new DefaultThreadFactory(threadName, true), socketProvider.ioHandlerFactory());
+        this.socketProvider = socketProvider;
+        this.failStop = failStop;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        if (!failStop.isStopped()) {
+            tasks.add(task);
+            requestDrain();
+        }
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+        try {
+            nettyLoop.schedule(() -> failStop.runTask(task), delayNanos, NANOSECONDS);
+        } catch (RejectedExecutionException exception) {
+            failStop.reportFailure(exception);
+        }
+    }
+
+    @Override
+    public void scheduleRepeatedly(long intervalNanos, Runnable task) {
+        try {
+            nettyLoop.scheduleWithFixedDelay(() -> failStop.runTask(task), intervalNanos, intervalNanos, NANOSECONDS);
+        } catch (RejectedExecutionException exception) {
+            failStop.reportFailure(exception);
+        }
+    }
+
+    /** Runs {@code task} after all other tasks of the current turn. */
+    public void executeAtEndOfTurn(Runnable task) {
+        try {
+            nettyLoop.executeAfterEventLoopIteration(() -> failStop.runTask(task));
+        } catch (RejectedExecutionException exception) {
+            failStop.reportFailure(exception);
+        }
+    }
+
+    /** Returns the loop on which to register this shard's channels. */
+    public io.netty.channel.EventLoop getNettyLoop() {
+        return nettyLoop;
+    }
+
+    public SocketProvider getSocketProvider() {
+        return socketProvider;
+    }
+
+    public FailStop getFailStop() {
+        return failStop;
+    }
+
+    /** Closes all channels of this loop and ends its thread. {@link FailStop} must have stopped. */
+    Future<?> startShutdown() {
+        return nettyLoop.shutdownGracefully(0, 0, NANOSECONDS);
+    }
+
+    private void requestDrain() {
+        if (!isDrainQueued.get() && isDrainQueued.compareAndSet(false, true)) {
+            try {
+                nettyLoop.execute(drainTask);
+            } catch (RejectedExecutionException exception) {
+                failStop.reportFailure(exception);
+            }
+        }
+    }
+
+    private void drainTasks() {
+        long deadlineNanos = System.nanoTime() + MAX_TASK_NANOS_PER_TURN;
+        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+            failStop.runTask(task);
+            if (System.nanoTime() - deadlineNanos > 0) {
+                // Netty takes due timers only at the start of a turn, so this continues after the next socket poll.
+                schedule(0, drainTask);
+                return;
+            }
+        }
+        isDrainQueued.set(false);
+        if (!tasks.isEmpty()) {
+            requestDrain();
+        }
+    }
+}

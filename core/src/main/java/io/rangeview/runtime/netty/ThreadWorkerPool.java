@@ -1,0 +1,192 @@
+package io.rangeview.runtime.netty;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.rangeview.runtime.EventLoop;
+import io.rangeview.runtime.WorkerPool;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link WorkerPool} that wakes as few threads as the queued work needs, because a wake-up costs more than a cached
+ * read. Thread-safe.
+ *
+ * <ul>
+ *   <li>Submitting wakes nobody. The event loop dispatches once, after its pending tasks.
+ *   <li>A dispatch activates one thread, plus one per {@link #WORK_NANOS_PER_THREAD} of queued work as estimated from
+ *       recent task durations.
+ *   <li>If a task has waited for {@link #STALL_NANOS}, the active threads are presumed blocked and their count doubles.
+ * </ul>
+ *
+ * <p>Invariant: while the queue holds a task, a dispatch or stall check is pending, or all threads are active, or a
+ * thread has been activated for that task.
+ */
+final class ThreadWorkerPool implements WorkerPool {
+    private static final long WORK_NANOS_PER_THREAD = MICROSECONDS.toNanos(500);
+    private static final long STALL_NANOS = MILLISECONDS.toNanos(1);
+
+    /** Limits the effect of one slow task on the average. */
+    private static final long MAX_SAMPLE_NANOS = MILLISECONDS.toNanos(2);
+
+    private record QueuedTask(Runnable action, long submitNanos) {}
+
+    private final String name;
+    private final int maxThreadCount;
+    private final ThreadPriority priority;
+    private final EventLoop loop;
+    private final FailStop failStop;
+
+    // The lock guards all mutable fields.
+    private final Object lock = new Object();
+    private final ArrayDeque<QueuedTask> queue = new ArrayDeque<>();
+    private final List<Worker> workers = new ArrayList<>();
+
+    /** A stack, so that the thread with the warmest cache runs next. */
+    private final ArrayDeque<Worker> idleWorkers = new ArrayDeque<>();
+
+    private long averageTaskNanos;
+    private boolean isDispatchPending;
+    private boolean isStallCheckPending;
+
+    ThreadWorkerPool(String name, int maxThreadCount, ThreadPriority priority, EventLoop loop, FailStop failStop) {
+        this.name = name;
+        this.maxThreadCount = maxThreadCount;
+        this.priority = priority;
+        this.loop = loop;
+        this.failStop = failStop;
+    }
+
+    @Override
+    public <T> void submit(Supplier<T> task, Consumer<T> callback) {
+        Runnable action = () -> {
+            T result = task.get();
+            loop.execute(() -> callback.accept(result));
+        };
+        QueuedTask queuedTask = new QueuedTask(action, System.nanoTime());
+        synchronized (lock) {
+            queue.add(queuedTask);
+            if (isDispatchPending) {
+                return;
+            }
+            isDispatchPending = true;
+        }
+        loop.execute(this::dispatchTasks);
+    }
+
+    /** Waits for the running tasks, and returns whether they all ended. {@link FailStop} must have stopped. */
+    boolean awaitTermination(Duration timeout) throws InterruptedException {
+        List<Worker> startedWorkers;
+        synchronized (lock) {
+            startedWorkers = List.copyOf(workers);
+        }
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        for (Worker worker : startedWorkers) {
+            LockSupport.unpark(worker.thread);
+            if (!worker.thread.join(Duration.ofNanos(deadlineNanos - System.nanoTime()))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void dispatchTasks() {
+        List<Worker> activatedWorkers;
+        synchronized (lock) {
+            isDispatchPending = false;
+            long neededCount = 1 + queue.size() * averageTaskNanos / WORK_NANOS_PER_THREAD;
+            activatedWorkers = activateWorkers(neededCount - getActiveCount());
+        }
+        activatedWorkers.forEach(Worker::wakeThread);
+    }
+
+    private void checkForStall() {
+        List<Worker> activatedWorkers;
+        synchronized (lock) {
+            isStallCheckPending = false;
+            QueuedTask oldestTask = queue.peek();
+            boolean isStalled = oldestTask != null && System.nanoTime() - oldestTask.submitNanos() >= STALL_NANOS;
+            activatedWorkers = activateWorkers(isStalled ? Math.max(1, getActiveCount()) : 0);
+        }
+        activatedWorkers.forEach(Worker::wakeThread);
+    }
+
+    /** Marks workers as active. The caller wakes them after it releases the lock, which they need at once. */
+    private List<Worker> activateWorkers(long requestedCount) {
+        int count = Math.clamp(requestedCount, 0, Math.min(queue.size(), maxThreadCount - getActiveCount()));
+        List<Worker> activatedWorkers = new ArrayList<>(count);
+        for (int index = 0; index < count; index++) {
+            Worker worker = idleWorkers.poll();
+            if (worker == null) {
+                worker = new Worker(name + "-" + workers.size());
+                workers.add(worker);
+                worker.thread.start();
+            }
+            worker.isActive = true;
+            activatedWorkers.add(worker);
+        }
+        if (queue.size() > count && getActiveCount() < maxThreadCount && !isStallCheckPending) {
+            isStallCheckPending = true;
+            loop.schedule(STALL_NANOS, this::checkForStall);
+        }
+        return activatedWorkers;
+    }
+
+    private int getActiveCount() {
+        return workers.size() - idleWorkers.size();
+    }
+
+    /** Returns the next task, or marks {@code worker} as idle and returns null. */
+    private @Nullable QueuedTask takeTask(Worker worker, long previousTaskNanos) {
+        synchronized (lock) {
+            if (previousTaskNanos > 0) {
+                averageTaskNanos += (Math.min(previousTaskNanos, MAX_SAMPLE_NANOS) - averageTaskNanos) / 16;
+            }
+            QueuedTask task = queue.poll();
+            if (task == null) {
+                worker.isActive = false;
+                idleWorkers.push(worker);
+            }
+            return task;
+        }
+    }
+
+    private final class Worker {
+        private final Thread thread;
+        private volatile boolean isActive;
+
+        Worker(String threadName) {
+            thread = Thread.ofPlatform().name(threadName).daemon().unstarted(this::runUntilStopped);
+        }
+
+        void wakeThread() {
+            LockSupport.unpark(thread);
+        }
+
+        private void runUntilStopped() {
+            priority.applyToCurrentThread();
+            while (!failStop.isStopped()) {
+                if (isActive) {
+                    runQueuedTasks();
+                } else {
+                    LockSupport.park(this);
+                }
+            }
+        }
+
+        private void runQueuedTasks() {
+            QueuedTask task = takeTask(this, 0);
+            while (task != null) {
+                long startNanos = System.nanoTime();
+                failStop.runTask(task.action());
+                task = takeTask(this, System.nanoTime() - startNanos);
+            }
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package io.rangeview.transport.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Encodable;
+import io.rangeview.transport.Transport;
+import java.util.zip.CRC32C;
+
+/**
+ * Encodes the frames of one turn into one reused array. A frame is
+ * {@code [payload length:4][CRC-32C of type and payload:4][type:1][payload]}. The type is the ordinal of a
+ * {@link io.rangeview.transport.Channel}, {@link #HELLO_TYPE} or {@link #KEEP_ALIVE_TYPE}.
+ */
+final class FrameWriter {
+    static final int TYPE_OFFSET = 2 * Integer.BYTES;
+    static final int HEADER_BYTES = TYPE_OFFSET + 1;
+    static final int HELLO_TYPE = 254;
+    static final int KEEP_ALIVE_TYPE = 255;
+    static final int INITIAL_CAPACITY = 4 << 10;
+
+    private final CRC32C checksum = new CRC32C();
+    private ByteWriter writer = new ByteWriter(INITIAL_CAPACITY);
+    private int peakLength;
+
+    /** Appends one frame, or nothing if encoding throws. */
+    void appendFrame(int type, Encodable payload) {
+        int frameOffset = writer.getLength();
+        try {
+            writer.writeLong(0).writeByte(type);
+            payload.writeTo(writer);
+            fillHeader(frameOffset);
+        } catch (RuntimeException exception) {
+            writer.truncate(frameOffset);
+            throw exception;
+        }
+    }
+
+    int getLength() {
+        return writer.getLength();
+    }
+
+    /** Moves all frames to {@code target}. */
+    void drainTo(ByteBuf target) {
+        target.writeBytes(writer.getArray(), 0, writer.getLength());
+        clearFrames();
+    }
+
+    /** Moves all frames to {@code target}. */
+    void drainTo(FrameReader target) {
+        target.appendBytes(writer.getArray(), writer.getLength());
+        clearFrames();
+    }
+
+    /** Frees the array if it is much larger than any batch since the previous call. */
+    void shrinkBuffer() {
+        int neededCapacity = Math.max(INITIAL_CAPACITY, peakLength);
+        if (writer.getLength() == 0 && writer.getArray().length / 16 > neededCapacity) {
+            writer = new ByteWriter(neededCapacity);
+        }
+        peakLength = 0;
+    }
+
+    private void clearFrames() {
+        peakLength = Math.max(peakLength, writer.getLength());
+        writer.truncate(0);
+    }
+
+    private void fillHeader(int frameOffset) {
+        int payloadLength = writer.getLength() - frameOffset - HEADER_BYTES;
+        if (payloadLength > Transport.MAX_MESSAGE_BYTES) {
+            throw new IllegalArgumentException(
+                    "a message of " + payloadLength + " bytes exceeds the limit of " + Transport.MAX_MESSAGE_BYTES);
+        }
+        checksum.reset();
+        checksum.update(writer.getArray(), frameOffset + TYPE_OFFSET, payloadLength + 1);
+        writer.setInt(frameOffset, payloadLength);
+        writer.setInt(frameOffset + Integer.BYTES, (int) checksum.getValue());
+    }
+}

@@ -1,0 +1,108 @@
+package io.rangeview.transport.netty;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.DecodingException;
+import io.rangeview.codec.Encodable;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.runtime.netty.NettyEventLoop;
+import io.rangeview.transport.Channel;
+import io.rangeview.transport.Transport;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Transport} of one shard. {@link Preamble} describes the wire protocol. */
+public final class NettyTransport implements Transport {
+    private final long nodeId;
+    private final NettyEventLoop loop;
+    private final @Nullable MessageHandler[] handlers = new MessageHandler[Channel.values().length];
+    private final PeerTable peers = new PeerTable();
+    private final List<Connection> unflushedConnections = new ArrayList<>();
+    private final LocalQueue localQueue;
+    private final ConnectionManager connectionManager;
+
+    NettyTransport(ShardRuntime runtime, NettyEventLoop loop, TransportOptions options) {
+        this.nodeId = runtime.nodeId();
+        this.loop = loop;
+        this.localQueue = new LocalQueue(
+                loop,
+                options.maxQueuedBytes() / runtime.shardCount(),
+                frame -> deliverMessage(runtime.nodeId(), frame.readByte(), frame));
+        this.connectionManager = new ConnectionManager(runtime, loop, options, peers, this::deliverMessage);
+    }
+
+    @Override
+    public void send(long recipientId, Channel channel, Encodable message) {
+        if (recipientId == nodeId) {
+            localQueue.queueFrame(channel.ordinal(), message);
+            return;
+        }
+        Connection connection = peers.findConnection(recipientId);
+        if (connection != null && connection.queueFrame(channel.ordinal(), message)) {
+            if (unflushedConnections.isEmpty()) {
+                loop.executeAtEndOfTurn(this::flushConnections);
+            }
+            unflushedConnections.add(connection);
+        }
+    }
+
+    @Override
+    public void setHandler(Channel channel, MessageHandler handler) {
+        handlers[channel.ordinal()] = handler;
+    }
+
+    @Override
+    public void addPeerListener(PeerListener listener) {
+        peers.addListener(listener);
+    }
+
+    @Override
+    public boolean isReachable(long peerId) {
+        Connection connection = peers.findConnection(peerId);
+        return connection == null ? peerId == nodeId : connection.isReachable();
+    }
+
+    @Override
+    public List<Long> getReachablePeers() {
+        return peers.getReachableNodeIds();
+    }
+
+    @Override
+    public long getQueuedBytes(long peerId) {
+        if (peerId == nodeId) {
+            return localQueue.getQueuedBytes();
+        }
+        Connection connection = peers.findConnection(peerId);
+        return connection == null ? 0 : connection.getQueuedBytes();
+    }
+
+    @Override
+    public void setPeerAddresses(List<InetSocketAddress> addresses) {
+        connectionManager.setPeerAddresses(addresses);
+    }
+
+    ConnectionManager getConnectionManager() {
+        return connectionManager;
+    }
+
+    void handleTick() {
+        connectionManager.handleTick();
+        localQueue.shrinkBuffers();
+    }
+
+    private void flushConnections() {
+        unflushedConnections.forEach(Connection::flushFrames);
+        unflushedConnections.clear();
+    }
+
+    private void deliverMessage(long senderId, int type, ByteReader payload) {
+        if (type >= handlers.length) {
+            throw new DecodingException("frame type " + type + " is not a channel");
+        }
+        MessageHandler handler = handlers[type];
+        if (handler != null) {
+            handler.handleMessage(senderId, payload);
+        }
+    }
+}
