@@ -1,0 +1,28 @@
+package io.rangeview.storage;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** Makes directory entries durable. Syncing a file does not sync its name. */
+public final class Directories {
+    private Directories() {}
+
+    public static void sync(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    /** Creates {@code directory} and its missing ancestors, and syncs the parent of each. */
+    public static void createDurably(Path directory) throws IOException {
+        Path parent = directory.toAbsolutePath().getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDurably(parent);
+            Files.createDirectories(directory);
+            sync(parent);
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package io.rangeview.storage.log;
+
+import io.rangeview.raft.Entry;
+import io.rangeview.raft.EntryType;
+import io.rangeview.storage.log.StoredGroup.TermStart;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One group's hard state, and the terms and locations of its entries in {@code (baseIndex, lastIndex]}. A record's
+ * entries are live up to the first index of the next record; any beyond that were replaced.
+ */
+final class GroupIndex {
+    /** The live entries {@code [firstIndex, lastIndex]} of the record at {@code location}. */
+    record Span(RecordLocation location, long firstIndex, long lastIndex) {}
+
+    private final RecordTable records = new RecordTable();
+    private final List<TermStart> termStarts = new ArrayList<>();
+    private final List<Entry> membershipEntries = new ArrayList<>();
+    private StoredHardState hardState = StoredHardState.INITIAL;
+    private long baseIndex;
+    private long baseTerm;
+    private long lastIndex;
+    private long durableIndex;
+    private long replicatedIndex;
+    private long changeCount;
+
+    /** Requires a first index of at most {@code lastIndex + 1}. Only recovery passes one at or below the base. */
+    void append(long previousTerm, List<Entry> entries, RecordLocation location) {
+        long firstIndex = entries.getFirst().index();
+        if (firstIndex <= baseIndex) {
+            reset(firstIndex - 1, previousTerm);
+        } else if (firstIndex <= lastIndex) {
+            records.truncate(records.countBeforeIndex(firstIndex));
+            termStarts.removeIf(start -> start.index() >= firstIndex);
+            membershipEntries.removeIf(entry -> entry.index() >= firstIndex);
+        }
+        records.add(firstIndex, location);
+        for (Entry entry : entries) {
+            if (termStarts.isEmpty() || termStarts.getLast().term() != entry.term()) {
+                termStarts.add(new TermStart(entry.index(), entry.term()));
+            }
+            if (entry.type() == EntryType.MEMBERSHIP) {
+                membershipEntries.add(entry);
+            }
+        }
+        lastIndex = entries.getLast().index();
+        changeCount++;
+    }
+
+    void reset(long index, long term) {
+        records.removeFirst(records.getSize());
+        termStarts.clear();
+        membershipEntries.clear();
+        baseIndex = index;
+        baseTerm = term;
+        lastIndex = index;
+        release(index, index);
+        changeCount++;
+    }
+
+    /** Forgets the entries in segments below {@code sequence}. */
+    void trim(long sequence) {
+        long newBaseIndex = getLastIndexBefore(sequence);
+        if (newBaseIndex == baseIndex) {
+            return;
+        }
+        baseTerm = getTerm(newBaseIndex);
+        long nextTerm = getTerm(newBaseIndex + 1);
+        baseIndex = newBaseIndex;
+        records.removeFirst(records.countBeforeSegment(sequence));
+        membershipEntries.removeIf(entry -> entry.index() <= newBaseIndex);
+        termStarts.removeIf(start -> start.index() <= newBaseIndex + 1);
+        if (baseIndex < lastIndex) {
+            termStarts.addFirst(new TermStart(baseIndex + 1, nextTerm));
+        }
+    }
+
+    void release(long newDurableIndex, long newReplicatedIndex) {
+        durableIndex = newDurableIndex;
+        replicatedIndex = newReplicatedIndex;
+    }
+
+    /** Returns whether the state machine needs an entry in a segment below {@code sequence}. */
+    boolean isRequiredBefore(long sequence) {
+        return getLastIndexBefore(sequence) > getReleasedIndex();
+    }
+
+    /** Returns whether a follower needs an entry in a segment below {@code sequence}. */
+    boolean isPreferredBefore(long sequence) {
+        return getLastIndexBefore(sequence) > Math.max(baseIndex, replicatedIndex);
+    }
+
+    /** Returns the records that hold {@code [firstIndex, endIndex]}, until their lengths reach {@code maxBytes}. */
+    List<Span> findSpans(long firstIndex, long endIndex, long maxBytes) {
+        List<Span> spans = new ArrayList<>();
+        long nextIndex = firstIndex;
+        long byteCount = 0;
+        int row = records.countBeforeIndex(firstIndex + 1) - 1;
+        while (row >= 0 && nextIndex <= Math.min(endIndex, lastIndex) && (spans.isEmpty() || byteCount < maxBytes)) {
+            long spanEnd = Math.min(endIndex, getLastIndexOfRows(row + 1));
+            RecordLocation location = records.getLocation(row++);
+            spans.add(new Span(location, nextIndex, spanEnd));
+            byteCount += location.length();
+            nextIndex = spanEnd + 1;
+        }
+        return spans;
+    }
+
+    /** Returns the term at {@code index}, which is at least {@code baseIndex}. */
+    long getTerm(long index) {
+        for (int position = termStarts.size() - 1; position >= 0; position--) {
+            if (termStarts.get(position).index() <= index) {
+                return termStarts.get(position).term();
+            }
+        }
+        return baseTerm;
+    }
+
+    StoredGroup toStoredGroup() {
+        return new StoredGroup(
+                hardState, baseIndex, baseTerm, lastIndex, List.copyOf(termStarts), List.copyOf(membershipEntries));
+    }
+
+    StoredHardState getHardState() {
+        return hardState;
+    }
+
+    void setHardState(StoredHardState hardState) {
+        this.hardState = hardState;
+    }
+
+    long getBaseIndex() {
+        return baseIndex;
+    }
+
+    long getLastIndex() {
+        return lastIndex;
+    }
+
+    /** Returns the highest index that the state machine does not need. */
+    long getReleasedIndex() {
+        return Math.max(baseIndex, durableIndex);
+    }
+
+    /** Returns a number that changes with every append and reset. */
+    long getChangeCount() {
+        return changeCount;
+    }
+
+    private long getLastIndexBefore(long sequence) {
+        return getLastIndexOfRows(records.countBeforeSegment(sequence));
+    }
+
+    private long getLastIndexOfRows(int rowCount) {
+        return rowCount == records.getSize() ? lastIndex : records.getFirstIndex(rowCount) - 1;
+    }
+}

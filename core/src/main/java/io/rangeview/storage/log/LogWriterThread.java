@@ -1,0 +1,59 @@
+package io.rangeview.storage.log;
+
+import io.rangeview.storage.StorageException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** The thread that writes and syncs the frames of a {@link SegmentedRaftLog}. */
+final class LogWriterThread {
+    /** A frame of this size amortizes its sync, so pacing would only limit bandwidth. */
+    private static final long UNPACED_FRAME_BYTES = 1 << 20;
+
+    private final SyncPacer pacer;
+    private final Semaphore wakeSignals = new Semaphore(0);
+    private volatile boolean isStopping;
+    private @Nullable Thread thread;
+
+    LogWriterThread(long maxSyncIntervalNanos) {
+        this.pacer = new SyncPacer(maxSyncIntervalNanos);
+    }
+
+    void start(SegmentedRaftLog log) {
+        thread = Thread.ofPlatform().name("raft-log").daemon().start(() -> writeUntilStopped(log));
+    }
+
+    void wake() {
+        wakeSignals.release();
+    }
+
+    /** Returns once the thread has synced what was requested and ended. */
+    void stop() {
+        isStopping = true;
+        wake();
+        try {
+            if (thread != null) {
+                thread.join();
+            }
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new StorageException("interrupted while waiting for the log writer", exception);
+        }
+    }
+
+    private void writeUntilStopped(SegmentedRaftLog log) {
+        boolean isLastRound;
+        do {
+            wakeSignals.acquireUninterruptibly();
+            isLastRound = isStopping;
+            do {
+                long delayNanos = pacer.getDelayNanos(System.nanoTime());
+                if (delayNanos > 0 && log.getUnsyncedBytes() < UNPACED_FRAME_BYTES) {
+                    LockSupport.parkNanos(delayNanos);
+                }
+                pacer.recordSyncStart(System.nanoTime(), log.getPendingEntryCount());
+                log.writeFrame();
+            } while (log.syncFrame());
+        } while (!isLastRound);
+    }
+}

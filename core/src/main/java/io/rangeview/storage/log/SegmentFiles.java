@@ -1,0 +1,185 @@
+package io.rangeview.storage.log;
+
+import io.rangeview.codec.ByteWriter;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The files of a log: {@code N.segment} for consecutive sequences N, and {@code N.spare} for reuse. Only the writer
+ * changes them; any thread may call {@link #readRecord} and {@link #getDiskBytes}.
+ *
+ * <p>Overwriting allocated blocks spares fdatasync a file system journal commit. So trimmed segments are recycled, and a
+ * new file grows in steps of zeros. A file is renamed to a segment only after its first frame is durable.
+ */
+final class SegmentFiles implements Closeable {
+    private static final Pattern NAME_PATTERN = Pattern.compile("(\\d{12})\\.(segment|spare)");
+    private static final int MAX_GROWTH_STEP_BYTES = 512 << 10;
+
+    /** An open file. {@code name} and {@code size} belong to the writer. */
+    private static final class Segment {
+        private final LogFile file;
+        private String name;
+        private long size;
+
+        Segment(LogFile file, String name) throws IOException {
+            this.file = file;
+            this.name = name;
+            this.size = file.getSize();
+        }
+    }
+
+    private final LogDirectory directory;
+    private final RaftLogOptions options;
+    private final RandomGenerator random;
+    private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
+    private final Deque<Segment> spares = new ArrayDeque<>();
+    private final byte[] zeros;
+    private long salt;
+    private volatile long diskBytes;
+
+    SegmentFiles(LogDirectory directory, RaftLogOptions options, RandomGenerator random) {
+        this.directory = directory;
+        this.options = options;
+        this.random = random;
+        this.zeros = new byte[Math.min(MAX_GROWTH_STEP_BYTES, options.segmentBytes() / 4)];
+    }
+
+    /** Opens the existing files and returns the segments by sequence. */
+    NavigableMap<Long, LogFile> openFiles() throws IOException {
+        NavigableMap<Long, LogFile> files = new TreeMap<>();
+        for (String name : directory.listFiles()) {
+            Matcher matcher = NAME_PATTERN.matcher(name);
+            if (!matcher.matches()) {
+                continue;
+            }
+            Segment segment = new Segment(directory.openFile(name), name);
+            if (matcher.group(2).equals("segment")) {
+                segments.put(Long.parseLong(matcher.group(1)), segment);
+                files.put(Long.parseLong(matcher.group(1)), segment.file);
+            } else {
+                spares.add(segment);
+            }
+        }
+        updateDiskBytes();
+        return files;
+    }
+
+    /** Continues the last segment. What recovery read may only have been in the page cache, so this syncs it. */
+    void resumeWriting(long lastSalt) throws IOException {
+        salt = lastSalt;
+        segments.lastEntry().getValue().file.sync();
+        directory.syncNames();
+    }
+
+    void writeFrame(Frame frame, long number) throws IOException {
+        if (frame.isFirstInSegment()) {
+            startSegment(frame.getSequence());
+        }
+        Segment segment = segments.lastEntry().getValue();
+        ByteWriter buffer = frame.getBuffer();
+        SegmentFormat.encodeFrameHeader(buffer.getArray(), buffer.getLength(), salt, number);
+        segment.file.write(frame.getOffset(), buffer.getArray(), buffer.getLength());
+        if (frame.getEndOffset() + SegmentFormat.FRAME_HEADER_BYTES > segment.size) {
+            segment.file.write(frame.getEndOffset(), zeros, zeros.length);
+            segment.size = (long) frame.getEndOffset() + zeros.length;
+            updateDiskBytes();
+        }
+    }
+
+    void syncFrame(Frame frame) throws IOException {
+        Segment segment = segments.lastEntry().getValue();
+        segment.file.sync();
+        if (frame.isFirstInSegment()) {
+            rename(segment, frame.getSequence(), "segment");
+        }
+    }
+
+    /** Marks the last segment's frames before {@code offset} as durable. The seal itself needs no sync. */
+    void writeSeal(int offset, long nextNumber) throws IOException {
+        byte[] seal = new byte[SegmentFormat.FRAME_HEADER_BYTES];
+        SegmentFormat.encodeFrameHeader(seal, seal.length, salt, nextNumber);
+        segments.lastEntry().getValue().file.write(offset, seal, seal.length);
+    }
+
+    /** Recycles or deletes the segments below {@code sequence}, oldest first, so that a crash leaves no gap. */
+    void removeSegmentsBefore(long sequence) throws IOException {
+        while (segments.firstKey() < sequence) {
+            long oldSequence = segments.firstKey();
+            Segment segment = segments.pollFirstEntry().getValue();
+            boolean isSpareNeeded =
+                    spares.isEmpty() || segments.size() + spares.size() <= options.getTargetSegmentCount();
+            if (isSpareNeeded && segment.size <= 2L * options.segmentBytes()) {
+                spares.add(segment);
+                rename(segment, oldSequence, "spare");
+            } else {
+                segment.file.close();
+                directory.deleteFile(segment.name);
+                directory.syncNames();
+                updateDiskBytes();
+            }
+        }
+    }
+
+    /** Reads a record. The result is arbitrary if the segment is trimmed meanwhile. */
+    byte[] readRecord(RecordLocation location) throws IOException {
+        Segment segment = segments.get(location.sequence());
+        if (segment == null) {
+            throw new IOException("segment " + location.sequence() + " is not open");
+        }
+        byte[] bytes = new byte[location.length()];
+        segment.file.read(location.offset(), bytes, bytes.length);
+        return bytes;
+    }
+
+    long getDiskBytes() {
+        return diskBytes;
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Segment segment : segments.values()) {
+            segment.file.close();
+        }
+        for (Segment spare : spares) {
+            spare.file.close();
+        }
+    }
+
+    private void startSegment(long sequence) throws IOException {
+        Segment segment = spares.poll();
+        if (segment == null) {
+            // No segment has sequence 0, so recycling never renames another file to this name.
+            String name = formatName(0, "spare");
+            segment = new Segment(directory.openFile(name), name);
+        }
+        segments.put(sequence, segment);
+        salt = random.nextLong();
+        segment.file.write(0, SegmentFormat.encodeSegmentHeader(sequence, salt), SegmentFormat.SEGMENT_HEADER_BYTES);
+    }
+
+    private void rename(Segment segment, long sequence, String extension) throws IOException {
+        String name = formatName(sequence, extension);
+        directory.renameFile(segment.name, name);
+        segment.name = name;
+        directory.syncNames();
+    }
+
+    private void updateDiskBytes() {
+        diskBytes =
+                segments.values().stream().mapToLong(segment -> segment.size).sum()
+                        + spares.stream().mapToLong(spare -> spare.size).sum();
+    }
+
+    private static String formatName(long sequence, String extension) {
+        return String.format(Locale.ROOT, "%012d.%s", sequence, extension);
+    }
+}

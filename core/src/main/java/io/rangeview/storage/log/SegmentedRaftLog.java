@@ -1,0 +1,449 @@
+package io.rangeview.storage.log;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.DecodingException;
+import io.rangeview.raft.Entry;
+import io.rangeview.storage.CorruptionException;
+import io.rangeview.storage.StorageException;
+import io.rangeview.storage.log.GroupIndex.Span;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link RaftLog} in segment files (see {@link SegmentFormat}).
+ *
+ * <p>Callers add records to the open frame under this object's monitor, which is never held during I/O. The writer, a
+ * thread in production and an event in a simulation, is woken once, then alternates {@link #writeFrame} and
+ * {@link #syncFrame} until the latter returns false. After a failed write or sync the page cache cannot be trusted, so
+ * the log never writes again and fails every callback.
+ */
+public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
+    private final RaftLogOptions options;
+    private final SegmentFiles files;
+    private final Runnable wakeWriter;
+    private final @Nullable LogWriterThread writerThread;
+    private final long syncCountAtStart;
+    private final AtomicLong syncCount = new AtomicLong();
+
+    // Guarded by this.
+    private final LogState state;
+    private final LogBuffer buffer;
+    private boolean isSyncRequested;
+    private boolean isWriterActive;
+    private boolean isClosed;
+
+    // Owned by the writer.
+    private @Nullable Frame writtenFrame;
+    private long writtenFirstSequence;
+    private @Nullable StorageException failure;
+
+    private SegmentedRaftLog(
+            SegmentFiles files, RaftLogOptions options, Runnable wakeWriter, @Nullable LogWriterThread writerThread)
+            throws IOException {
+        this.options = options;
+        this.files = files;
+        this.wakeWriter = wakeWriter;
+        this.writerThread = writerThread;
+        NavigableMap<Long, LogFile> segments = files.openFiles();
+        if (segments.isEmpty()) {
+            state = new LogState();
+            // Segment 0 counts as full, so the first frame starts segment 1.
+            buffer = new LogBuffer(options, state, 0, options.segmentBytes(), 0);
+        } else {
+            LogRecovery recovery = new LogRecovery(segments);
+            state = recovery.getState();
+            syncCount.set(recovery.getSyncCount());
+            buffer = new LogBuffer(
+                    options,
+                    state,
+                    recovery.getLastSequence(),
+                    recovery.getEndOffset(),
+                    recovery.getLastSegmentRecordCount());
+            files.resumeWriting(recovery.getLastSalt());
+            files.writeSeal(recovery.getEndOffset(), syncCount.get() + 1);
+        }
+        syncCountAtStart = syncCount.get();
+    }
+
+    /**
+     * Opens or creates the log in {@code directory} and starts its writer thread.
+     *
+     * @throws CorruptionException if synced records are damaged or a segment is missing
+     */
+    public static SegmentedRaftLog open(Path directory, RaftLogOptions options) {
+        try {
+            LogWriterThread thread = new LogWriterThread(options.maxSyncIntervalNanos());
+            SegmentFiles files = new SegmentFiles(new FileLogDirectory(directory), options, new SplittableRandom());
+            SegmentedRaftLog log = recover(files, options, thread::wake, thread);
+            thread.start(log);
+            return log;
+        } catch (IOException exception) {
+            throw new StorageException("cannot open the log in " + directory + ": " + exception, exception);
+        }
+    }
+
+    /** Opens a log whose writer the caller runs after each call of {@code wakeWriter}, but not inside that call. */
+    public static SegmentedRaftLog open(
+            LogDirectory directory, RaftLogOptions options, RandomGenerator random, Runnable wakeWriter) {
+        try {
+            return recover(new SegmentFiles(directory, options, random), options, wakeWriter, null);
+        } catch (IOException exception) {
+            throw new StorageException("cannot open the log in " + directory + ": " + exception, exception);
+        }
+    }
+
+    private static SegmentedRaftLog recover(
+            SegmentFiles files, RaftLogOptions options, Runnable wakeWriter, @Nullable LogWriterThread thread)
+            throws IOException {
+        try {
+            return new SegmentedRaftLog(files, options, wakeWriter, thread);
+        } catch (IOException | RuntimeException exception) {
+            files.close();
+            throw exception;
+        }
+    }
+
+    @Override
+    public synchronized List<Integer> getGroupIds() {
+        return List.copyOf(state.getGroups().keySet());
+    }
+
+    @Override
+    public synchronized StoredGroup getGroup(int groupId) {
+        GroupIndex group = state.findGroup(groupId);
+        return group == null ? StoredGroup.EMPTY : group.toStoredGroup();
+    }
+
+    @Override
+    public synchronized long getBaseIndex(int groupId) {
+        GroupIndex group = state.findGroup(groupId);
+        return group == null ? 0 : group.getBaseIndex();
+    }
+
+    @Override
+    public synchronized void append(int groupId, List<Entry> entries) {
+        if (entries.isEmpty()) {
+            return;
+        }
+        GroupIndex group = state.findGroup(groupId);
+        long baseIndex = group == null ? 0 : group.getBaseIndex();
+        long lastIndex = group == null ? 0 : group.getLastIndex();
+        long firstIndex = entries.getFirst().index();
+        long endIndex = entries.getLast().index();
+        if (firstIndex <= baseIndex || firstIndex > lastIndex + 1 || endIndex - firstIndex + 1 != entries.size()) {
+            throw new IllegalArgumentException("cannot append " + entries.size() + " entries [" + firstIndex + ", "
+                    + endIndex + "] to group " + groupId + ", which holds (" + baseIndex + ", " + lastIndex + "]");
+        }
+        buffer.addRecord(new LogRecord.Append(groupId, group == null ? 0 : group.getTerm(firstIndex - 1), entries));
+    }
+
+    @Override
+    public synchronized void saveHardState(int groupId, StoredHardState hardState) {
+        buffer.addRecord(new LogRecord.SaveHardState(groupId, hardState));
+    }
+
+    @Override
+    public synchronized void resetToSnapshot(int groupId, long index, long term) {
+        buffer.addRecord(new LogRecord.Reset(groupId, index, term));
+        trimSegments();
+    }
+
+    @Override
+    public synchronized void saveNodeValue(long key, long value) {
+        buffer.addRecord(new LogRecord.SaveNodeValue(key, value));
+    }
+
+    @Override
+    public synchronized void removeNodeValue(long key) {
+        buffer.addRecord(new LogRecord.RemoveNodeValue(key));
+    }
+
+    @Override
+    public synchronized SortedMap<Long, Long> getNodeValues() {
+        return new TreeMap<>(state.getNodeValues());
+    }
+
+    @Override
+    public void requestSync(Executor executor, Runnable callback) {
+        boolean isWakeNeeded;
+        synchronized (this) {
+            if (isClosed) {
+                return;
+            }
+            buffer.getOpenFrame().getWaiters().add(new Frame.Waiter(executor, callback));
+            isWakeNeeded = markSyncRequested();
+        }
+        if (isWakeNeeded) {
+            wakeWriter.run();
+        }
+    }
+
+    @Override
+    public synchronized void release(int groupId, long durableIndex, long replicatedIndex) {
+        GroupIndex group = state.findGroup(groupId);
+        if (group != null) {
+            group.release(durableIndex, replicatedIndex);
+            if (buffer.isTrimBlocker(group)) {
+                trimSegments();
+            }
+        }
+    }
+
+    @Override
+    public synchronized List<Integer> getBlockingGroupIds() {
+        return buffer.findGroupsRequiringMoreThan(options.getTargetSegmentCount());
+    }
+
+    @Override
+    public synchronized long getUnsyncedBytes() {
+        return buffer.getUnsyncedBytes();
+    }
+
+    @Override
+    public long getSyncCount() {
+        return syncCount.get();
+    }
+
+    @Override
+    public long getSyncCountAtStart() {
+        return syncCountAtStart;
+    }
+
+    @Override
+    public long getDiskBytes() {
+        return files.getDiskBytes();
+    }
+
+    @Override
+    public List<Entry> readEntries(int groupId, long firstIndex, long lastIndex, int maxBytes) {
+        List<Span> spans;
+        synchronized (this) {
+            GroupIndex group = state.findGroup(groupId);
+            spans = group == null ? List.of() : group.findSpans(firstIndex, lastIndex, maxBytes);
+        }
+        List<Entry> entries = new ArrayList<>();
+        long payloadBytes = 0;
+        for (Span span : spans) {
+            LogRecord.Append record = readRecord(groupId, span);
+            if (record == null) {
+                return List.of();
+            }
+            for (Entry entry : record.entries()) {
+                boolean isInSpan = entry.index() >= span.firstIndex() && entry.index() <= span.lastIndex();
+                if (isInSpan && (entries.isEmpty() || payloadBytes < maxBytes)) {
+                    entries.add(entry);
+                    payloadBytes += entry.payload().length;
+                }
+            }
+        }
+        return entries;
+    }
+
+    /** The writer's first step: takes the open frame and writes it to its file. */
+    public void writeFrame() {
+        Frame frame;
+        synchronized (this) {
+            isSyncRequested = false;
+            writtenFirstSequence = state.getFirstSequence();
+            frame = buffer.takeFrame();
+            if (buffer.getOpenFrame().isFirstInSegment()) {
+                trimSegments();
+            }
+        }
+        writtenFrame = frame;
+        if (frame.getPayloadBytes() > 0) {
+            runDiskOperation(() -> files.writeFrame(frame, syncCount.get() + 1));
+        }
+    }
+
+    /** The writer's second step: syncs the frame and passes on its callbacks. Returns whether another frame is due. */
+    public boolean syncFrame() {
+        Frame frame = writtenFrame;
+        if (frame == null) {
+            throw new IllegalStateException("syncFrame must follow writeFrame");
+        }
+        writtenFrame = null;
+        boolean hasRecords = frame.getPayloadBytes() > 0;
+        if (hasRecords) {
+            runDiskOperation(() -> {
+                files.syncFrame(frame);
+                syncCount.incrementAndGet();
+            });
+        }
+        notifyWaiters(frame);
+        if (hasRecords) {
+            runDiskOperation(() -> maintainFiles(frame));
+        }
+        synchronized (this) {
+            buffer.finishFrame(frame);
+            isWriterActive = isSyncRequested;
+            return isWriterActive;
+        }
+    }
+
+    /** Finishes the requested syncs and closes the files. Later requests are ignored. */
+    @Override
+    public void close() {
+        synchronized (this) {
+            isClosed = true;
+        }
+        if (writerThread != null) {
+            writerThread.stop();
+        }
+        try {
+            files.close();
+        } catch (IOException exception) {
+            throw new StorageException("cannot close the log: " + exception, exception);
+        }
+    }
+
+    /** Returns the number of entries in the open frame. */
+    synchronized int getPendingEntryCount() {
+        return buffer.getOpenFrame().getEntryCount();
+    }
+
+    private void notifyWaiters(Frame frame) {
+        StorageException cause = failure;
+        for (Frame.Waiter waiter : frame.getWaiters()) {
+            try {
+                waiter.executor().execute(cause == null ? waiter.callback() : () -> throwFailure(cause));
+            } catch (RejectedExecutionException _) {
+                // The shard's loop has shut down, so nothing waits for this callback.
+            }
+        }
+    }
+
+    private static void throwFailure(StorageException cause) {
+        throw cause;
+    }
+
+    private void maintainFiles(Frame frame) throws IOException {
+        files.removeSegmentsBefore(writtenFirstSequence);
+        if (frame.isFirstInSegment()) {
+            relocateStalledGroups();
+        }
+        boolean isIdle;
+        synchronized (this) {
+            isIdle = !isSyncRequested;
+        }
+        if (isIdle) {
+            files.writeSeal(frame.getEndOffset(), syncCount.get() + 1);
+        }
+    }
+
+    /**
+     * Appends again the few required entries of groups that hold the log above its size limit. A group without a
+     * majority can neither commit nor release its last entries, and would otherwise let the other groups fill the disk.
+     */
+    private void relocateStalledGroups() {
+        List<Integer> groupIds;
+        synchronized (this) {
+            groupIds = buffer.findGroupsRequiringMoreThan(options.getMaxSegmentCount());
+        }
+        long remainingBytes = options.segmentBytes() / 2;
+        for (int groupId : groupIds) {
+            remainingBytes -= relocateGroup(groupId, (int) remainingBytes);
+            if (remainingBytes <= 0) {
+                return;
+            }
+        }
+    }
+
+    /** Relocates the group if its required entries fit in about {@code maxBytes}, and returns the bytes appended. */
+    private long relocateGroup(int groupId, int maxBytes) {
+        GroupIndex group;
+        long changeCount;
+        long firstIndex;
+        synchronized (this) {
+            group = Objects.requireNonNull(state.findGroup(groupId));
+            changeCount = group.getChangeCount();
+            firstIndex = group.getReleasedIndex() + 1;
+        }
+        List<Entry> entries = readEntries(groupId, firstIndex, Long.MAX_VALUE, maxBytes);
+        synchronized (this) {
+            boolean isUnchanged = group.getChangeCount() == changeCount && group.getBaseIndex() < firstIndex;
+            if (!isUnchanged || entries.isEmpty() || entries.getLast().index() != group.getLastIndex()) {
+                return 0;
+            }
+            long previousBytes = buffer.getUnsyncedBytes();
+            append(groupId, entries);
+            trimSegments();
+            return buffer.getUnsyncedBytes() - previousBytes;
+        }
+    }
+
+    /** Returns the record that holds {@code span}, or null if its segment has been trimmed since. */
+    private LogRecord.@Nullable Append readRecord(int groupId, Span span) {
+        RecordLocation location = span.location();
+        try {
+            byte[] bytes;
+            synchronized (this) {
+                bytes = buffer.findRecord(location);
+            }
+            if (bytes == null) {
+                bytes = files.readRecord(location);
+            }
+            if (SegmentFormat.readRecord(new ByteReader(bytes)) instanceof LogRecord.Append append
+                    && append.groupId() == groupId
+                    && append.entries().getFirst().index() <= span.firstIndex()
+                    && append.entries().getLast().index() >= span.lastIndex()) {
+                return isTrimmed(location) ? null : append;
+            }
+            throw new DecodingException("expected entry " + span.firstIndex() + " of group " + groupId);
+        } catch (DecodingException | IOException exception) {
+            if (isTrimmed(location)) {
+                return null;
+            }
+            String message = "cannot read the log at " + location + ": " + exception.getMessage();
+            boolean isCorrupt = exception instanceof DecodingException || exception instanceof EOFException;
+            throw isCorrupt ? new CorruptionException(message, exception) : new StorageException(message, exception);
+        }
+    }
+
+    private synchronized boolean isTrimmed(RecordLocation location) {
+        return location.sequence() < state.getFirstSequence();
+    }
+
+    private void trimSegments() {
+        if (buffer.trimSegments() && !isClosed && markSyncRequested()) {
+            wakeWriter.run();
+        }
+    }
+
+    /** Returns whether the caller must wake the writer. */
+    private boolean markSyncRequested() {
+        boolean wasIdle = !isWriterActive;
+        isSyncRequested = true;
+        isWriterActive = true;
+        return wasIdle;
+    }
+
+    private interface DiskOperation {
+        void run() throws IOException;
+    }
+
+    private void runDiskOperation(DiskOperation operation) {
+        if (failure == null) {
+            try {
+                operation.run();
+            } catch (IOException exception) {
+                failure = new StorageException("cannot write the Raft log: " + exception.getMessage(), exception);
+            } catch (StorageException exception) {
+                failure = exception;
+            }
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.rangeview.simulation;
+
+import io.rangeview.storage.DurableFile;
+import org.jspecify.annotations.Nullable;
+
+/** A node's data directory. A new instance is an empty disk with a new node id; {@link #copy} makes an old disk. */
+public final class SimulatedDisk {
+    private final Simulator simulator;
+    private final long nodeId;
+    private final SimulatedStore baseStore;
+    private final SimulatedStore viewStore;
+    private final SimulatedLogDirectory logDirectory;
+    private final DurableFile metadataFile = new MemoryFile();
+    private long maxLatencyNanos = 2_000_000;
+
+    public SimulatedDisk(Simulator simulator) {
+        this(simulator, simulator.drawId());
+    }
+
+    public SimulatedDisk(Simulator simulator, long nodeId) {
+        this(
+                simulator,
+                nodeId,
+                new SimulatedStore(simulator.getRandom().split()),
+                new SimulatedStore(simulator.getRandom().split()),
+                new SimulatedLogDirectory());
+    }
+
+    private SimulatedDisk(
+            Simulator simulator,
+            long nodeId,
+            SimulatedStore baseStore,
+            SimulatedStore viewStore,
+            SimulatedLogDirectory logDirectory) {
+        this.simulator = simulator;
+        this.nodeId = nodeId;
+        this.baseStore = baseStore;
+        this.viewStore = viewStore;
+        this.logDirectory = logDirectory;
+    }
+
+    /** Returns an independent disk with the same node id, holding what a power loss now would leave. */
+    public SimulatedDisk copy() {
+        SimulatedDisk copy =
+                new SimulatedDisk(simulator, nodeId, baseStore.copy(), viewStore.copy(), logDirectory.copy());
+        byte[] metadata = metadataFile.read();
+        if (metadata != null) {
+            copy.metadataFile.write(metadata);
+        }
+        copy.cutPower();
+        return copy;
+    }
+
+    /** Sets the longest time of a log sync or a foreground worker task. The default is 2 ms. */
+    public void setMaxLatencyNanos(long latencyNanos) {
+        maxLatencyNanos = latencyNanos;
+    }
+
+    public long getNodeId() {
+        return nodeId;
+    }
+
+    public SimulatedStore getBaseStore() {
+        return baseStore;
+    }
+
+    public SimulatedStore getViewStore() {
+        return viewStore;
+    }
+
+    public SimulatedLogDirectory getLogDirectory() {
+        return logDirectory;
+    }
+
+    public DurableFile getMetadataFile() {
+        return metadataFile;
+    }
+
+    long drawLatencyNanos() {
+        return simulator.drawDelayNanos(Math.min(20_000, maxLatencyNanos), maxLatencyNanos);
+    }
+
+    void rewindStores() {
+        baseStore.crash();
+        viewStore.crash();
+    }
+
+    void cutPower() {
+        rewindStores();
+        logDirectory.cutPower(simulator.getRandom());
+    }
+
+    private static final class MemoryFile implements DurableFile {
+        private byte @Nullable [] content;
+
+        @Override
+        public byte @Nullable [] read() {
+            return content == null ? null : content.clone();
+        }
+
+        @Override
+        public void write(byte[] newContent) {
+            content = newContent.clone();
+        }
+    }
+}

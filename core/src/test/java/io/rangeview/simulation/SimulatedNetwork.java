@@ -1,0 +1,135 @@
+package io.rangeview.simulation;
+
+import io.rangeview.transport.Channel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The links between simulated processes and their faults. Partitions name addresses, so they outlast restarts. */
+public final class SimulatedNetwork {
+    public static final int PORT = 7000;
+
+    /** Selects messages to drop. */
+    @FunctionalInterface
+    public interface MessageFilter {
+        boolean isDropped(long senderId, long receiverId, Channel channel, byte[] message);
+    }
+
+    private record Link(InetSocketAddress source, InetSocketAddress destination) {}
+
+    private final Simulator simulator;
+    private final Map<InetSocketAddress, SimulatedProcess> processes = new LinkedHashMap<>();
+    private final Set<Link> blockedLinks = new HashSet<>();
+    private MessageFilter filter = (_, _, _, _) -> false;
+    private double lossProbability;
+    private double duplicationProbability;
+    private long maxDelayNanos = 1_000_000;
+    private long messageCount;
+
+    public SimulatedNetwork(Simulator simulator) {
+        this.simulator = simulator;
+    }
+
+    /** Returns a distinct address for each {@code machineIndex}. Nothing binds or connects to it. */
+    public static InetSocketAddress getAddress(int machineIndex) {
+        int host = machineIndex + 1;
+        try {
+            return new InetSocketAddress(
+                    InetAddress.getByAddress(new byte[] {127, 0, (byte) (host >> 8), (byte) host}), PORT);
+        } catch (UnknownHostException exception) {
+            throw new IllegalStateException("four bytes must form an address", exception);
+        }
+    }
+
+    /** Drops what {@code source} sends to {@code destination}. The other direction still works. */
+    public void blockLink(InetSocketAddress source, InetSocketAddress destination) {
+        blockedLinks.add(new Link(source, destination));
+    }
+
+    /** Blocks both directions between every address of {@code side} and every address of {@code otherSide}. */
+    public void partition(Collection<InetSocketAddress> side, Collection<InetSocketAddress> otherSide) {
+        for (InetSocketAddress address : side) {
+            for (InetSocketAddress otherAddress : otherSide) {
+                blockLink(address, otherAddress);
+                blockLink(otherAddress, address);
+            }
+        }
+    }
+
+    /** Blocks both directions between {@code address} and every other live process. */
+    public void isolate(InetSocketAddress address) {
+        partition(Set.of(address), processes.keySet());
+    }
+
+    /** Unblocks all links. Loss, duplication and delay stay. */
+    public void healPartitions() {
+        blockedLinks.clear();
+    }
+
+    public void setLossProbability(double probability) {
+        lossProbability = probability;
+    }
+
+    /** Sets how often a message arrives a second time, up to two seconds later and out of order. */
+    public void setDuplicationProbability(double probability) {
+        duplicationProbability = probability;
+    }
+
+    /** Sets the longest one-way delay. The default is 1 ms. */
+    public void setMaxDelayNanos(long delayNanos) {
+        maxDelayNanos = delayNanos;
+    }
+
+    public void setFilter(MessageFilter filter) {
+        this.filter = filter;
+    }
+
+    /** Returns the number of messages sent between different nodes. */
+    public long getMessageCount() {
+        return messageCount;
+    }
+
+    public Simulator getSimulator() {
+        return simulator;
+    }
+
+    void register(SimulatedProcess process) {
+        if (processes.putIfAbsent(process.getAddress(), process) != null) {
+            throw new IllegalStateException("address " + process.getAddress() + " is in use");
+        }
+    }
+
+    void unregister(SimulatedProcess process) {
+        processes.remove(process.getAddress(), process);
+    }
+
+    @Nullable
+    SimulatedProcess findProcess(InetSocketAddress address) {
+        return processes.get(address);
+    }
+
+    boolean isLinkOpen(SimulatedProcess source, SimulatedProcess destination) {
+        return blockedLinks.isEmpty()
+                || !blockedLinks.contains(new Link(source.getAddress(), destination.getAddress()));
+    }
+
+    /** Counts a message and returns whether it is lost. */
+    boolean drawLoss(long senderId, long receiverId, Channel channel, byte[] message) {
+        messageCount++;
+        return filter.isDropped(senderId, receiverId, channel, message) || simulator.drawBoolean(lossProbability);
+    }
+
+    boolean drawDuplication() {
+        return simulator.drawBoolean(duplicationProbability);
+    }
+
+    long drawDelayNanos() {
+        return simulator.drawDelayNanos(Math.min(20_000, maxDelayNanos), maxDelayNanos);
+    }
+}

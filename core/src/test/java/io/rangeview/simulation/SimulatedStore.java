@@ -1,0 +1,216 @@
+package io.rangeview.simulation;
+
+import io.rangeview.storage.Family;
+import io.rangeview.storage.Store;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.StoreSnapshot;
+import io.rangeview.storage.WriteSet;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** A store in memory. It flushes by itself after random writes, and {@link #crash} rewinds it to the last flush. */
+public final class SimulatedStore implements Store {
+    private final SplittableRandom random;
+    private @Nullable PersistentTree[] trees = new PersistentTree[Family.values().length];
+    private @Nullable PersistentTree[] durableTrees = trees;
+    private double automaticFlushProbability = 0.01;
+    private boolean isNearWriteStall;
+    private long flushCount;
+    private int openHandleCount;
+
+    public SimulatedStore(SplittableRandom random) {
+        this.random = random;
+    }
+
+    @Override
+    public void write(WriteSet writes) {
+        @Nullable PersistentTree[] updated = trees.clone();
+        for (WriteSet.Operation operation : writes.getOperations()) {
+            switch (operation) {
+                case WriteSet.Put(Family family, byte[] key, byte[] value) ->
+                    updated[family.ordinal()] = PersistentTree.put(
+                            updated[family.ordinal()], key.clone(), value.clone(), computePriority(key));
+                case WriteSet.Delete(Family family, byte[] key) ->
+                    updated[family.ordinal()] = PersistentTree.deleteRange(
+                            updated[family.ordinal()], key, Arrays.copyOf(key, key.length + 1));
+                case WriteSet.DeleteRange(Family family, byte[] start, byte[] end) ->
+                    updated[family.ordinal()] = PersistentTree.deleteRange(updated[family.ordinal()], start, end);
+            }
+        }
+        trees = updated;
+        if (random.nextDouble() < automaticFlushProbability) {
+            durableTrees = trees;
+        }
+    }
+
+    @Override
+    public byte @Nullable [] get(Family family, byte[] key) {
+        return findValue(trees[family.ordinal()], key);
+    }
+
+    @Override
+    public StoreIterator openIterator(Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
+        return new TreeIterator(trees[family.ordinal()], start, end, isReversed);
+    }
+
+    @Override
+    public StoreSnapshot openSnapshot() {
+        return new Snapshot(trees);
+    }
+
+    @Override
+    public void flush() {
+        durableTrees = trees;
+        flushCount++;
+    }
+
+    @Override
+    public boolean isNearWriteStall() {
+        return isNearWriteStall;
+    }
+
+    @Override
+    public long getDiskBytes() {
+        return Arrays.stream(durableTrees).mapToLong(PersistentTree::countBytes).sum();
+    }
+
+    /** Discards everything written since the last flush. */
+    public void crash() {
+        trees = durableTrees;
+        openHandleCount = 0;
+    }
+
+    /** Returns an independent store with the same durable and unflushed content. */
+    public SimulatedStore copy() {
+        SimulatedStore copy = new SimulatedStore(random.split());
+        copy.trees = trees;
+        copy.durableTrees = durableTrees;
+        copy.automaticFlushProbability = automaticFlushProbability;
+        return copy;
+    }
+
+    /** Sets the probability that a write is followed by a flush. The default is 0.01. */
+    public void setAutomaticFlushProbability(double probability) {
+        automaticFlushProbability = probability;
+    }
+
+    public void setNearWriteStall(boolean isNearWriteStall) {
+        this.isNearWriteStall = isNearWriteStall;
+    }
+
+    /** Returns the number of calls of {@link #flush}. */
+    public long getFlushCount() {
+        return flushCount;
+    }
+
+    /** Returns the number of snapshots and iterators that are not closed. */
+    public int getOpenHandleCount() {
+        return openHandleCount;
+    }
+
+    private static int computePriority(byte[] key) {
+        long hash = 0;
+        for (byte keyByte : key) {
+            hash = Long.rotateLeft((hash + keyByte + 1) * 0x9E3779B97F4A7C15L, 29);
+        }
+        return (int) ((hash * 0x9E3779B97F4A7C15L) >>> 32);
+    }
+
+    private static byte @Nullable [] findValue(@Nullable PersistentTree tree, byte[] key) {
+        PersistentTree node = PersistentTree.findAbove(tree, key, true);
+        return node != null && Arrays.equals(node.key(), key) ? node.value().clone() : null;
+    }
+
+    private abstract class Handle implements AutoCloseable {
+        private boolean isClosed;
+
+        Handle() {
+            openHandleCount++;
+        }
+
+        @Override
+        public void close() {
+            if (!isClosed) {
+                isClosed = true;
+                openHandleCount--;
+            }
+        }
+
+        void checkOpen() {
+            if (isClosed) {
+                throw new IllegalStateException(getClass().getSimpleName() + " is closed");
+            }
+        }
+    }
+
+    private final class Snapshot extends Handle implements StoreSnapshot {
+        private final @Nullable PersistentTree[] snapshotTrees;
+
+        Snapshot(@Nullable PersistentTree[] snapshotTrees) {
+            this.snapshotTrees = snapshotTrees;
+        }
+
+        @Override
+        public byte @Nullable [] get(Family family, byte[] key) {
+            checkOpen();
+            return findValue(snapshotTrees[family.ordinal()], key);
+        }
+
+        @Override
+        public StoreIterator openIterator(
+                Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
+            checkOpen();
+            return new TreeIterator(snapshotTrees[family.ordinal()], start, end, isReversed);
+        }
+    }
+
+    private final class TreeIterator extends Handle implements StoreIterator {
+        private final @Nullable PersistentTree tree;
+        private final byte[] start;
+        private final byte[] end;
+        private final boolean isReversed;
+        private @Nullable PersistentTree current;
+        private boolean isExhausted;
+
+        TreeIterator(@Nullable PersistentTree tree, byte[] start, byte[] end, boolean isReversed) {
+            this.tree = tree;
+            this.start = start.clone();
+            this.end = end.clone();
+            this.isReversed = isReversed;
+        }
+
+        @Override
+        public boolean next() {
+            checkOpen();
+            if (isExhausted) {
+                return false;
+            }
+            current = isReversed
+                    ? PersistentTree.findBelow(tree, current == null ? end : current.key())
+                    : PersistentTree.findAbove(tree, current == null ? start : current.key(), current == null);
+            isExhausted = current == null
+                    || Arrays.compareUnsigned(current.key(), start) < 0
+                    || Arrays.compareUnsigned(current.key(), end) >= 0;
+            return !isExhausted;
+        }
+
+        @Override
+        public byte[] getKey() {
+            return getCurrent().key().clone();
+        }
+
+        @Override
+        public byte[] getValue() {
+            return getCurrent().value().clone();
+        }
+
+        private PersistentTree getCurrent() {
+            checkOpen();
+            if (current == null || isExhausted) {
+                throw new IllegalStateException("the iterator is not at a record");
+            }
+            return current;
+        }
+    }
+}

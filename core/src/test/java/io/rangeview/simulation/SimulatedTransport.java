@@ -1,0 +1,240 @@
+package io.rangeview.simulation;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.Encodable;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.transport.Channel;
+import io.rangeview.transport.Transport;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * One shard's connections. A connection opens when one end has the other's address and both directions work. It closes
+ * when an end is killed, resets it, or hears nothing for {@link #CLOSE_TIMEOUT_NANOS}.
+ */
+public final class SimulatedTransport implements Transport {
+    private static final long TICK_NANOS = 100_000_000;
+    private static final long REACHABILITY_TIMEOUT_NANOS = 1_000_000_000;
+    private static final long CLOSE_TIMEOUT_NANOS = 5_000_000_000L;
+
+    private record Message(Channel channel, byte[] bytes) {}
+
+    /** This transport's end of a connection. */
+    private final class Endpoint {
+        private Endpoint remote = this;
+        private List<Message> outgoing = new ArrayList<>();
+        private long queuedBytes;
+        private long lastDeliveryNanos;
+        private long lastHeardNanos = simulator.getNowNanos();
+        private boolean isReachable;
+        private boolean isClosed;
+
+        SimulatedTransport getOwner() {
+            return SimulatedTransport.this;
+        }
+    }
+
+    private final SimulatedNetwork network;
+    private final Simulator simulator;
+    private final SimulatedProcess process;
+    private final ShardRuntime shard;
+    private final Map<Channel, MessageHandler> handlers = new EnumMap<>(Channel.class);
+    private final List<PeerListener> listeners = new ArrayList<>();
+    private final Map<Long, Endpoint> endpoints = new TreeMap<>();
+    private List<InetSocketAddress> peerAddresses = List.of();
+
+    SimulatedTransport(SimulatedNetwork network, SimulatedProcess process, ShardRuntime shard) {
+        this.network = network;
+        this.simulator = network.getSimulator();
+        this.process = process;
+        this.shard = shard;
+        shard.loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
+    }
+
+    @Override
+    public void send(long nodeId, Channel channel, Encodable message) {
+        byte[] bytes = message.toBytes();
+        if (bytes.length > MAX_MESSAGE_BYTES) {
+            throw new IllegalArgumentException("message of " + bytes.length + " bytes exceeds MAX_MESSAGE_BYTES");
+        }
+        simulator.addToTrace(Arrays.hashCode(bytes));
+        if (nodeId == shard.nodeId()) {
+            process.schedule(0, () -> dispatch(nodeId, new Message(channel, bytes)));
+            return;
+        }
+        Endpoint endpoint = endpoints.get(nodeId);
+        if (endpoint == null || network.drawLoss(shard.nodeId(), nodeId, channel, bytes)) {
+            return;
+        }
+        if (endpoint.outgoing.isEmpty()) {
+            process.schedule(0, () -> transmit(endpoint));
+        }
+        endpoint.outgoing.add(new Message(channel, bytes));
+        endpoint.queuedBytes += bytes.length;
+    }
+
+    @Override
+    public void setHandler(Channel channel, MessageHandler handler) {
+        handlers.put(channel, handler);
+    }
+
+    @Override
+    public void addPeerListener(PeerListener listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public boolean isReachable(long nodeId) {
+        Endpoint endpoint = endpoints.get(nodeId);
+        return nodeId == shard.nodeId() || (endpoint != null && endpoint.isReachable);
+    }
+
+    @Override
+    public List<Long> getReachablePeers() {
+        return endpoints.keySet().stream().filter(this::isReachable).toList();
+    }
+
+    @Override
+    public long getQueuedBytes(long nodeId) {
+        Endpoint endpoint = endpoints.get(nodeId);
+        return endpoint == null ? 0 : endpoint.queuedBytes;
+    }
+
+    @Override
+    public void setPeerAddresses(List<InetSocketAddress> addresses) {
+        peerAddresses = List.copyOf(addresses);
+        process.schedule(network.drawDelayNanos(), this::openConnections);
+    }
+
+    /** Closes the connection to {@code nodeId}, losing what is in transit. It reopens within about 100 ms. */
+    public void resetConnection(long nodeId) {
+        Endpoint endpoint = endpoints.get(nodeId);
+        if (endpoint != null) {
+            process.schedule(0, () -> close(endpoint));
+        }
+    }
+
+    /** Tells every peer that this process has ended. */
+    void closeConnections() {
+        endpoints.values().forEach(this::sendClose);
+    }
+
+    private void handleTick() {
+        long nowNanos = simulator.getNowNanos();
+        for (Endpoint endpoint : List.copyOf(endpoints.values())) {
+            SimulatedProcess peer = endpoint.remote.getOwner().process;
+            if (peer.isRunning() && !endpoint.remote.isClosed && network.isLinkOpen(peer, process)) {
+                endpoint.lastHeardNanos = nowNanos;
+            }
+            long silenceNanos = nowNanos - endpoint.lastHeardNanos;
+            if (silenceNanos > CLOSE_TIMEOUT_NANOS) {
+                close(endpoint);
+            } else {
+                setReachable(endpoint, silenceNanos < REACHABILITY_TIMEOUT_NANOS);
+            }
+        }
+        openConnections();
+    }
+
+    private void openConnections() {
+        for (InetSocketAddress address : peerAddresses) {
+            SimulatedProcess peer = network.findProcess(address);
+            if (peer == null || peer.getNodeId() == shard.nodeId() || !peer.isRunning()) {
+                continue;
+            }
+            SimulatedTransport other = peer.getTransport(shard.shardIndex());
+            Endpoint existing = endpoints.get(peer.getNodeId());
+            boolean isConnected = existing != null && existing.remote.getOwner() == other && !existing.remote.isClosed;
+            if (!isConnected && network.isLinkOpen(process, peer) && network.isLinkOpen(peer, process)) {
+                Endpoint local = new Endpoint();
+                Endpoint remote = other.new Endpoint();
+                local.remote = remote;
+                remote.remote = local;
+                install(local);
+                other.install(remote);
+            }
+        }
+    }
+
+    private void install(Endpoint endpoint) {
+        Endpoint replaced = endpoints.get(getPeerId(endpoint));
+        if (replaced != null) {
+            close(replaced);
+        }
+        endpoints.put(getPeerId(endpoint), endpoint);
+        setReachable(endpoint, true);
+    }
+
+    private void close(Endpoint endpoint) {
+        if (!endpoint.isClosed) {
+            endpoint.isClosed = true;
+            endpoints.remove(getPeerId(endpoint));
+            sendClose(endpoint);
+            setReachable(endpoint, false);
+        }
+    }
+
+    private void sendClose(Endpoint endpoint) {
+        SimulatedTransport other = endpoint.remote.getOwner();
+        if (network.isLinkOpen(process, other.process)) {
+            other.process.schedule(network.drawDelayNanos(), () -> other.close(endpoint.remote));
+        }
+    }
+
+    private void setReachable(Endpoint endpoint, boolean isReachable) {
+        if (endpoint.isReachable != isReachable) {
+            endpoint.isReachable = isReachable;
+            for (PeerListener listener : List.copyOf(listeners)) {
+                listener.handleReachabilityChange(getPeerId(endpoint), isReachable);
+            }
+        }
+    }
+
+    private void transmit(Endpoint endpoint) {
+        List<Message> messages = endpoint.outgoing;
+        endpoint.outgoing = new ArrayList<>();
+        endpoint.queuedBytes = 0;
+        SimulatedTransport other = endpoint.remote.getOwner();
+        if (endpoint.isClosed || !network.isLinkOpen(process, other.process)) {
+            return;
+        }
+        long nowNanos = simulator.getNowNanos();
+        endpoint.lastDeliveryNanos = Math.max(endpoint.lastDeliveryNanos, nowNanos + network.drawDelayNanos());
+        long delayNanos = endpoint.lastDeliveryNanos - nowNanos;
+        other.process.schedule(delayNanos, () -> other.receive(endpoint.remote, messages));
+        for (Message message : messages) {
+            if (network.drawDuplication()) {
+                List<Message> duplicate =
+                        List.of(new Message(message.channel(), message.bytes().clone()));
+                long extraNanos = simulator.drawDelayNanos(10_000, 2_000_000_000);
+                other.process.schedule(delayNanos + extraNanos, () -> other.receive(endpoint.remote, duplicate));
+            }
+        }
+    }
+
+    private void receive(Endpoint endpoint, List<Message> messages) {
+        if (!endpoint.isClosed) {
+            endpoint.lastHeardNanos = simulator.getNowNanos();
+            setReachable(endpoint, true);
+            messages.forEach(message -> dispatch(getPeerId(endpoint), message));
+        }
+    }
+
+    /** Overwrites the bytes afterwards, as a reused socket buffer would, to expose a handler that keeps them. */
+    private void dispatch(long senderId, Message message) {
+        MessageHandler handler = handlers.get(message.channel());
+        if (handler != null) {
+            handler.handleMessage(senderId, new ByteReader(message.bytes()));
+            Arrays.fill(message.bytes(), (byte) 0xA5);
+        }
+    }
+
+    private static long getPeerId(Endpoint endpoint) {
+        return endpoint.remote.getOwner().shard.nodeId();
+    }
+}
