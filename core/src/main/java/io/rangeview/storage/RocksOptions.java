@@ -1,0 +1,153 @@
+package io.rangeview.storage;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.TablePropertiesCollectorFactory;
+
+/** The tuning of one RocksDB instance, and the owner of its native option objects. See journal/row-layout.md. */
+final class RocksOptions implements AutoCloseable {
+    /** How a store is read. */
+    enum Role {
+        /** Every write first reads its row by key. */
+        BASE,
+        /** Writes are blind and delete often; reads are short key ranges. */
+        VIEW
+    }
+
+    static final int MAX_MEMTABLE_COUNT = 3;
+    static final int LEVEL_0_SLOWDOWN_FILE_COUNT = 28;
+    static final long SOFT_PENDING_COMPACTION_BYTES = 64L << 30;
+
+    private static final long MIB = 1 << 20;
+
+    private final List<AbstractNativeReference> nativeObjects = new ArrayList<>();
+    private final Role role;
+    private final Cache cache;
+    private final long memtableBytes;
+
+    /** {@code memtableBytes} limits the active memtables together. Those being flushed can add as much again. */
+    RocksOptions(Role role, Cache cache, long memtableBytes) {
+        this.role = role;
+        this.cache = cache;
+        this.memtableBytes = memtableBytes;
+    }
+
+    DBOptions createDatabaseOptions(boolean isCreationAllowed) {
+        int jobCount =
+                Math.clamp(Math.min(Runtime.getRuntime().availableProcessors(), memtableBytes / (32 * MIB)), 3, 8);
+        return own(new DBOptions())
+                .setCreateIfMissing(isCreationAllowed)
+                .setCreateMissingColumnFamilies(isCreationAllowed)
+                // Without a WAL, only an atomic flush keeps the families at the same write after a crash.
+                .setAtomicFlush(true)
+                .setDbWriteBufferSize(memtableBytes)
+                .setMaxBackgroundJobs(jobCount)
+                .setMaxFileOpeningThreads(2)
+                .setSkipStatsUpdateOnDbOpen(true)
+                .setEnableWriteThreadAdaptiveYield(false)
+                .setAvoidUnnecessaryBlockingIO(true)
+                .setAllowFAllocate(false)
+                // Gradual writeback keeps a finished table file from delaying the log's next sync.
+                .setBytesPerSync(MIB)
+                .setMaxManifestFileSize(16 * MIB)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setMaxLogFileSize(4 * MIB)
+                .setKeepLogFileNum(3)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0);
+    }
+
+    /** Returns one descriptor per {@link Family}, in order. {@code STATE} is RocksDB's mandatory default family. */
+    List<ColumnFamilyDescriptor> createFamilyDescriptors() {
+        List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
+        for (Family family : Family.values()) {
+            byte[] name = family == Family.STATE
+                    ? RocksDB.DEFAULT_COLUMN_FAMILY
+                    : family.name().toLowerCase(Locale.ROOT).getBytes(StandardCharsets.US_ASCII);
+            descriptors.add(new ColumnFamilyDescriptor(name, createFamilyOptions(family)));
+        }
+        return descriptors;
+    }
+
+    @Override
+    public void close() {
+        nativeObjects.reversed().forEach(AbstractNativeReference::close);
+    }
+
+    private ColumnFamilyOptions createFamilyOptions(Family family) {
+        BlockBasedTableConfig table = new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setCacheIndexAndFilterBlocks(true)
+                .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                .setPinL0FilterAndIndexBlocksInCache(true);
+        // The deletion collector exists only on Options, so the family's options are copied from one.
+        Options options = own(new Options())
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setWriteBufferSize(Math.min(memtableBytes, 256 * MIB))
+                .setArenaBlockSize(256 << 10)
+                .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)
+                .setLevel0SlowdownWritesTrigger(LEVEL_0_SLOWDOWN_FILE_COUNT)
+                .setLevel0StopWritesTrigger(LEVEL_0_SLOWDOWN_FILE_COUNT + 16)
+                .setSoftPendingCompactionBytesLimit(SOFT_PENDING_COMPACTION_BYTES);
+        switch (family) {
+            case ROWS -> tuneRows(options, table);
+            case LARGE_CELLS -> tuneLargeCells(options, table);
+            case CHANGE_LOG -> tuneChangeLog(options, table);
+            case STATE -> options.setLevel0FileNumCompactionTrigger(8);
+        }
+        return own(new ColumnFamilyOptions(options.setTableFormatConfig(table)));
+    }
+
+    private void tuneRows(Options options, BlockBasedTableConfig table) {
+        long rowMemtableBytes = Math.min(memtableBytes, role == Role.BASE ? 128 * MIB : 64 * MIB);
+        options.setWriteBufferSize(rowMemtableBytes).setMaxBytesForLevelBase(4 * rowMemtableBytes);
+        if (role == Role.BASE) {
+            table.setFilterPolicy(own(new BloomFilter(10)));
+            options.setMemtablePrefixBloomSizeRatio(0.01).setMemtableWholeKeyFiltering(true);
+        } else {
+            table.setBlockSize(16 << 10);
+            options.setTablePropertiesCollectorFactory(
+                    List.of(own(TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(1000, 500, 0))));
+        }
+    }
+
+    private void tuneLargeCells(Options options, BlockBasedTableConfig table) {
+        table.setFilterPolicy(own(new BloomFilter(10)));
+        options.setEnableBlobFiles(true)
+                .setMinBlobSize(256)
+                .setBlobCompressionType(CompressionType.NO_COMPRESSION)
+                .setEnableBlobGarbageCollection(true)
+                .setBlobGarbageCollectionAgeCutoff(0.1)
+                // A range deletion frees no blob space until a compaction is forced to visit it.
+                .setBlobGarbageCollectionForceThreshold(0.5)
+                .setLevel0FileNumCompactionTrigger(8)
+                .setMaxBytesForLevelBase(16 * MIB)
+                .setTargetFileSizeBase(8 * MIB);
+    }
+
+    /** Every flush overlaps all prefixes and so rewrites the first level. Keeping that level small makes it cheap. */
+    private static void tuneChangeLog(Options options, BlockBasedTableConfig table) {
+        table.setBlockSize(32 << 10);
+        options.setLevel0FileNumCompactionTrigger(8)
+                .setMaxBytesForLevelBase(32 * MIB)
+                .setTargetFileSizeBase(16 * MIB);
+    }
+
+    private <T extends AbstractNativeReference> T own(T nativeObject) {
+        nativeObjects.add(nativeObject);
+        return nativeObject;
+    }
+}

@@ -1,0 +1,296 @@
+package io.rangeview.storage;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * A {@link Store} on one RocksDB instance. Its directory also holds the file {@code FORMAT}, which is written once the
+ * instance exists. With that file present, missing RocksDB files are corruption and not an empty store.
+ *
+ * <p>Every native call holds {@code usageLock} shared, or the monitor of a handle. {@link #close} takes both, so a
+ * worker that is still active gets a {@link StorageException} and never touches freed memory.
+ */
+final class RocksStore implements Store, AutoCloseable {
+    private static final byte[] FORMAT_VERSION = {1};
+
+    private final Path directory;
+    private final RocksOptions options;
+    private final RocksDB database;
+    private final List<ColumnFamilyHandle> families = new ArrayList<>();
+    private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+    private final ReadOptions readOptions = new ReadOptions();
+    private final StampedLock usageLock = new StampedLock();
+    private final Set<RocksHandle> openHandles = ConcurrentHashMap.newKeySet();
+    private final AtomicLong writeCount = new AtomicLong();
+    private final Object flushMonitor = new Object();
+    private volatile long flushedWriteCount;
+    private volatile boolean isClosed;
+    private volatile boolean isNearWriteStall;
+    private volatile long diskBytes;
+
+    /** Opens or creates the store, and takes over {@code options}. */
+    RocksStore(Path directory, RocksOptions options) {
+        this.directory = directory;
+        this.options = options;
+        try {
+            database = openDatabase();
+        } catch (RuntimeException exception) {
+            closeOptions();
+            throw exception;
+        }
+    }
+
+    @Override
+    public void write(WriteSet writes) {
+        if (writes.isEmpty()) {
+            return;
+        }
+        long stamp = beginUse();
+        List<WriteSet.Operation> operations = writes.getOperations();
+        try (WriteBatch batch = new WriteBatch(Math.toIntExact(writes.getByteCount() + 12L * operations.size() + 12))) {
+            for (WriteSet.Operation operation : operations) {
+                switch (operation) {
+                    case WriteSet.Put put -> batch.put(getHandle(put.family()), put.key(), put.value());
+                    case WriteSet.Delete delete -> batch.delete(getHandle(delete.family()), delete.key());
+                    case WriteSet.DeleteRange range ->
+                        batch.deleteRange(getHandle(range.family()), range.start(), range.end());
+                }
+            }
+            // A reader can see this write before the call returns, and its flush must not be skipped.
+            writeCount.incrementAndGet();
+            database.write(writeOptions, batch);
+            writeCount.incrementAndGet();
+        } catch (RocksDBException exception) {
+            throw RocksErrors.translate(directory, exception);
+        } finally {
+            usageLock.unlockRead(stamp);
+        }
+    }
+
+    @Override
+    public byte @Nullable [] get(Family family, byte[] key) {
+        return use(() -> database.get(getHandle(family), readOptions, key));
+    }
+
+    @Override
+    public StoreIterator openIterator(Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
+        return use(() -> openCursor(family, null, new RocksCursor.Scan(start, end, isReversed, isBulkScan)));
+    }
+
+    @Override
+    public StoreSnapshot openSnapshot() {
+        return use(() -> register(new RocksSnapshot()));
+    }
+
+    @Override
+    public void flush() {
+        long requiredWriteCount = writeCount.get();
+        if (flushedWriteCount >= requiredWriteCount) {
+            return;
+        }
+        synchronized (flushMonitor) {
+            if (flushedWriteCount < requiredWriteCount) {
+                flushedWriteCount = use(this::flushMemtables);
+            }
+        }
+    }
+
+    @Override
+    public boolean isNearWriteStall() {
+        return isNearWriteStall;
+    }
+
+    @Override
+    public long getDiskBytes() {
+        return diskBytes;
+    }
+
+    /** Updates {@link #isNearWriteStall} and {@link #getDiskBytes}. */
+    void refreshStatistics() {
+        isNearWriteStall = use(this::readIsNearWriteStall);
+        diskBytes = use(() -> database.getAggregatedLongProperty("rocksdb.total-sst-files-size")
+                + database.getLongProperty(getHandle(Family.LARGE_CELLS), "rocksdb.total-blob-file-size"));
+    }
+
+    /** Waits for the calls in progress, closes the open snapshots and iterators, and flushes if the disk allows. */
+    @Override
+    public void close() {
+        isClosed = true;
+        long stamp = usageLock.writeLock();
+        try {
+            openHandles.forEach(RocksHandle::close);
+            families.forEach(ColumnFamilyHandle::close);
+            database.close();
+            closeOptions();
+        } finally {
+            usageLock.unlockWrite(stamp);
+        }
+    }
+
+    private RocksDB openDatabase() {
+        try {
+            Directories.createDurably(directory);
+            DurableFile formatFile = new ChecksummedFile(directory.resolve("FORMAT"));
+            byte[] version = formatFile.read();
+            if (version != null && !Arrays.equals(version, FORMAT_VERSION)) {
+                throw new StorageException("the store in " + directory + " has format version "
+                        + Arrays.toString(version) + ", and this program reads " + Arrays.toString(FORMAT_VERSION));
+            }
+            RocksDB opened = RocksDB.open(
+                    options.createDatabaseOptions(version == null),
+                    directory.toString(),
+                    options.createFamilyDescriptors(),
+                    families);
+            if (version == null) {
+                finishCreation(opened, formatFile);
+            }
+            return opened;
+        } catch (RocksDBException exception) {
+            throw RocksErrors.translate(directory, exception);
+        } catch (IOException exception) {
+            throw new StorageException("cannot create " + directory + ": " + exception, exception);
+        }
+    }
+
+    private void finishCreation(RocksDB opened, DurableFile formatFile) {
+        try {
+            if (opened.getLatestSequenceNumber() > 0) {
+                throw new CorruptionException("the store in " + directory + " has data but no FORMAT file");
+            }
+            formatFile.write(FORMAT_VERSION);
+        } catch (StorageException exception) {
+            opened.close();
+            throw exception;
+        }
+    }
+
+    private void closeOptions() {
+        writeOptions.close();
+        readOptions.close();
+        options.close();
+    }
+
+    /** Returns the write count that the flush covers. */
+    private long flushMemtables() throws RocksDBException {
+        long coveredWriteCount = writeCount.get();
+        try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
+            database.flush(flushOptions, families);
+        }
+        return coveredWriteCount;
+    }
+
+    private boolean readIsNearWriteStall() throws RocksDBException {
+        for (ColumnFamilyHandle family : families) {
+            long level0FileCount = Long.parseLong(database.getProperty(family, "rocksdb.num-files-at-level0"));
+            long immutableCount = database.getLongProperty(family, "rocksdb.num-immutable-mem-table");
+            long pendingBytes = database.getLongProperty(family, "rocksdb.estimate-pending-compaction-bytes");
+            if (level0FileCount >= RocksOptions.LEVEL_0_SLOWDOWN_FILE_COUNT - 4
+                    || immutableCount >= RocksOptions.MAX_MEMTABLE_COUNT - 1
+                    || pendingBytes >= RocksOptions.SOFT_PENDING_COMPACTION_BYTES / 4 * 3) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private RocksCursor openCursor(Family family, @Nullable Snapshot snapshot, RocksCursor.Scan scan) {
+        return register(new RocksCursor(database, getHandle(family), snapshot, scan, directory, openHandles));
+    }
+
+    private <T extends RocksHandle> T register(T handle) {
+        openHandles.add(handle);
+        return handle;
+    }
+
+    private ColumnFamilyHandle getHandle(Family family) {
+        return families.get(family.ordinal());
+    }
+
+    private interface NativeCall<T> {
+        T call() throws RocksDBException;
+    }
+
+    private <T> T use(NativeCall<T> call) {
+        long stamp = beginUse();
+        try {
+            return call.call();
+        } catch (RocksDBException exception) {
+            throw RocksErrors.translate(directory, exception);
+        } finally {
+            usageLock.unlockRead(stamp);
+        }
+    }
+
+    private long beginUse() {
+        long stamp = usageLock.readLock();
+        if (isClosed) {
+            usageLock.unlockRead(stamp);
+            throw new StorageException("the store in " + directory + " is closed");
+        }
+        return stamp;
+    }
+
+    private final class RocksSnapshot implements StoreSnapshot, RocksHandle {
+        private final Snapshot snapshot = database.getSnapshot();
+        private @Nullable ReadOptions pointReadOptions;
+        private boolean isReleased;
+
+        @Override
+        public synchronized byte @Nullable [] get(Family family, byte[] key) {
+            checkNotReleased();
+            if (pointReadOptions == null) {
+                pointReadOptions = new ReadOptions().setSnapshot(snapshot);
+            }
+            try {
+                return database.get(getHandle(family), pointReadOptions, key);
+            } catch (RocksDBException exception) {
+                throw RocksErrors.translate(directory, exception);
+            }
+        }
+
+        @Override
+        public StoreIterator openIterator(
+                Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
+            return use(() -> openSnapshotCursor(family, new RocksCursor.Scan(start, end, isReversed, isBulkScan)));
+        }
+
+        @Override
+        public synchronized void close() {
+            if (!isReleased) {
+                isReleased = true;
+                if (pointReadOptions != null) {
+                    pointReadOptions.close();
+                }
+                database.releaseSnapshot(snapshot);
+                openHandles.remove(this);
+            }
+        }
+
+        private synchronized RocksCursor openSnapshotCursor(Family family, RocksCursor.Scan scan) {
+            checkNotReleased();
+            return openCursor(family, snapshot, scan);
+        }
+
+        private void checkNotReleased() {
+            if (isReleased) {
+                throw new StorageException("a snapshot of the store in " + directory + " is closed");
+            }
+        }
+    }
+}
