@@ -37,7 +37,8 @@ final class RocksStore implements Store, AutoCloseable {
     private final ReadOptions readOptions = new ReadOptions();
     private final StampedLock usageLock = new StampedLock();
     private final Set<RocksHandle> openHandles = ConcurrentHashMap.newKeySet();
-    private final AtomicLong writeCount = new AtomicLong();
+    private final AtomicLong startedWriteCount = new AtomicLong();
+    private final AtomicLong finishedWriteCount = new AtomicLong();
     private final Object flushMonitor = new Object();
     private volatile long flushedWriteCount;
     private volatile boolean isClosed;
@@ -72,10 +73,9 @@ final class RocksStore implements Store, AutoCloseable {
                         batch.deleteRange(getHandle(range.family()), range.start(), range.end());
                 }
             }
-            // A reader can see this write before the call returns, and its flush must not be skipped.
-            writeCount.incrementAndGet();
+            startedWriteCount.incrementAndGet();
             database.write(writeOptions, batch);
-            writeCount.incrementAndGet();
+            finishedWriteCount.incrementAndGet();
         } catch (RocksDBException exception) {
             throw RocksErrors.translate(directory, exception);
         } finally {
@@ -100,7 +100,8 @@ final class RocksStore implements Store, AutoCloseable {
 
     @Override
     public void flush() {
-        long requiredWriteCount = writeCount.get();
+        // The caller may have read a write whose call has not returned yet, so started writes count.
+        long requiredWriteCount = startedWriteCount.get();
         if (flushedWriteCount >= requiredWriteCount) {
             return;
         }
@@ -188,7 +189,7 @@ final class RocksStore implements Store, AutoCloseable {
 
     /** Returns the write count that the flush covers. */
     private long flushMemtables() throws RocksDBException {
-        long coveredWriteCount = writeCount.get();
+        long coveredWriteCount = finishedWriteCount.get();
         try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
             database.flush(flushOptions, families);
         }
