@@ -1,0 +1,86 @@
+package io.rangeview.bench;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.CqlSessionBuilder;
+import com.datastax.oss.driver.api.core.DriverException;
+import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
+import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/** Opens driver sessions. Routing, retries and timestamps keep the driver's defaults. */
+final class DriverSessions {
+    private static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(10);
+    private static final int IO_THREADS_PER_SESSION = 2;
+    private static final int MAX_REQUESTS_PER_CONNECTION = 16_384;
+
+    private DriverSessions() {}
+
+    static CqlSession openSession(ConnectionOptions options, String keyspace) {
+        CqlSessionBuilder builder = CqlSession.builder()
+                .addContactPoints(options.contactPoints())
+                .withConfigLoader(createConfiguration(options, keyspace));
+        ConnectionOptions.Credentials credentials = options.credentials();
+        if (credentials != null) {
+            builder.withAuthCredentials(credentials.username(), credentials.password());
+        }
+        if (options.trustedCertificateFile() != null) {
+            builder.withSslContext(createSslContext(options.trustedCertificateFile()));
+        }
+        try {
+            return builder.build();
+        } catch (DriverException exception) {
+            throw new WorkloadException("cannot connect to " + options.contactPoints(), exception);
+        }
+    }
+
+    private static DriverConfigLoader createConfiguration(ConnectionOptions options, String keyspace) {
+        return DriverConfigLoader.programmaticBuilder()
+                .withString(DefaultDriverOption.REQUEST_CONSISTENCY, "LOCAL_QUORUM")
+                .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, options.requestTimeout())
+                .withBoolean(DefaultDriverOption.REQUEST_LOG_WARNINGS, false)
+                .withString(DefaultDriverOption.LOAD_BALANCING_POLICY_CLASS, "DcInferringLoadBalancingPolicy")
+                .withString(DefaultDriverOption.RECONNECTION_POLICY_CLASS, "ConstantReconnectionPolicy")
+                .withDuration(DefaultDriverOption.RECONNECTION_BASE_DELAY, Duration.ofSeconds(1))
+                .withInt(DefaultDriverOption.CONNECTION_MAX_REQUESTS, MAX_REQUESTS_PER_CONNECTION)
+                .withInt(DefaultDriverOption.CONNECTION_MAX_ORPHAN_REQUESTS, MAX_REQUESTS_PER_CONNECTION / 4)
+                .withDuration(DefaultDriverOption.CONTROL_CONNECTION_TIMEOUT, CONTROL_TIMEOUT)
+                .withDuration(DefaultDriverOption.METADATA_SCHEMA_REQUEST_TIMEOUT, CONTROL_TIMEOUT)
+                .withDuration(DefaultDriverOption.METADATA_SCHEMA_WINDOW, Duration.ofMillis(50))
+                .withStringList(DefaultDriverOption.METADATA_SCHEMA_REFRESHED_KEYSPACES, List.of(keyspace))
+                .withInt(DefaultDriverOption.NETTY_IO_SIZE, IO_THREADS_PER_SESSION)
+                .withInt(DefaultDriverOption.NETTY_IO_SHUTDOWN_QUIET_PERIOD, 0)
+                .withInt(DefaultDriverOption.NETTY_ADMIN_SHUTDOWN_QUIET_PERIOD, 0)
+                .withBoolean(DefaultDriverOption.NETTY_DAEMON, true)
+                .withInt(DefaultDriverOption.SESSION_LEAK_THRESHOLD, 0)
+                .build();
+    }
+
+    private static SSLContext createSslContext(Path certificateFile) {
+        try (InputStream input = Files.newInputStream(certificateFile)) {
+            KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+            trustStore.load(null, null);
+            for (Certificate certificate :
+                    CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+                trustStore.setCertificateEntry("certificate" + trustStore.size(), certificate);
+            }
+            TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
+            trustManagers.init(trustStore);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, trustManagers.getTrustManagers(), null);
+            return context;
+        } catch (IOException | GeneralSecurityException exception) {
+            throw new WorkloadException("cannot load certificates from " + certificateFile, exception);
+        }
+    }
+}

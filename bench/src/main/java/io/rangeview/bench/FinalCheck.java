@@ -1,0 +1,52 @@
+package io.rangeview.bench;
+
+import com.datastax.oss.driver.api.core.cql.ResultSet;
+import com.datastax.oss.driver.api.core.cql.Row;
+import java.time.Duration;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the base table and every built view with the record, once, after the traffic has stopped. */
+final class FinalCheck {
+    private final ShipmentClient client;
+    private final ShipmentSchema schema;
+    private final RunState state;
+    private final ViolationCollector violations;
+    private final SortedMap<String, Long> rowCountsByTable = new TreeMap<>();
+
+    FinalCheck(ShipmentClient client, ShipmentSchema schema, RunState state) {
+        this.client = client;
+        this.schema = schema;
+        this.state = state;
+        this.violations = new ViolationCollector(state.getViolations());
+    }
+
+    FinalCheckResult compareTables(long lastWriteNanos) {
+        long startNanos = System.nanoTime();
+        ScanChecker base = checkTable(null);
+        for (ShipmentView view : ShipmentView.values()) {
+            if (state.isViewBuilt(view)) {
+                Retries.sleepFor(CheckedReader.MAX_VIEW_STALENESS.minusNanos(System.nanoTime() - lastWriteNanos));
+                checkTable(view).compareWithBase(base, this::readBaseRow);
+            }
+        }
+        double elapsedSeconds = Duration.ofNanos(System.nanoTime() - startNanos).toMillis() / 1e3;
+        return new FinalCheckResult(elapsedSeconds, rowCountsByTable, violations.getViolations());
+    }
+
+    private ScanChecker checkTable(@Nullable ShipmentView view) {
+        ScanChecker checker = new ScanChecker(state.getRecord(), violations, view);
+        new TableScanner(client, schema, view).scanRows(checker::checkRow);
+        checker.checkAbsentRows();
+        rowCountsByTable.put(ShipmentSchema.getTableName(view), checker.getRowCount());
+        return checker;
+    }
+
+    private @Nullable ObservedRow readBaseRow(int row) {
+        ResultSet result = Retries.callWithRetries(
+                "read a base row", () -> client.getSession().execute(client.bindBaseRowRead(row)));
+        Row baseRow = result.one();
+        return baseRow == null ? null : ObservedRow.fromDriverRow(baseRow);
+    }
+}

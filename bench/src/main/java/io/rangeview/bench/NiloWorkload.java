@@ -1,0 +1,171 @@
+package io.rangeview.bench;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.loadbalancing.NodeDistance;
+import com.datastax.oss.driver.api.core.metadata.Node;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongConsumer;
+
+/** Runs the {@code nilo} workload through the stock Java driver. {@code docs/benchmark.md} defines it. */
+public final class NiloWorkload implements Workload {
+    private static final int MAX_REPLICATION_FACTOR = 3;
+    private static final int CONCURRENT_LOAD_INSERTS = 256;
+    private static final Duration SCHEMA_CHANGE_TIMEOUT = Duration.ofSeconds(30);
+
+    private final int rowCount;
+    private final ShipmentSchema schema;
+    private final RunState state;
+    private final SplittableRandom random;
+    private final List<ShipmentClient> clients = new ArrayList<>();
+    private final List<RowSelector> selectors = new ArrayList<>();
+    private final List<TrafficGenerator> generators = new CopyOnWriteArrayList<>();
+    private boolean isLoaded;
+    private long lastWriteNanos = System.nanoTime();
+
+    private NiloWorkload(WorkloadOptions options) {
+        rowCount = options.rowCount();
+        schema = new ShipmentSchema(options.keyspace(), options.profile());
+        state = new RunState(new WriteRecord(new ShipmentModel(options)));
+        random = new SplittableRandom(options.seed());
+    }
+
+    /** Opens the sessions. The caller closes the result. */
+    public static Workload connect(ConnectionOptions connection, WorkloadOptions options) {
+        NiloWorkload workload = new NiloWorkload(options);
+        try {
+            workload.openSessions(connection);
+        } catch (RuntimeException exception) {
+            workload.close();
+            throw exception;
+        }
+        return workload;
+    }
+
+    private void openSessions(ConnectionOptions connection) {
+        WriteRecord record = state.getRecord();
+        for (int index = 0; index < connection.sessionCount(); index++) {
+            CqlSession session = DriverSessions.openSession(connection, schema.keyspace());
+            clients.add(new ShipmentClient(session, schema, record.getModel()));
+            selectors.add(new RowSelector(record, random.split(), rowCount, index, connection.sessionCount()));
+        }
+    }
+
+    @Override
+    public void createTable() {
+        List<Node> localNodes = clients.getFirst().getSession().getMetadata().getNodes().values().stream()
+                .filter(node -> node.getDistance() == NodeDistance.LOCAL)
+                .toList();
+        String datacenter = Objects.requireNonNull(localNodes.getFirst().getDatacenter());
+        changeSchema(schema.formatDropKeyspace());
+        changeSchema(schema.formatCreateKeyspace(datacenter, Math.min(MAX_REPLICATION_FACTOR, localNodes.size())));
+        changeSchema(schema.formatCreateTable());
+        clients.forEach(ShipmentClient::prepareTableStatements);
+    }
+
+    @Override
+    public void createView(ShipmentView view) {
+        changeSchema(schema.formatCreateView(view));
+        clients.forEach(client -> client.prepareViewStatements(view));
+    }
+
+    private void changeSchema(String cql) {
+        SimpleStatement statement = SimpleStatement.newInstance(cql).setTimeout(SCHEMA_CHANGE_TIMEOUT);
+        Retries.callWithRetries(
+                "run " + cql, () -> clients.getFirst().getSession().execute(statement));
+    }
+
+    @Override
+    public void startReadingBuildingView(ShipmentView view) {
+        state.startReadingView(view);
+    }
+
+    @Override
+    public void markViewBuilt(ShipmentView view) {
+        state.markViewBuilt(view);
+    }
+
+    @Override
+    public void waitUntilViewReadable(ShipmentView view, Duration timeout) {
+        new TableScanner(clients.getFirst(), schema, view).waitUntilReadable(timeout);
+    }
+
+    @Override
+    public void loadRows(LongConsumer progressListener) {
+        if (isLoaded) {
+            throw new IllegalStateException("loadRows was already called");
+        }
+        ParallelTasks.runTasks(CONCURRENT_LOAD_INSERTS, rowCount, this::loadRow, progressListener);
+        isLoaded = true;
+        lastWriteNanos = System.nanoTime();
+    }
+
+    /** Every attempt has the same values, and a lower timestamp than the row's later writes. */
+    private void loadRow(int row) {
+        WriteRecord record = state.getRecord();
+        ShipmentClient client = clients.get(row % clients.size());
+        int version = record.beginWrite(row);
+        Retries.callWithRetries("load the rows", () -> client.getSession().execute(client.bindWrite(row, version)));
+        record.completeWrite(row, WriteOutcome.ACKNOWLEDGED, System.nanoTime());
+        record.releaseRow(row);
+    }
+
+    @Override
+    public void startTraffic(TrafficOptions options) {
+        if (!isLoaded || !generators.isEmpty()) {
+            throw new IllegalStateException("startTraffic needs loaded rows and stopped traffic");
+        }
+        for (int index = 0; index < clients.size(); index++) {
+            generators.add(new TrafficGenerator(
+                    clients.get(index), state, selectors.get(index), random.split(), options, clients.size()));
+        }
+        generators.forEach(TrafficGenerator::start);
+    }
+
+    @Override
+    public void stopTraffic() {
+        if (generators.isEmpty()) {
+            return;
+        }
+        generators.forEach(TrafficGenerator::requestStop);
+        try {
+            for (TrafficGenerator generator : generators) {
+                generator.waitUntilIdle();
+            }
+        } catch (InterruptedException exception) {
+            throw Retries.handleInterrupt();
+        }
+        generators.clear();
+        lastWriteNanos = System.nanoTime();
+        state.throwIfClientFailed();
+    }
+
+    @Override
+    public StatisticsWindow openStatisticsWindow() {
+        return state.getStatistics().openWindow();
+    }
+
+    @Override
+    public Violations getViolations() {
+        return state.getViolations().getViolations();
+    }
+
+    @Override
+    public FinalCheckResult runFinalCheck() {
+        stopTraffic();
+        return new FinalCheck(clients.getFirst(), schema, state).compareTables(lastWriteNanos);
+    }
+
+    @Override
+    public void close() {
+        generators.forEach(TrafficGenerator::requestStop);
+        clients.forEach(client -> client.getSession().forceCloseAsync());
+        clients.forEach(client ->
+                client.getSession().closeFuture().toCompletableFuture().join());
+    }
+}
