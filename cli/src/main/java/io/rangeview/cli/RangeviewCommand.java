@@ -1,19 +1,37 @@
 package io.rangeview.cli;
 
+import io.rangeview.cli.console.FailureMessages;
+import io.rangeview.cli.local.AddressPrefix;
+import io.rangeview.cli.local.CpuList;
+import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
 
 /** The entry point. A usage error exits 2, and any other failure exits 1 with one line on standard error. */
 @Command(
         name = "rangeview",
         description = "A replicated table store whose secondary views stay exact through failures.",
-        synopsisSubcommandLabel = "COMMAND",
-        subcommands = {})
+        scope = ScopeType.INHERIT,
+        sortOptions = false,
+        sortSynopsis = false,
+        subcommands = {
+            ClusterCommand.class,
+            InitCommand.class,
+            NodeCommand.class,
+            StatusCommand.class,
+            RepairCommand.class,
+            RebuildCommand.class,
+            JobsCommand.class,
+            RemoveNodeCommand.class,
+            ShellCommand.class
+        })
 public final class RangeviewCommand {
     @Option(
             names = {"-h", "--help"},
@@ -26,18 +44,33 @@ public final class RangeviewCommand {
     boolean isStackTraceRequested;
 
     public static void main(String[] arguments) {
+        System.getProperties().putIfAbsent("logback.configurationFile", "logback-cli.xml");
         System.exit(createCommandLine().execute(arguments));
     }
 
     static CommandLine createCommandLine() {
         var command = new RangeviewCommand();
         return new CommandLine(command)
+                .registerConverter(AddressPrefix.class, createConverter(AddressPrefix::new))
+                .registerConverter(CpuList.class, createConverter(CpuList::parseList))
+                .registerConverter(QualifiedName.class, createConverter(QualifiedName::parseName))
+                .registerConverter(RangeInterval.class, createConverter(RangeInterval::parseInterval))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(110)
                 .setUsageHelpLongOptionsMaxWidth(30)
                 .setParameterExceptionHandler(RangeviewCommand::handleUsageError)
                 .setExecutionExceptionHandler(command::handleFailure);
+    }
+
+    private static <T> ITypeConverter<T> createConverter(Function<String, T> parser) {
+        return text -> {
+            try {
+                return parser.apply(text);
+            } catch (IllegalArgumentException failure) {
+                throw new TypeConversionException(failure.getMessage());
+            }
+        };
     }
 
     private static int handleUsageError(ParameterException error, String[] arguments) {

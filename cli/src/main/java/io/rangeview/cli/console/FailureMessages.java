@@ -1,4 +1,4 @@
-package io.rangeview.cli;
+package io.rangeview.cli.console;
 
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;

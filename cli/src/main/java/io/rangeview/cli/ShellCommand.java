@@ -1,0 +1,115 @@
+package io.rangeview.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.datastax.oss.driver.api.core.AllNodesFailedException;
+import com.datastax.oss.driver.api.core.CqlSession;
+import io.rangeview.cli.client.CqlSessions;
+import io.rangeview.cli.console.FailureMessages;
+import io.rangeview.cli.shell.CqlShell;
+import io.rangeview.cli.shell.InteractiveConsole;
+import java.io.Console;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "shell",
+        description = {
+            "Run CQL from -f, -e, standard input or an interactive prompt.",
+            "Except at the prompt, the first statement that fails ends the command with exit code 1."
+        })
+final class ShellCommand extends BaseCommand {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+
+    @Option(
+            names = {"-e", "--execute"},
+            paramLabel = "CQL",
+            description = "Statements, run after -f. Repeatable.")
+    List<String> statements = new ArrayList<>();
+
+    @Option(
+            names = {"-f", "--file"},
+            paramLabel = "FILE",
+            description = "A UTF-8 file of statements.")
+    @Nullable
+    Path file;
+
+    @Option(
+            names = {"-k", "--keyspace"},
+            paramLabel = "KS",
+            description = "The keyspace of unqualified names.")
+    @Nullable
+    String keyspace;
+
+    @Mixin
+    ConnectionArguments connection;
+
+    @Override
+    public Integer call() throws IOException {
+        List<String> scripts = readScripts();
+        try (CqlSession session = openSession()) {
+            var shell = new CqlShell(session, getOutput(), getErrorOutput());
+            if (keyspace != null) {
+                shell.executeScript("USE " + keyspace);
+            }
+            if (scripts.isEmpty()) {
+                InteractiveConsole.runLoop(shell, Path.of(System.getProperty("user.home"), ".rangeview_history"));
+            }
+            scripts.forEach(shell::executeScript);
+        }
+        return ExitCode.OK;
+    }
+
+    /** Returns an empty list if the statements come from a terminal. */
+    private List<String> readScripts() throws IOException {
+        List<String> scripts = new ArrayList<>();
+        if (file != null) {
+            try {
+                scripts.add(Files.readString(file).replaceFirst("^\\uFEFF", ""));
+            } catch (CharacterCodingException exception) {
+                throw new CommandException(file + " is not valid UTF-8", exception);
+            }
+        }
+        scripts.addAll(statements);
+        boolean hasTerminal = Optional.ofNullable(System.console())
+                .filter(Console::isTerminal)
+                .isPresent();
+        if (scripts.isEmpty() && !hasTerminal) {
+            scripts.add(new String(System.in.readAllBytes(), UTF_8));
+        }
+        return scripts;
+    }
+
+    private CqlSession openSession() throws IOException {
+        InetSocketAddress address = connection.resolveCqlAddress();
+        try {
+            return CqlSessions.openSession(List.of(address), connection.readCredentials(), REQUEST_TIMEOUT);
+        } catch (AllNodesFailedException failure) {
+            String cause = failure.getAllErrors().values().stream()
+                    .flatMap(List::stream)
+                    .findFirst()
+                    .map(ShellCommand::describeConnectionFailure)
+                    .orElse("no node is available");
+            throw new CommandException(
+                    "cannot connect to " + address.getHostString() + ":" + address.getPort() + ": " + cause, failure);
+        }
+    }
+
+    /** The driver attaches the socket's own error as a suppressed exception. */
+    private static String describeConnectionFailure(Throwable failure) {
+        Throwable[] suppressed = failure.getSuppressed();
+        return FailureMessages.describeFailure(suppressed.length > 0 ? suppressed[0] : failure);
+    }
+}

@@ -1,0 +1,149 @@
+package io.rangeview.cli.client;
+
+import io.rangeview.admin.AdminClient;
+import io.rangeview.admin.AdminException;
+import io.rangeview.admin.ClientCredentials;
+import io.rangeview.admin.ClusterStatus;
+import io.rangeview.admin.ClusterStatus.NodeSummary;
+import io.rangeview.admin.JobStatus;
+import io.rangeview.cli.console.Poller;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls the admin API, and waits for what a call started. Reads go to one node, and fail over to the members that the
+ * latest status listed, so a wait outlasts that node. Not thread-safe.
+ */
+public final class ClusterClient {
+    /** How long a wait without a timeout of its own tolerates that no node answers. */
+    private static final Duration UNREACHABLE_TIMEOUT = Duration.ofMinutes(2);
+
+    private final int adminPort;
+    private final @Nullable ClientCredentials credentials;
+    private final Poller poller;
+    private String currentAddress;
+    private List<String> memberAddresses = List.of();
+    private long lastResponseNanos = System.nanoTime();
+
+    public ClusterClient(
+            String address, int adminPort, @Nullable ClientCredentials credentials, PrintWriter progressOutput) {
+        this.currentAddress = address;
+        this.adminPort = adminPort;
+        this.credentials = credentials;
+        this.poller = new Poller(progressOutput);
+    }
+
+    /** Returns the client of a node that has just answered. Use it for requests that must not be repeated. */
+    public AdminClient connectToLiveNode() {
+        getStatus();
+        return new AdminClient(currentAddress, adminPort, credentials);
+    }
+
+    public ClusterStatus getStatus() {
+        ClusterStatus status = readWithFailover(AdminClient::getStatus);
+        if (!status.nodes().isEmpty()) {
+            memberAddresses = status.nodes().stream()
+                    .sorted(Comparator.comparing(node -> !node.live()))
+                    .map(NodeSummary::address)
+                    .toList();
+        }
+        return status;
+    }
+
+    public JobStatus getJob(long jobId) {
+        return readWithFailover(client -> client.getJob(jobId));
+    }
+
+    public List<JobStatus> listJobs() {
+        return readWithFailover(AdminClient::listJobs);
+    }
+
+    /** Returns the first status for which {@code findPendingReason} is empty. */
+    public ClusterStatus waitForStatus(
+            String condition, Duration timeout, Function<ClusterStatus, Optional<String>> findPendingReason)
+            throws InterruptedException {
+        return waitForValue(condition, timeout, ClusterClient::getStatus, findPendingReason);
+    }
+
+    public ClusterStatus waitUntilHealthy(Duration timeout) throws InterruptedException {
+        return waitForStatus("the cluster is healthy", timeout, ClusterClient::findHealthProblem);
+    }
+
+    /** Returns when the node with {@code nodeId} is no longer a member. */
+    public void waitUntilRemoved(long nodeId, Duration timeout) throws InterruptedException {
+        waitForStatus(
+                "the node is removed",
+                timeout,
+                status -> status.nodes().stream()
+                        .filter(node -> node.id() == nodeId)
+                        .findFirst()
+                        .map(node -> node.address() + " still holds " + node.replicaCount() + " replicas"));
+    }
+
+    /** Returns the job when it is done, failed or cancelled. */
+    public JobStatus waitUntilJobEnds(long jobId, Duration timeout) throws InterruptedException {
+        return waitForValue(
+                "job " + jobId + " ends",
+                timeout,
+                client -> client.getJob(jobId),
+                job -> job.hasEnded() ? Optional.empty() : Optional.of(JobReports.describeProgress(job)));
+    }
+
+    public static Optional<String> findHealthProblem(ClusterStatus status) {
+        if (status.healthy()) {
+            return Optional.empty();
+        }
+        List<String> problems = status.problems();
+        String remainder = problems.size() > 1 ? " (and " + (problems.size() - 1) + " more)" : "";
+        return Optional.of(problems.isEmpty() ? "not healthy" : problems.getFirst() + remainder);
+    }
+
+    private <T> T waitForValue(
+            String condition,
+            Duration timeout,
+            Function<ClusterClient, T> readValue,
+            Function<T, Optional<String>> findPendingReason)
+            throws InterruptedException {
+        var latestValue = new AtomicReference<T>();
+        lastResponseNanos = System.nanoTime();
+        poller.waitUntil(condition, timeout, () -> {
+            try {
+                T value = readValue.apply(this);
+                latestValue.set(value);
+                return findPendingReason.apply(value);
+            } catch (AdminException failure) {
+                boolean isUnreachable = System.nanoTime() - lastResponseNanos > UNREACHABLE_TIMEOUT.toNanos();
+                if (!failure.isTransient() || (isUnreachable && timeout.equals(Poller.NO_TIMEOUT))) {
+                    throw failure;
+                }
+                return Optional.of(String.valueOf(failure.getMessage()));
+            }
+        });
+        return Objects.requireNonNull(latestValue.get());
+    }
+
+    private <T> T readWithFailover(Function<AdminClient, T> request) {
+        List<String> fallbackAddresses = new ArrayList<>(memberAddresses);
+        fallbackAddresses.remove(currentAddress);
+        while (true) {
+            try {
+                T response = request.apply(new AdminClient(currentAddress, adminPort, credentials));
+                lastResponseNanos = System.nanoTime();
+                return response;
+            } catch (AdminException failure) {
+                if (!failure.isTransient() || fallbackAddresses.isEmpty()) {
+                    throw failure;
+                }
+                currentAddress = fallbackAddresses.removeFirst();
+            }
+        }
+    }
+}

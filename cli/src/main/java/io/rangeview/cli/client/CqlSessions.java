@@ -1,0 +1,45 @@
+package io.rangeview.cli.client;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.CqlSessionBuilder;
+import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
+import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
+import com.datastax.oss.driver.api.core.ssl.ProgrammaticSslEngineFactory;
+import io.rangeview.admin.ClientCredentials;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Opens driver sessions for short-lived commands. */
+public final class CqlSessions {
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration MAX_RECONNECTION_DELAY = Duration.ofSeconds(2);
+
+    private CqlSessions() {}
+
+    /** The session loads no schema until asked, so opening it and executing DDL do not wait for a schema refresh. */
+    public static CqlSession openSession(
+            List<InetSocketAddress> contactPoints, @Nullable ClientCredentials credentials, Duration requestTimeout) {
+        DriverConfigLoader configuration = DriverConfigLoader.programmaticBuilder()
+                .withString(DefaultDriverOption.PROTOCOL_VERSION, "V4")
+                .withString(DefaultDriverOption.LOAD_BALANCING_POLICY_CLASS, "DcInferringLoadBalancingPolicy")
+                .withString(DefaultDriverOption.REQUEST_CONSISTENCY, "LOCAL_QUORUM")
+                .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, requestTimeout)
+                .withDuration(DefaultDriverOption.CONNECTION_CONNECT_TIMEOUT, CONNECT_TIMEOUT)
+                .withDuration(DefaultDriverOption.CONNECTION_INIT_QUERY_TIMEOUT, CONNECT_TIMEOUT)
+                .withDuration(DefaultDriverOption.RECONNECTION_MAX_DELAY, MAX_RECONNECTION_DELAY)
+                .withBoolean(DefaultDriverOption.METADATA_SCHEMA_ENABLED, false)
+                .withInt(DefaultDriverOption.NETTY_IO_SIZE, 1)
+                .withInt(DefaultDriverOption.NETTY_IO_SHUTDOWN_QUIET_PERIOD, 0)
+                .withInt(DefaultDriverOption.NETTY_ADMIN_SHUTDOWN_QUIET_PERIOD, 0)
+                .build();
+        CqlSessionBuilder builder =
+                CqlSession.builder().withConfigLoader(configuration).addContactPoints(contactPoints);
+        if (credentials != null) {
+            builder = builder.withSslEngineFactory(new ProgrammaticSslEngineFactory(credentials.sslContext()))
+                    .withAuthCredentials(credentials.userName(), credentials.password());
+        }
+        return builder.build();
+    }
+}

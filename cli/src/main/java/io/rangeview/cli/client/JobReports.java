@@ -1,0 +1,61 @@
+package io.rangeview.cli.client;
+
+import io.rangeview.admin.JobStatus;
+import io.rangeview.cli.console.Quantities;
+import io.rangeview.cli.console.TextTable;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+
+/** Describes jobs for people. */
+public final class JobReports {
+    private JobReports() {}
+
+    public static String describeProgress(JobStatus job) {
+        String summary =
+                "%s %d %s".formatted(formatKind(job), job.id(), job.state().toLowerCase(Locale.ROOT));
+        if (job.failure() != null) {
+            return summary + ": " + job.failure();
+        }
+        if (job.hasEnded()) {
+            Duration elapsed = Duration.ofMillis(job.endTimeMillis() - job.startTimeMillis());
+            return summary + " after " + Quantities.formatSeconds(elapsed);
+        }
+        return summary + ": " + formatUnits(job);
+    }
+
+    public static String describeDrift(JobStatus job) {
+        List<Integer> ranges = job.driftedBaseRanges();
+        return "drifted base ranges: " + ranges.size() + (ranges.isEmpty() ? "" : " " + ranges)
+                + ", drifted segments: " + job.driftedSegments() + ", rebuilt rows: " + job.rebuiltRows()
+                + ", scanned: " + Quantities.formatBytes(job.scannedBytes());
+    }
+
+    public static void printJobs(List<JobStatus> jobs, PrintWriter output) {
+        var table = new TextTable("job", "kind", "view", "ranges", "state", "started", "progress");
+        for (JobStatus job : jobs) {
+            table.addRow(
+                    job.id(),
+                    formatKind(job),
+                    Objects.requireNonNullElse(job.view(), "all"),
+                    job.firstRange() + "-" + job.lastRange(),
+                    job.state(),
+                    Instant.ofEpochMilli(job.startTimeMillis()).truncatedTo(ChronoUnit.SECONDS),
+                    job.hasEnded() ? Objects.requireNonNullElse(job.failure(), "") : formatUnits(job));
+        }
+        table.printTable(output);
+    }
+
+    private static String formatKind(JobStatus job) {
+        return job.kind().toLowerCase(Locale.ROOT) + (job.dryRun() ? " (dry run)" : "");
+    }
+
+    private static String formatUnits(JobStatus job) {
+        String phase = job.phaseCount() > 1 ? "phase " + (job.phase() + 1) + " of " + job.phaseCount() + ", " : "";
+        return phase + job.completedUnitCount() + " of " + job.totalUnitCount() + " units";
+    }
+}

@@ -1,0 +1,54 @@
+package io.rangeview.cli.console;
+
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Prints rows under a header, with each column as wide as its longest value. */
+public final class TextTable {
+    private final List<String> header;
+    private final List<List<String>> rows = new ArrayList<>();
+    private final int[] columnWidths;
+
+    public TextTable(List<String> header) {
+        this.header = List.copyOf(header);
+        this.columnWidths = header.stream().mapToInt(TextTable::measureWidth).toArray();
+    }
+
+    public TextTable(String... header) {
+        this(List.of(header));
+    }
+
+    public void addRow(Object... values) {
+        if (values.length != header.size()) {
+            throw new IllegalArgumentException("expected " + header.size() + " values, got " + values.length);
+        }
+        List<String> row = Arrays.stream(values).map(String::valueOf).toList();
+        for (int index = 0; index < values.length; index++) {
+            columnWidths[index] = Math.max(columnWidths[index], measureWidth(row.get(index)));
+        }
+        rows.add(row);
+    }
+
+    public void printTable(PrintWriter output) {
+        output.println(formatRow(header));
+        List<String> rules = Arrays.stream(columnWidths).mapToObj("-"::repeat).toList();
+        output.println("-" + String.join("-+-", rules) + "-");
+        rows.forEach(row -> output.println(formatRow(row)));
+        output.flush();
+    }
+
+    private String formatRow(List<String> row) {
+        List<String> cells = new ArrayList<>();
+        for (int index = 0; index < row.size(); index++) {
+            String value = row.get(index);
+            cells.add(value + " ".repeat(columnWidths[index] - measureWidth(value)));
+        }
+        return (" " + String.join(" | ", cells)).stripTrailing();
+    }
+
+    private static int measureWidth(String value) {
+        return value.codePointCount(0, value.length());
+    }
+}

@@ -1,0 +1,204 @@
+package io.rangeview.cli.local;
+
+import io.rangeview.cluster.ClusterIdentity;
+import io.rangeview.codec.Json;
+import io.rangeview.server.config.ConfigurationFile;
+import io.rangeview.server.directory.ClusterDirectory;
+import io.rangeview.server.directory.ClusterSettings;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The directory of a local cluster:
+ *
+ * <pre>
+ * local-cluster.json  format version, address prefix, node count and {@link LaunchOptions}
+ * cluster/            the cluster's identity
+ * node1/, node2/, ... see {@link LocalNode}
+ * </pre>
+ *
+ * <p>Every method reads the current files, so several processes may use one cluster.
+ */
+public final class LocalCluster {
+    private static final int FORMAT_VERSION = 1;
+    private static final String DESCRIPTOR_FILE = "local-cluster.json";
+    private static final String CLUSTER_DIRECTORY = "cluster";
+    private static final int RACK_COUNT = 3;
+    private static final int RANGES_PER_NODE = 16;
+
+    private record Descriptor(int formatVersion, String addressPrefix, int nodeCount, LaunchOptions launchOptions) {}
+
+    private final Path directory;
+
+    private LocalCluster(Path directory) throws IOException {
+        this.directory = directory.toRealPath();
+    }
+
+    public static boolean containsCluster(Path directory) {
+        return Files.exists(directory.resolve(DESCRIPTOR_FILE));
+    }
+
+    public static LocalCluster openCluster(Path directory) throws IOException {
+        if (!containsCluster(directory)) {
+            throw new LocalClusterException(directory + " holds no local cluster: " + DESCRIPTOR_FILE + " is missing");
+        }
+        return new LocalCluster(directory);
+    }
+
+    /** Writes the files of a new cluster, and starts no node. */
+    public static LocalCluster createCluster(
+            Path directory, AddressPrefix addressPrefix, ClusterSettings settings, LaunchOptions launchOptions)
+            throws IOException {
+        addressPrefix.checkPortsFree(settings.initialNodeCount());
+        checkNoClusterFiles(Files.createDirectories(directory));
+        var cluster = new LocalCluster(directory);
+        var descriptor =
+                new Descriptor(FORMAT_VERSION, addressPrefix.text(), settings.initialNodeCount(), launchOptions);
+        cluster.getClusterDirectory()
+                .initializeCluster(settings, cluster.createNode(descriptor, 1).getDataDirectory());
+        cluster.writeDescriptor(descriptor);
+        return cluster;
+    }
+
+    /** Returns the power of two that is closest to 16 ranges a node. */
+    public static int computeDefaultRangeCount(int nodeCount) {
+        int targetCount = RANGES_PER_NODE * nodeCount;
+        int lowerCount = Integer.highestOneBit(targetCount);
+        return targetCount - lowerCount <= lowerCount / 2 ? lowerCount : 2 * lowerCount;
+    }
+
+    public ClusterIdentity readIdentity() {
+        return getClusterDirectory().readIdentity();
+    }
+
+    public AddressPrefix readAddressPrefix() throws IOException {
+        return new AddressPrefix(readDescriptor().addressPrefix());
+    }
+
+    public LaunchOptions readLaunchOptions() throws IOException {
+        return readDescriptor().launchOptions();
+    }
+
+    public List<LocalNode> listNodes() throws IOException {
+        Descriptor descriptor = readDescriptor();
+        return IntStream.rangeClosed(1, descriptor.nodeCount())
+                .mapToObj(number -> createNode(descriptor, number))
+                .toList();
+    }
+
+    /** Applies to later starts of every node. */
+    public void writeLaunchOptions(LaunchOptions launchOptions) throws IOException {
+        try (FileChannel _ = lockDirectory()) {
+            Descriptor current = readDescriptor();
+            writeDescriptor(
+                    new Descriptor(FORMAT_VERSION, current.addressPrefix(), current.nodeCount(), launchOptions));
+        }
+    }
+
+    /** Allocates the next node number, and does not start the node. */
+    public LocalNode addNode() throws IOException {
+        try (FileChannel _ = lockDirectory()) {
+            Descriptor current = readDescriptor();
+            if (current.nodeCount() == AddressPrefix.MAX_NODE_NUMBER) {
+                throw new LocalClusterException("a local cluster has at most " + current.nodeCount() + " nodes");
+            }
+            var updated = new Descriptor(
+                    FORMAT_VERSION, current.addressPrefix(), current.nodeCount() + 1, current.launchOptions());
+            writeDescriptor(updated);
+            return createNode(updated, updated.nodeCount());
+        }
+    }
+
+    /** Starts the nodes that are not running, and returns their processes without waiting for them to serve. */
+    Map<LocalNode, Process> startProcesses(List<LocalNode> nodes) throws IOException {
+        try (FileChannel _ = lockDirectory()) {
+            Descriptor descriptor = readDescriptor();
+            LaunchOptions options = descriptor.launchOptions();
+            Map<LocalNode, Process> processes = new LinkedHashMap<>();
+            for (LocalNode node : nodes) {
+                if (node.findProcess().isEmpty()) {
+                    writeNodeConfiguration(descriptor, node);
+                    List<Integer> cpuIndexes = options.cpus().getShare(node.number(), descriptor.nodeCount());
+                    processes.put(node, node.startProcess(options.jvmOptions(), cpuIndexes));
+                }
+            }
+            return processes;
+        }
+    }
+
+    /** Keeps the keys that the user added to the file, unless the launch options set them. */
+    private void writeNodeConfiguration(Descriptor descriptor, LocalNode node) {
+        Path file = node.getConfigurationFile();
+        Map<String, Object> settings =
+                Files.exists(file) ? ConfigurationFile.readSettings(file) : new LinkedHashMap<>();
+        settings.putAll(descriptor.launchOptions().nodeSettings());
+        settings.put("cluster_directory", "../" + CLUSTER_DIRECTORY);
+        settings.put("data_directory", node.getDataDirectory().getFileName().toString());
+        settings.put("address", node.address());
+        settings.putIfAbsent("rack", "rack" + ((node.number() - 1) % RACK_COUNT + 1));
+        settings.put(
+                "seeds",
+                IntStream.rangeClosed(1, descriptor.nodeCount())
+                        .filter(number -> number != node.number())
+                        .mapToObj(new AddressPrefix(descriptor.addressPrefix())::getAddress)
+                        .toList());
+        ConfigurationFile.writeSettings(file, settings);
+    }
+
+    private LocalNode createNode(Descriptor descriptor, int number) {
+        String address = new AddressPrefix(descriptor.addressPrefix()).getAddress(number);
+        return new LocalNode(number, address, directory.resolve("node" + number));
+    }
+
+    private ClusterDirectory getClusterDirectory() {
+        return new ClusterDirectory(directory.resolve(CLUSTER_DIRECTORY));
+    }
+
+    private Descriptor readDescriptor() throws IOException {
+        Path file = directory.resolve(DESCRIPTOR_FILE);
+        Descriptor descriptor = Json.decode(Files.readAllBytes(file), Descriptor.class);
+        if (descriptor.formatVersion() != FORMAT_VERSION) {
+            throw new LocalClusterException(
+                    file + " has format version " + descriptor.formatVersion() + ", expected " + FORMAT_VERSION);
+        }
+        return descriptor;
+    }
+
+    private void writeDescriptor(Descriptor descriptor) throws IOException {
+        Path temporaryFile = directory.resolve(DESCRIPTOR_FILE + ".tmp");
+        Files.deleteIfExists(temporaryFile);
+        Files.write(temporaryFile, Json.encode(descriptor), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+        Files.move(temporaryFile, directory.resolve(DESCRIPTOR_FILE), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Excludes other processes until the returned channel is closed. */
+    private FileChannel lockDirectory() throws IOException {
+        var channel = FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            channel.lock();
+            return channel;
+        } catch (IOException exception) {
+            channel.close();
+            throw exception;
+        }
+    }
+
+    private static void checkNoClusterFiles(Path directory) throws IOException {
+        try (Stream<Path> entries = Files.list(directory)) {
+            entries.filter(entry -> entry.getFileName().toString().matches("node\\d+|" + CLUSTER_DIRECTORY))
+                    .findFirst()
+                    .ifPresent(entry -> {
+                        throw new LocalClusterException("cannot create a cluster, because " + entry + " exists");
+                    });
+        }
+    }
+}

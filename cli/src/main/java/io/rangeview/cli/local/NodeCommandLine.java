@@ -1,0 +1,35 @@
+package io.rangeview.cli.local;
+
+import io.rangeview.server.config.ConfigurationFile;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Builds the {@code java} command that runs a node from the same JDK and the same build as this process. */
+public final class NodeCommandLine {
+    private static final String MAIN_CLASS = "io.rangeview.server.NodeMain";
+
+    private NodeCommandLine() {}
+
+    /** Returns the command. {@code extraJvmOptions} follow those of the memory setting, and so override them. */
+    public static List<String> buildCommand(Path configurationFile, List<String> extraJvmOptions) {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(
+                ConfigurationFile.readConfiguration(configurationFile).memory().getJvmOptions());
+        command.addAll(extraJvmOptions);
+        command.add("-Djava.library.path=" + getAbsolutePaths("java.library.path"));
+        command.addAll(List.of("-cp", getAbsolutePaths("java.class.path"), MAIN_CLASS));
+        command.add(configurationFile.toAbsolutePath().toString());
+        return command;
+    }
+
+    private static String getAbsolutePaths(String propertyName) {
+        return Stream.of(System.getProperty(propertyName).split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+}
