@@ -4,13 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Json;
+import io.rangeview.node.NodeStatus;
+import io.rangeview.transport.Channel;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.HttpRetryException;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +40,11 @@ public final class AdminClient {
 
     public NodeDescription describeNode() {
         return sendRequest("GET", "/v1/node", null, NodeDescription.class);
+    }
+
+    /** Returns this node's replicas and counters. */
+    public NodeStatus getLocalStatus() {
+        return sendRequest("GET", "/v1/node/status", null, NodeStatus.class);
     }
 
     public ClusterStatus getStatus() {
@@ -76,6 +86,34 @@ public final class AdminClient {
         sendRequest("POST", "/v1/nodes/" + address + "/remove", Map.of(), MessageResponse.class);
     }
 
+    /** May lose acknowledged writes: see {@link RangeOverrideRequest}. */
+    public void overrideRange(int range, String survivorAddress) {
+        RangeOverrideRequest request = new RangeOverrideRequest(survivorAddress);
+        sendRequest("POST", "/v1/ranges/" + range + "/override", request, MessageResponse.class);
+    }
+
+    /** Makes this node apply the next {@code writeCount} writes without effect. Needs {@code fault_injection}. */
+    public void skipWrites(int writeCount) {
+        sendRequest("POST", "/v1/faults/skip-writes", new FaultRequest.SkipWrites(writeCount), MessageResponse.class);
+    }
+
+    /** Makes this node discard its next {@code messageCount} messages. Needs {@code fault_injection}. */
+    public void dropMessages(Channel channel, int messageCount) {
+        FaultRequest request = new FaultRequest.DropMessages(channel, messageCount);
+        sendRequest("POST", "/v1/faults/drop-messages", request, MessageResponse.class);
+    }
+
+    /** Slows the rebuild tasks that this node serves. Needs {@code fault_injection}. */
+    public void setCopyChunkDelay(Duration delay) {
+        FaultRequest request = new FaultRequest.DelayCopyChunks(delay.toMillis());
+        sendRequest("POST", "/v1/faults/delay-copy-chunks", request, MessageResponse.class);
+    }
+
+    /** Writes this node's memtables to data files, and waits. Needs {@code fault_injection}. */
+    public void flushStores() {
+        sendRequest("POST", "/v1/faults/flush", Map.of(), MessageResponse.class);
+    }
+
     /** Replaces the injected partition of this node. Needs {@code fault_injection}. */
     public void setBlockedPeers(BlockedPeers blockedPeers) {
         sendRequest("POST", "/v1/faults/blocked-peers", blockedPeers, MessageResponse.class);
@@ -94,6 +132,9 @@ public final class AdminClient {
             try (InputStream input = connection.getInputStream()) {
                 return Json.decode(input.readAllBytes(), responseType);
             }
+        } catch (HttpRetryException exception) {
+            // In streaming mode, HttpURLConnection reports status 401 this way and discards the body.
+            throw new AdminException(exception.responseCode(), host + ":" + port + " refused the credentials");
         } catch (IOException | URISyntaxException | DecodingException exception) {
             throw new AdminException(
                     "no valid response from the admin API at " + host + ":" + port + ": " + exception.getMessage(),
@@ -102,7 +143,9 @@ public final class AdminClient {
     }
 
     private HttpURLConnection openConnection(String method, String path) throws IOException, URISyntaxException {
-        URI uri = new URI(credentials == null ? "http" : "https", null, host, port, path, null, null);
+        // The server refuses DNS names in the Host header, and its certificate names its IP address.
+        String address = InetAddress.getByName(host).getHostAddress();
+        URI uri = new URI(credentials == null ? "http" : "https", null, address, port, path, null, null);
         HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
         connection.setRequestMethod(method);
         connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);

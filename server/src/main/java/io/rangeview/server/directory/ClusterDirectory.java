@@ -1,17 +1,21 @@
 package io.rangeview.server.directory;
 
+import io.rangeview.admin.ClientCredentials;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Json;
 import io.rangeview.server.config.ConfigurationException;
+import io.rangeview.server.security.NodeSecurity;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.util.UUID;
 
 /**
  * The files that {@code init} creates and the operator copies to every node. {@code cluster.json} holds a format version
- * and the {@link ClusterIdentity}.
+ * and the {@link ClusterIdentity}; {@link CredentialFiles} describes the rest.
  */
 public final class ClusterDirectory {
     private static final int FORMAT_VERSION = 1;
@@ -50,11 +54,12 @@ public final class ClusterDirectory {
                 throw new ConfigurationException("data directory " + founderDataDirectory + " already holds a node");
             }
             DurableFiles.createDirectory(path);
+            new CredentialFiles(path).generateFiles(identity.clusterId());
             dataDirectory.createIdentity(identity.clusterId(), true);
             DurableFiles.writeFile(
                     path.resolve(IDENTITY_FILE), Json.encode(new IdentityFile(FORMAT_VERSION, identity)));
             return identity;
-        } catch (IOException exception) {
+        } catch (IOException | GeneralSecurityException exception) {
             throw new ConfigurationException("cannot write cluster directory " + path + ": " + exception, exception);
         }
     }
@@ -75,5 +80,27 @@ public final class ClusterDirectory {
         } catch (IOException | DecodingException exception) {
             throw new ConfigurationException("cannot read " + file + ": " + exception.getMessage(), exception);
         }
+    }
+
+    /** Returns the superuser's login, for the admin API and CQL. It does not need the authority's key. */
+    public ClientCredentials readClientCredentials() {
+        try {
+            return new CredentialFiles(path).readClientCredentials();
+        } catch (IOException | GeneralSecurityException exception) {
+            throw createCredentialFailure(exception);
+        }
+    }
+
+    /** Issues a certificate for the node at {@code address}. */
+    public NodeSecurity createNodeSecurity(InetAddress address) {
+        try {
+            return new CredentialFiles(path).createNodeSecurity(address);
+        } catch (IOException | GeneralSecurityException exception) {
+            throw createCredentialFailure(exception);
+        }
+    }
+
+    private ConfigurationException createCredentialFailure(Exception cause) {
+        return new ConfigurationException("cannot use the credentials in " + path + ": " + cause, cause);
     }
 }

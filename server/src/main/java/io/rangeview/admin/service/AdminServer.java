@@ -1,0 +1,146 @@
+package io.rangeview.admin.service;
+
+import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
+import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.rangeview.admin.AdminException;
+import io.rangeview.admin.MessageResponse;
+import io.rangeview.codec.Json;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.regex.Matcher;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The HTTP JSON admin API of one node. Each request blocks a virtual thread, never an event loop. */
+public final class AdminServer implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(AdminServer.class);
+    private static final int MAX_BODY_BYTES = 64 << 10;
+    private static final int DEFAULT_BACKLOG = 0;
+
+    /** TLS, and a login as the superuser or as a role with {@code ADMIN} on all keyspaces. */
+    public record Security(SSLContext sslContext, String superuserName, String superuserPassword) {
+        @Override
+        public String toString() {
+            return "Security[superuserName=" + superuserName + "]";
+        }
+    }
+
+    private final HttpServer server;
+    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final RequestGuard guard;
+    private final List<Route> routes = new ArrayList<>();
+
+    /** Binds {@code address} and starts to serve. With a null {@code security}, it uses plain HTTP and no login. */
+    public AdminServer(
+            InetSocketAddress address,
+            AdministeredNode node,
+            @Nullable Security security,
+            boolean isFaultInjectionEnabled)
+            throws IOException {
+        AdminRoutes adminRoutes = new AdminRoutes(node);
+        routes.addAll(adminRoutes.createOperatorRoutes());
+        if (isFaultInjectionEnabled) {
+            routes.addAll(adminRoutes.createFaultRoutes());
+        }
+        guard = new RequestGuard(security, node.getMetadataService());
+        server = createServer(address, security);
+        server.setExecutor(executor);
+        server.createContext("/", this::handleExchange);
+        server.start();
+    }
+
+    /** Sets the limits of the JDK's HTTP server, which has none by default and reads them from system properties. */
+    public static void configureProcessLimits() {
+        System.setProperty("jdk.httpserver.maxConnections", "256");
+        System.setProperty("sun.net.httpserver.maxReqTime", "30");
+        System.setProperty("sun.net.httpserver.maxRspTime", "60");
+        System.setProperty("sun.net.httpserver.maxReqHeaderSize", "16384");
+        System.setProperty("sun.net.httpserver.nodelay", "true");
+    }
+
+    public InetSocketAddress getAddress() {
+        return server.getAddress();
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+        executor.shutdownNow();
+    }
+
+    private static HttpServer createServer(InetSocketAddress address, @Nullable Security security) throws IOException {
+        if (security == null) {
+            return HttpServer.create(address, DEFAULT_BACKLOG);
+        }
+        HttpsServer httpsServer = HttpsServer.create(address, DEFAULT_BACKLOG);
+        httpsServer.setHttpsConfigurator(new HttpsConfigurator(security.sslContext()));
+        return httpsServer;
+    }
+
+    private void handleExchange(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            try {
+                guard.checkRequest(exchange.getRequestMethod(), exchange.getRequestHeaders());
+                sendResponse(exchange, HTTP_OK, routeRequest(exchange));
+            } catch (AdminException exception) {
+                String message = String.valueOf(exception.getMessage());
+                sendResponse(exchange, exception.getStatusCode(), new MessageResponse(message));
+            } catch (RuntimeException exception) {
+                LOGGER.error(
+                        "The admin request {} failed", exchange.getRequestURI().getRawPath(), exception);
+                sendResponse(exchange, HTTP_INTERNAL_ERROR, new MessageResponse(exception.toString()));
+            }
+        }
+    }
+
+    private Object routeRequest(HttpExchange exchange) throws IOException {
+        String method = exchange.getRequestMethod();
+        String path = String.valueOf(exchange.getRequestURI().getPath());
+        for (Route route : routes) {
+            Matcher matcher = route.pathPattern().matcher(path);
+            if (route.method().equals(method) && matcher.matches()) {
+                if (method.equals("POST")) {
+                    String clientAddress = exchange.getRemoteAddress().getHostString();
+                    LOGGER.info(
+                            "Admin request {} from {}", exchange.getRequestURI().getRawPath(), clientAddress);
+                }
+                return route.handler().apply(new Route.Request(matcher, readBody(exchange)));
+            }
+        }
+        String hint = path.startsWith("/v1/faults/") ? "; fault endpoints need 'fault_injection: true'" : "";
+        throw new AdminException(HTTP_NOT_FOUND, "no endpoint " + method + " " + path + hint);
+    }
+
+    private static byte[] readBody(HttpExchange exchange) throws IOException {
+        byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
+        if (body.length > MAX_BODY_BYTES) {
+            throw new AdminException(HTTP_ENTITY_TOO_LARGE, "the request body exceeds " + MAX_BODY_BYTES + " bytes");
+        }
+        return body;
+    }
+
+    private static void sendResponse(HttpExchange exchange, int statusCode, Object value) throws IOException {
+        byte[] body = Json.encode(value);
+        exchange.getResponseHeaders().set("Content-Type", "application/json");
+        exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+        if (statusCode == HTTP_UNAUTHORIZED) {
+            exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"rangeview\"");
+        }
+        exchange.sendResponseHeaders(statusCode, body.length);
+        exchange.getResponseBody().write(body);
+    }
+}

@@ -1,0 +1,27 @@
+package io.rangeview.admin.service;
+
+import io.rangeview.admin.NodeDescription;
+import io.rangeview.cluster.MetadataService;
+import io.rangeview.node.NodeStatus;
+import io.rangeview.table.FaultInjector;
+import io.rangeview.transport.netty.TrafficFilter;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** What the admin API needs from the node that it runs on. Thread-safe. */
+public interface AdministeredNode {
+    NodeDescription describeNode();
+
+    MetadataService getMetadataService();
+
+    CompletableFuture<NodeStatus> getLocalStatus();
+
+    /** Returns the status of each node that answers in time, this one included, by node id. */
+    CompletableFuture<Map<Long, NodeStatus>> collectStatuses();
+
+    FaultInjector getFaultInjector();
+
+    CompletableFuture<Void> setTrafficFilter(TrafficFilter filter);
+
+    CompletableFuture<Void> flushStores();
+}

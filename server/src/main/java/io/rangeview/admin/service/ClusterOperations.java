@@ -1,0 +1,80 @@
+package io.rangeview.admin.service;
+
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+
+import io.rangeview.admin.AdminException;
+import io.rangeview.admin.ClusterStatus;
+import io.rangeview.admin.MessageResponse;
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.node.NodeStatus;
+import io.rangeview.runtime.ShardRuntime;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster's status, and changes to its nodes and ranges. Every method blocks. */
+final class ClusterOperations {
+    private final AdministeredNode node;
+    private final MetadataAccess metadataAccess;
+
+    ClusterOperations(AdministeredNode node, MetadataAccess metadataAccess) {
+        this.node = node;
+        this.metadataAccess = metadataAccess;
+    }
+
+    ClusterStatus getStatus() {
+        ClusterMetadata metadata = metadataAccess.readLatestOrLocal();
+        Map<Long, NodeStatus> statuses = MetadataAccess.awaitResult(node.collectStatuses(), "the node is stalled");
+        return ClusterStatusBuilder.buildStatus(metadata, statuses, ShardRuntime.NO_NODE);
+    }
+
+    MessageResponse removeNode(String address) {
+        Member member = findNewestMember(metadataAccess.readLatest(), address);
+        metadataAccess.submitCommand(new MetadataCommand.RemoveNode(member.getId()));
+        return new MessageResponse("node " + address + " (id " + member.getId() + ") is leaving");
+    }
+
+    MessageResponse overrideRange(long range, @Nullable String survivorAddress) {
+        ClusterMetadata metadata = metadataAccess.readLatest();
+        if (range >= metadata.ranges().size()) {
+            throw new AdminException(
+                    HTTP_NOT_FOUND,
+                    "range " + range + " must be below " + metadata.ranges().size());
+        }
+        long survivorId = findNewestMember(metadata, survivorAddress).getId();
+        int epoch = metadata.ranges().get((int) range).epoch();
+        metadataAccess.submitCommand(new MetadataCommand.OverrideRange((int) range, epoch, survivorId));
+        return new MessageResponse(
+                "range " + range + " continues from " + survivorAddress + " in epoch " + (epoch + 1));
+    }
+
+    /** Parses an IP address literal. It never queries DNS. */
+    static InetAddress parseAddress(@Nullable String text) {
+        try {
+            return InetAddress.ofLiteral(String.valueOf(text));
+        } catch (IllegalArgumentException _) {
+            throw new AdminException(HTTP_BAD_REQUEST, "expected an IP address, got '" + text + "'");
+        }
+    }
+
+    /** A member whose disk was replaced shares its address with the newer member until its share has moved. */
+    private static Member findNewestMember(ClusterMetadata metadata, @Nullable String addressText) {
+        InetAddress address = parseAddress(addressText);
+        List<Member> matches = metadata.members().stream()
+                .filter(member -> parseAddress(member.info().address()).equals(address))
+                .toList();
+        if (matches.isEmpty()) {
+            throw new AdminException(HTTP_NOT_FOUND, "no node of the cluster has the address " + addressText);
+        }
+        if (matches.stream()
+                .anyMatch(member ->
+                        !member.info().hasSameEndpoint(matches.getLast().info()))) {
+            throw new AdminException(HTTP_BAD_REQUEST, "several nodes have the address " + addressText);
+        }
+        return matches.getLast();
+    }
+}

@@ -1,0 +1,218 @@
+package io.rangeview.admin.service;
+
+import io.rangeview.admin.ClusterStatus;
+import io.rangeview.admin.ClusterStatus.NodeSummary;
+import io.rangeview.admin.ClusterStatus.RangeSummary;
+import io.rangeview.admin.ClusterStatus.ViewSummary;
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.NodeInfo;
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.node.NodeStatus;
+import io.rangeview.schema.Table;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares what the metadata assigns with what the nodes report. Only a report counts as evidence: a replica that a
+ * live node does not mention is missing.
+ */
+final class ClusterStatusBuilder {
+    private static final int MAX_LISTED_RANGES = 8;
+
+    private record ReplicaKey(long nodeId, int range) {}
+
+    private final ClusterMetadata metadata;
+    private final Map<Long, NodeStatus> statuses;
+    private final long metadataLeaderId;
+    private final Map<ReplicaKey, NodeStatus.Replica> reportedReplicas = new HashMap<>();
+    private final List<String> problems = new ArrayList<>();
+
+    private ClusterStatusBuilder(ClusterMetadata metadata, Map<Long, NodeStatus> statuses, long metadataLeaderId) {
+        this.metadata = metadata;
+        this.statuses = statuses;
+        this.metadataLeaderId = metadataLeaderId;
+        statuses.forEach((nodeId, status) -> status.replicas()
+                .forEach(replica -> reportedReplicas.put(new ReplicaKey(nodeId, replica.range()), replica)));
+    }
+
+    /** Builds the cluster's status from {@code statuses}, which holds the live nodes by id. */
+    static ClusterStatus buildStatus(ClusterMetadata metadata, Map<Long, NodeStatus> statuses, long metadataLeaderId) {
+        return new ClusterStatusBuilder(metadata, statuses, metadataLeaderId).assembleStatus();
+    }
+
+    private ClusterStatus assembleStatus() {
+        checkFormation();
+        List<NodeSummary> nodes =
+                metadata.members().stream().map(this::summarizeNode).toList();
+        checkNodes(nodes);
+        List<RangeSummary> ranges = IntStream.range(0, metadata.ranges().size())
+                .mapToObj(this::summarizeRange)
+                .toList();
+        checkRanges(ranges);
+        List<ViewSummary> views =
+                metadata.schema().getViews().stream().map(this::summarizeView).toList();
+        checkViews(views);
+        return new ClusterStatus(
+                problems.isEmpty(),
+                List.copyOf(problems),
+                metadata.identity().clusterName(),
+                metadata.identity().clusterId().toString(),
+                metadata.version(),
+                nodes,
+                ranges,
+                views,
+                JobOperations.describeJobs(metadata));
+    }
+
+    private NodeSummary summarizeNode(Member member) {
+        NodeInfo info = member.info();
+        NodeStatus status = statuses.get(info.id());
+        long replicaCount = metadata.ranges().stream()
+                .filter(placement -> placement.replicas().contains(info.id()))
+                .count();
+        long leaderCount = IntStream.range(0, metadata.ranges().size())
+                .filter(range -> isLeader(info.id(), range))
+                .count();
+        return new NodeSummary(
+                info.id(),
+                info.address(),
+                info.rack(),
+                info.machine(),
+                member.state().name(),
+                status != null,
+                status != null && info.id() == metadataLeaderId,
+                (int) replicaCount,
+                (int) leaderCount,
+                status == null ? 0 : status.diskBytes());
+    }
+
+    private RangeSummary summarizeRange(int range) {
+        RangePlacement placement = metadata.ranges().get(range);
+        int readyReplicaCount = 0;
+        String leader = "";
+        for (long nodeId : placement.replicas()) {
+            NodeStatus.Replica replica = reportedReplicas.get(new ReplicaKey(nodeId, range));
+            if (replica != null && replica.isServing()) {
+                readyReplicaCount++;
+            }
+            if (isLeader(nodeId, range)) {
+                leader = getAddress(nodeId);
+            }
+        }
+        return new RangeSummary(
+                range,
+                placement.replicas().stream().map(this::getAddress).toList(),
+                readyReplicaCount,
+                leader,
+                placement.move() == null ? "" : getAddress(placement.move().targetId()));
+    }
+
+    private ViewSummary summarizeView(Table view) {
+        Set<ReplicaKey> freshReplicas = new HashSet<>();
+        Set<Long> completeNodeIds = new HashSet<>();
+        long maxLagMillis = 0;
+        for (Member member : metadata.members()) {
+            NodeStatus.View report = findViewReport(member.getId(), view.id());
+            if (report != null) {
+                report.readableRanges().forEach(range -> freshReplicas.add(new ReplicaKey(member.getId(), range)));
+                maxLagMillis = Math.max(maxLagMillis, report.oldestProofAgeMillis());
+                if (report.finishedTaskCount() == report.taskCount()) {
+                    completeNodeIds.add(member.getId());
+                }
+            }
+        }
+        int replicaCount = 0;
+        int completeCount = 0;
+        int freshCount = 0;
+        for (int range = 0; range < metadata.ranges().size(); range++) {
+            for (long nodeId : metadata.ranges().get(range).replicas()) {
+                boolean isFresh = freshReplicas.contains(new ReplicaKey(nodeId, range));
+                replicaCount++;
+                freshCount += isFresh ? 1 : 0;
+                completeCount += isFresh || completeNodeIds.contains(nodeId) ? 1 : 0;
+            }
+        }
+        return new ViewSummary(view.getQualifiedName(), replicaCount, completeCount, freshCount, maxLagMillis);
+    }
+
+    private void checkFormation() {
+        if (metadata.members().isEmpty()) {
+            problems.add("this node has not joined the cluster");
+        } else if (metadata.ranges().isEmpty()) {
+            problems.add(metadata.members().size() + " of the initial "
+                    + metadata.identity().initialNodeCount() + " nodes have joined");
+        }
+    }
+
+    private void checkNodes(List<NodeSummary> nodes) {
+        for (NodeSummary node : nodes) {
+            if (!node.live() && node.replicaCount() > 0) {
+                problems.add("node " + node.address() + " (id " + node.id() + ") is down and holds "
+                        + node.replicaCount() + " replicas");
+            }
+        }
+    }
+
+    private void checkRanges(List<RangeSummary> ranges) {
+        long activeCount = metadata.members().stream().filter(Member::isActive).count();
+        long expectedReplicaCount = Math.min(RangePlacement.REPLICA_COUNT, activeCount);
+        addRangeProblem(
+                "lack a serving replica",
+                ranges.stream()
+                        .filter(range -> range.readyReplicaCount()
+                                < Math.max(
+                                        expectedReplicaCount, range.replicas().size()))
+                        .toList());
+        addRangeProblem(
+                "have no leader",
+                ranges.stream().filter(range -> range.leader().isEmpty()).toList());
+    }
+
+    private void checkViews(List<ViewSummary> views) {
+        for (ViewSummary view : views) {
+            if (view.freshReplicaCount() < view.replicaCount()) {
+                problems.add("view " + view.name() + " has " + view.freshReplicaCount() + " of " + view.replicaCount()
+                        + " replicas complete and fresh");
+            }
+        }
+    }
+
+    private void addRangeProblem(String predicate, List<RangeSummary> ranges) {
+        if (!ranges.isEmpty()) {
+            String indexes = ranges.stream()
+                    .limit(MAX_LISTED_RANGES)
+                    .map(range -> Integer.toString(range.range()))
+                    .collect(Collectors.joining(", ", "", ranges.size() > MAX_LISTED_RANGES ? ", ..." : ""));
+            problems.add(ranges.size() + " of " + metadata.ranges().size() + " ranges " + predicate + ": " + indexes);
+        }
+    }
+
+    private boolean isLeader(long nodeId, int range) {
+        NodeStatus.Replica replica = reportedReplicas.get(new ReplicaKey(nodeId, range));
+        return replica != null && replica.leaderId() == nodeId;
+    }
+
+    private NodeStatus.@Nullable View findViewReport(long nodeId, int viewId) {
+        NodeStatus status = statuses.get(nodeId);
+        if (status == null) {
+            return null;
+        }
+        return status.views().stream()
+                .filter(view -> view.viewId() == viewId)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private String getAddress(long nodeId) {
+        Member member = metadata.findMember(nodeId);
+        return member == null ? "node " + nodeId : member.info().address();
+    }
+}

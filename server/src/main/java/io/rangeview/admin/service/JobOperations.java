@@ -1,0 +1,123 @@
+package io.rangeview.admin.service;
+
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+
+import io.rangeview.admin.AdminException;
+import io.rangeview.admin.JobRequest;
+import io.rangeview.admin.JobStatus;
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.Job;
+import io.rangeview.cluster.JobKind;
+import io.rangeview.cluster.JobProgress;
+import io.rangeview.cluster.JobSpecification;
+import io.rangeview.cluster.JobState;
+import io.rangeview.cluster.JobTotals;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.schema.Table;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Starts, describes and controls jobs. Every method blocks. */
+final class JobOperations {
+    private final MetadataAccess metadataAccess;
+
+    JobOperations(MetadataAccess metadataAccess) {
+        this.metadataAccess = metadataAccess;
+    }
+
+    JobStatus startJob(JobKind kind, JobRequest request) {
+        if (kind == JobKind.REBUILD && (request.view() == null || request.dryRun())) {
+            throw new AdminException(HTTP_BAD_REQUEST, "a rebuild needs a view and has no dry run");
+        }
+        ClusterMetadata metadata = metadataAccess.readLatest();
+        int maxRange = metadata.identity().rangeCount() - 1;
+        int firstRange = Objects.requireNonNullElse(request.firstRange(), 0);
+        int lastRange = Objects.requireNonNullElse(request.lastRange(), maxRange);
+        if (firstRange < 0 || firstRange > lastRange || lastRange > maxRange) {
+            throw new AdminException(
+                    HTTP_BAD_REQUEST,
+                    "ranges " + firstRange + "-" + lastRange + " must be an interval within 0-" + maxRange);
+        }
+        int viewId = request.view() == null ? JobSpecification.ALL_VIEWS : findViewId(metadata, request.view());
+        JobSpecification specification = new JobSpecification(kind, viewId, firstRange, lastRange, request.dryRun());
+        long jobId = metadataAccess
+                .submitCommand(new MetadataCommand.StartJob(specification))
+                .jobId();
+        return getJob(jobId);
+    }
+
+    List<JobStatus> listJobs() {
+        return describeJobs(metadataAccess.readLatestOrLocal());
+    }
+
+    JobStatus getJob(long jobId) {
+        ClusterMetadata metadata = metadataAccess.getLocalCopy();
+        if (metadata.findJob(jobId) == null) {
+            // Another node may have started the job a moment ago.
+            metadata = metadataAccess.readLatest();
+        }
+        Job job = metadata.findJob(jobId);
+        if (job == null) {
+            throw new AdminException(HTTP_NOT_FOUND, "job " + jobId + " does not exist");
+        }
+        return describeJob(metadata, job);
+    }
+
+    JobStatus setJobState(long jobId, JobState state) {
+        metadataAccess.submitCommand(new MetadataCommand.SetJobState(jobId, state));
+        return getJob(jobId);
+    }
+
+    static List<JobStatus> describeJobs(ClusterMetadata metadata) {
+        return metadata.jobs().stream().map(job -> describeJob(metadata, job)).toList();
+    }
+
+    private static JobStatus describeJob(ClusterMetadata metadata, Job job) {
+        JobSpecification specification = job.specification();
+        JobTotals totals = job.getTotals();
+        return new JobStatus(
+                job.id(),
+                job.getKind().name(),
+                getViewName(metadata, specification.viewId()),
+                specification.firstRange(),
+                specification.lastRange(),
+                specification.isDryRun(),
+                job.state().name(),
+                job.phase(),
+                job.getKind().getPhaseCount(),
+                job.progress().values().stream()
+                        .mapToLong(JobProgress::completedUnitCount)
+                        .sum(),
+                job.progress().values().stream()
+                        .mapToLong(JobProgress::totalUnitCount)
+                        .sum(),
+                totals.driftedBaseRanges(),
+                totals.driftedSegmentCount(),
+                totals.rebuiltRowCount(),
+                totals.scannedBytes(),
+                job.startedAtMillis(),
+                job.endedAtMillis(),
+                job.failure());
+    }
+
+    private static @Nullable String getViewName(ClusterMetadata metadata, int viewId) {
+        if (viewId == JobSpecification.ALL_VIEWS) {
+            return null;
+        }
+        Table view = metadata.schema().findTable(viewId);
+        return view == null ? "dropped view " + viewId : view.getQualifiedName();
+    }
+
+    private static int findViewId(ClusterMetadata metadata, String qualifiedName) {
+        List<Table> views = metadata.schema().getViews();
+        for (Table view : views) {
+            if (view.getQualifiedName().equals(qualifiedName)) {
+                return view.id();
+            }
+        }
+        List<String> names = views.stream().map(Table::getQualifiedName).toList();
+        throw new AdminException(HTTP_NOT_FOUND, "view " + qualifiedName + " does not exist; the views are " + names);
+    }
+}

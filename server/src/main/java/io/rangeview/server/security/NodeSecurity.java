@@ -1,0 +1,8 @@
+package io.rangeview.server.security;
+
+import io.netty.handler.ssl.SslContext;
+import io.rangeview.admin.service.AdminServer;
+import io.rangeview.transport.netty.TransportOptions;
+
+/** The TLS contexts and the superuser login of a node that requires credentials. */
+public record NodeSecurity(TransportOptions.TlsContexts internode, SslContext cql, AdminServer.Security admin) {}
