@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param members in joining order
  * @param ranges by range index; empty until {@code identity.initialNodeCount()} nodes have joined
  * @param jobs all jobs that have not ended and the latest that have, by ascending id
- * @param removedNodes the most recently removed members
+ * @param removedNodes all former members
  * @param unreportedDrift drift that the cluster fixed by itself since an operator's last repair
  */
 public record ClusterMetadata(
@@ -70,6 +70,29 @@ public record ClusterMetadata(
         return findFirst(roles, role -> role.name().equals(name));
     }
 
+    public int countActiveMembers() {
+        return (int) members.stream().filter(Member::isActive).count();
+    }
+
+    /** Returns the fewest active members that can hold the current replicas. */
+    public int getRequiredNodeCount() {
+        return ranges.stream()
+                .mapToInt(placement -> placement.getReplicasAfterMove().size())
+                .max()
+                .orElse(1);
+    }
+
+    /** Returns whether the node is a replica or a move target of any range. */
+    public boolean hasRangesOn(long nodeId) {
+        return ranges.stream().anyMatch(placement -> placement.isHeldBy(nodeId));
+    }
+
+    public boolean hasUnfinishedJob(JobKind kind) {
+        return jobs.stream()
+                .anyMatch(job -> job.getKind() == kind && !job.state().isTerminal());
+    }
+
+    /** Returns the next version, with {@code newSchema}. */
     public ClusterMetadata withSchema(Schema newSchema) {
         return new ClusterMetadata(
                 version + 1, identity, members, ranges, newSchema, jobs, roles, removedNodes, unreportedDrift);

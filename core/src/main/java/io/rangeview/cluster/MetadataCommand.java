@@ -1,11 +1,23 @@
 package io.rangeview.cluster;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.rangeview.schema.Schema;
 
 /** A change of the {@link ClusterMetadata}. Commands are stored as JSON, so record and component names are a format. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "command")
-public sealed interface MetadataCommand {
+public sealed interface MetadataCommand
+        permits InternalCommand,
+                MetadataCommand.UpdateSchema,
+                MetadataCommand.RemoveNode,
+                MetadataCommand.OverrideRange,
+                MetadataCommand.StartJob,
+                MetadataCommand.SetJobState,
+                MetadataCommand.ReportJobProgress,
+                MetadataCommand.ReportBaseDrift,
+                MetadataCommand.ReportSegmentDrift,
+                MetadataCommand.CreateRole,
+                MetadataCommand.AlterRole,
+                MetadataCommand.DropRole,
+                MetadataCommand.GrantPermission,
+                MetadataCommand.RevokePermission {
     /**
      * Replaces the schema if its version is {@code expectedVersion}. Starts a {@code BUILD} for each new view, and
      * returns the id of the last.

@@ -9,6 +9,11 @@ public interface MetadataService {
     /** Returns the local copy. It is never older than one that was returned before a restart. */
     ClusterMetadata getMetadata();
 
+    /** Returns the metadata group's leader as this node knows it, or 0. */
+    default long getLeaderId() {
+        return 0;
+    }
+
     /** Passes the current value, then later ones, in order, to {@code listener}. It may skip versions. */
     void addListener(Executor executor, Consumer<ClusterMetadata> listener);
 

@@ -1,17 +1,19 @@
 package io.rangeview.cluster;
 
-import java.util.ArrayList;
+import io.rangeview.raft.AppliedPosition;
+import io.rangeview.raft.Membership;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes that hold one range.
  *
- * @param version starts at 1 and rises whenever the set of replicas, {@code epoch} or {@code move} changes
+ * @param version starts at 1 and rises whenever {@code replicas}, {@code epoch} or {@code move} changes
  * @param epoch starts at 0; only {@link MetadataCommand.OverrideRange} raises it
  * @param replicas node ids in slot order
- * @param founders the voters of the Raft group's initial membership in this epoch; a node leaves this list when it
- *     leaves the range
+ * @param founders the voters of the Raft group's initial membership in this epoch. The first completed move empties
+ *     it: with only the remaining founders listed, one that starts late could elect itself alone
  * @param preferredLeaderId the replica that leads when it is able to
  */
 public record RangePlacement(
@@ -54,17 +56,34 @@ public record RangePlacement(
         if (move == null || move.step() == ReplicaMove.Step.ABORTING) {
             return replicas;
         }
-        List<Long> result = new ArrayList<>(replicas);
-        if (move.slot() == result.size()) {
-            result.add(move.targetId());
-        } else {
-            result.set(move.slot(), move.targetId());
+        return move.applyTo(replicas);
+    }
+
+    /** Returns the position at which a node without state in this epoch opens the range's Raft group. */
+    public AppliedPosition getInitialPosition(long nodeId) {
+        return founders.contains(nodeId)
+                ? new AppliedPosition(0, 0, Membership.ofVoters(1, founders))
+                : AppliedPosition.EMPTY;
+    }
+
+    /** Returns whether the live nodes are a majority of the replicas, and also of the new ones during a swap. */
+    public boolean hasLiveMajority(LongPredicate isLive) {
+        if (move == null || move.step() == ReplicaMove.Step.COPYING) {
+            return isMajorityLive(replicas, isLive);
         }
-        return result;
+        return isMajorityLive(replicas, isLive) && isMajorityLive(move.applyTo(replicas), isLive);
+    }
+
+    public RangePlacement withPreferredLeader(long nodeId) {
+        return new RangePlacement(version, epoch, replicas, founders, move, nodeId);
     }
 
     /** Returns the next version of this placement, with {@code newMove}. */
     public RangePlacement withMove(@Nullable ReplicaMove newMove) {
         return new RangePlacement(version + 1, epoch, replicas, founders, newMove, preferredLeaderId);
+    }
+
+    private static boolean isMajorityLive(List<Long> nodeIds, LongPredicate isLive) {
+        return nodeIds.stream().filter(isLive::test).count() > nodeIds.size() / 2;
     }
 }

@@ -1,5 +1,8 @@
 package io.rangeview.cluster;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * The addition of one replica to a range, usually in exchange for another.
  *
@@ -28,6 +31,17 @@ public record ReplicaMove(long sourceId, long targetId, int slot, Step step, Rea
         RESTORE,
         /** The move evens out the load, or spreads the range over more racks or machines. */
         REBALANCE
+    }
+
+    /** Returns {@code replicas} with the target in its slot. */
+    public List<Long> applyTo(List<Long> replicas) {
+        List<Long> result = new ArrayList<>(replicas);
+        if (slot == result.size()) {
+            result.add(targetId);
+        } else {
+            result.set(slot, targetId);
+        }
+        return result;
     }
 
     public ReplicaMove withStep(Step newStep) {

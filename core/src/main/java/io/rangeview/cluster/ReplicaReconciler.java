@@ -1,0 +1,190 @@
+package io.rangeview.cluster;
+
+import io.rangeview.cluster.InternalCommand.AdvanceMove;
+import io.rangeview.raft.Membership;
+import io.rangeview.replication.RaftGroup;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.transport.Transport;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the Raft membership and leadership of one shard's ranges follow the metadata, and reports the steps of {@link
+ * ReplicaMove}s. Not thread-safe: it runs on the shard's event loop.
+ *
+ * <p>The expected membership is a function of the placement alone, so any leader continues where another stopped. Each
+ * membership carries the version of the placement that it came from, and a leader whose placement is older than the
+ * group's membership does nothing. A step that changes voters ends only when a membership with exactly that step's
+ * version is committed, which fences every leader that still sees an earlier step.
+ */
+public final class ReplicaReconciler {
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** How long the preferred leader must stay caught up before it gets the leadership. */
+    private static final long TRANSFER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** The least time between two transfers of one range by this node. */
+    private static final long TRANSFER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final int MAX_TRANSFERS_PER_TICK = 4;
+
+    private static final class HeldRange {
+        RangePlacement placement;
+        long reportedVersion;
+        long transferAtNanos;
+
+        HeldRange(RangePlacement placement, long transferAtNanos) {
+            this.placement = placement;
+            this.transferAtNanos = transferAtNanos;
+        }
+
+        void postponeTransfer(long earliestNanos) {
+            if (earliestNanos - transferAtNanos > 0) {
+                transferAtNanos = earliestNanos;
+            }
+        }
+    }
+
+    private final ShardRuntime runtime;
+    private final Transport transport;
+    private final MetadataService metadataService;
+    private final IntFunction<@Nullable LocalReplica> localReplicas;
+    private final Map<Integer, HeldRange> heldRanges = new TreeMap<>();
+    private int remainingTransferCount;
+
+    /** Creates a reconciler. {@code localReplicas} returns the open replica of a range, or null. */
+    public ReplicaReconciler(
+            ShardRuntime runtime,
+            Transport transport,
+            MetadataService metadataService,
+            IntFunction<@Nullable LocalReplica> localReplicas) {
+        this.runtime = runtime;
+        this.transport = transport;
+        this.metadataService = metadataService;
+        this.localReplicas = localReplicas;
+    }
+
+    /** Starts reconciling. Any thread may call it. */
+    public void start() {
+        metadataService.addListener(runtime.loop(), this::handleMetadata);
+        runtime.loop().scheduleRepeatedly(TICK_NANOS, () -> {
+            remainingTransferCount = MAX_TRANSFERS_PER_TICK;
+            heldRanges.forEach(this::reconcileRange);
+        });
+    }
+
+    private void handleMetadata(ClusterMetadata metadata) {
+        List<RangePlacement> ranges = metadata.ranges();
+        for (int range = runtime.shardIndex(); range < ranges.size(); range += runtime.shardCount()) {
+            RangePlacement placement = ranges.get(range);
+            HeldRange held = heldRanges.get(range);
+            if (!placement.isHeldBy(runtime.nodeId())) {
+                heldRanges.remove(range);
+            } else if (held == null) {
+                heldRanges.put(range, new HeldRange(placement, runtime.getNowNanos() + TRANSFER_DELAY_NANOS));
+            } else if (!held.placement.equals(placement)) {
+                held.placement = placement;
+                reconcileRange(range, held);
+            }
+        }
+    }
+
+    private void reconcileRange(int range, HeldRange held) {
+        LocalReplica replica = localReplicas.apply(range);
+        if (replica == null) {
+            return;
+        }
+        ReplicaMove move = held.placement.move();
+        boolean isCopyTarget =
+                move != null && move.step() == ReplicaMove.Step.COPYING && move.targetId() == runtime.nodeId();
+        if (isCopyTarget && replica.isReadyForPromotion()) {
+            reportStep(range, held);
+        }
+        RaftGroup group = replica.getRaftGroup();
+        if (group.isLeader() && reconcileMembership(range, held, group)) {
+            reconcileLeadership(held, group);
+        } else {
+            held.postponeTransfer(runtime.getNowNanos() + TRANSFER_DELAY_NANOS);
+        }
+    }
+
+    /** Takes the next step toward the expected membership, and returns whether none is outstanding. */
+    private boolean reconcileMembership(int range, HeldRange held, RaftGroup group) {
+        RangePlacement placement = held.placement;
+        Membership current = group.getMembership();
+        if (current.version() > placement.version() || !group.isMembershipCommitted()) {
+            return false;
+        }
+        ReplicaMove move = placement.move();
+        if (move == null) {
+            return ensureMembership(group, Membership.ofVoters(placement.version(), placement.replicas()));
+        }
+        if (move.step() == ReplicaMove.Step.COPYING) {
+            if (current.version() < placement.version() && current.isMember(move.targetId())) {
+                // The learner is left from a cancelled move and may have deleted its log. Removing it first discards
+                // the leader's record of what it holds.
+                group.changeMembership(Membership.ofVoters(placement.version() - 1, placement.replicas()));
+                return false;
+            }
+            return ensureMembership(group, createLearnerMembership(placement.version(), placement, move));
+        }
+        Membership expected = Membership.ofVoters(placement.version(), placement.getReplicasAfterMove());
+        if (current.version() == expected.version() && hasSameNodes(current, expected)) {
+            reportStep(range, held);
+        } else if (move.step() == ReplicaMove.Step.ABORTING || group.isCaughtUp(move.targetId())) {
+            group.changeMembership(expected);
+        } else if (!current.isMember(move.targetId())) {
+            group.changeMembership(createLearnerMembership(placement.version() - 1, placement, move));
+        }
+        return false;
+    }
+
+    private void reconcileLeadership(HeldRange held, RaftGroup group) {
+        long preferredId = held.placement.preferredLeaderId();
+        long nowNanos = runtime.getNowNanos();
+        if (preferredId == runtime.nodeId() || !transport.isReachable(preferredId) || !group.isCaughtUp(preferredId)) {
+            held.postponeTransfer(nowNanos + TRANSFER_DELAY_NANOS);
+        } else if (nowNanos - held.transferAtNanos >= 0
+                && remainingTransferCount > 0
+                && group.transferLeadership(preferredId)) {
+            remainingTransferCount--;
+            held.postponeTransfer(nowNanos + TRANSFER_INTERVAL_NANOS);
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
+    private void reportStep(int range, HeldRange held) {
+        long version = held.placement.version();
+        if (held.reportedVersion == version) {
+            return;
+        }
+        held.reportedVersion = version;
+        metadataService.submit(new AdvanceMove(range, version)).whenComplete((_, failure) -> {
+            if (failure != null) {
+                runtime.loop().execute(() -> held.reportedVersion = 0);
+            }
+        });
+    }
+
+    private static Membership createLearnerMembership(long version, RangePlacement placement, ReplicaMove move) {
+        return new Membership(version, placement.replicas(), List.of(), List.of(move.targetId()));
+    }
+
+    private static boolean ensureMembership(RaftGroup group, Membership expected) {
+        if (hasSameNodes(group.getMembership(), expected)) {
+            return true;
+        }
+        group.changeMembership(expected);
+        return false;
+    }
+
+    private static boolean hasSameNodes(Membership left, Membership right) {
+        return left.voters().size() == right.voters().size()
+                && left.voters().containsAll(right.voters())
+                && left.learners().equals(right.learners());
+    }
+}

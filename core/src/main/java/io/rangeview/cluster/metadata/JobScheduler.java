@@ -1,0 +1,137 @@
+package io.rangeview.cluster.metadata;
+
+import io.rangeview.cluster.Job;
+import io.rangeview.cluster.JobKind;
+import io.rangeview.cluster.JobProgress;
+import io.rangeview.cluster.JobSpecification;
+import io.rangeview.cluster.JobState;
+import io.rangeview.cluster.JobTotals;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The life cycle of jobs: admission from the queue, phases, and the bounded history. */
+record JobScheduler(MetadataDraft draft) {
+    /** The number of ended jobs that are kept, for operators' and for automatic jobs each. */
+    static final int HISTORY_LENGTH = 32;
+
+    static final int MAX_RUNNING_AUTOMATIC_JOBS = 4;
+
+    /** Adds a job and returns its id. */
+    long addJob(JobSpecification specification, boolean isAutomatic) {
+        long jobId = draft.nextJobId++;
+        Job job = new Job(
+                jobId,
+                specification,
+                isAutomatic,
+                JobState.QUEUED,
+                0,
+                Map.of(),
+                draft.timeMillis,
+                0,
+                JobTotals.ZERO,
+                null);
+        draft.jobs = MetadataDraft.append(draft.jobs, job);
+        advanceJobs();
+        return jobId;
+    }
+
+    void replaceJob(Job replacement) {
+        List<Long> jobIds = draft.jobs.stream().map(Job::id).toList();
+        draft.jobs = MetadataDraft.replace(draft.jobs, jobIds.indexOf(replacement.id()), replacement);
+    }
+
+    /** Ends the phases that every member has finished, then starts the queued jobs that may run. */
+    void advanceJobs() {
+        for (Job job : draft.jobs) {
+            if (job.state() == JobState.RUNNING
+                    && draft.members.stream().allMatch(member -> job.isPhaseFinishedBy(member.getId()))) {
+                endPhase(job);
+            }
+        }
+        for (Job job : draft.jobs) {
+            if (job.state() == JobState.QUEUED && canStart(job)) {
+                replaceJob(job.withState(JobState.RUNNING));
+            }
+        }
+    }
+
+    void endJob(Job job, JobState state, @Nullable String failure) {
+        JobTotals totals = job.getTotals();
+        if (state == JobState.DONE && job.getKind() == JobKind.REPAIR && !job.isAutomatic()) {
+            totals = totals.add(draft.unreportedDrift);
+            if (!job.specification().isDryRun()) {
+                draft.unreportedDrift = JobTotals.ZERO;
+            }
+        }
+        replaceJob(new Job(
+                job.id(),
+                job.specification(),
+                job.isAutomatic(),
+                state,
+                job.phase(),
+                Map.of(),
+                job.startedAtMillis(),
+                draft.timeMillis,
+                totals,
+                failure));
+        // The job that just ended is never evicted, because a client may be waiting for its outcome.
+        List<Job> history = draft.jobs.stream()
+                .filter(other -> other.state().isTerminal()
+                        && other.isAutomatic() == job.isAutomatic()
+                        && other.id() != job.id())
+                .toList();
+        if (history.size() >= HISTORY_LENGTH) {
+            draft.jobs = MetadataDraft.remove(
+                    draft.jobs, Collections.min(history, Comparator.comparingLong(Job::endedAtMillis)));
+        }
+    }
+
+    /** Makes repairs wait until a node that has just become a replica of {@code range} reports again. */
+    void requireScan(long nodeId, int range) {
+        for (Job job : draft.jobs) {
+            JobProgress progress = job.progress().get(nodeId);
+            // Every view range holds segments of the job's base ranges, so only phase 0 can be unaffected.
+            boolean isAffected = job.getKind() == JobKind.REPAIR
+                    && (job.phase() > 0 || job.specification().containsRange(range));
+            if (isAffected && progress != null && progress.isFinished()) {
+                replaceJob(job.withProgress(nodeId, progress.withFinished(false)));
+            }
+        }
+    }
+
+    private void endPhase(Job job) {
+        if (job.phase() + 1 == job.getKind().getPhaseCount()) {
+            endJob(job, JobState.DONE, null);
+            return;
+        }
+        replaceJob(new Job(
+                job.id(),
+                job.specification(),
+                job.isAutomatic(),
+                job.state(),
+                job.phase() + 1,
+                Map.of(),
+                job.startedAtMillis(),
+                0,
+                job.getTotals(),
+                null));
+    }
+
+    private boolean canStart(Job job) {
+        if (job.isAutomatic()) {
+            long runningCount = draft.jobs.stream()
+                    .filter(other -> other.isAutomatic() && other.state() == JobState.RUNNING)
+                    .count();
+            return runningCount < MAX_RUNNING_AUTOMATIC_JOBS;
+        }
+        // Two rebuilds in different phases would take two slots out of service. A paused one may be in mid-slot.
+        return job.getKind() != JobKind.REBUILD
+                || draft.jobs.stream()
+                        .noneMatch(other -> other.getKind() == JobKind.REBUILD
+                                && other.id() < job.id()
+                                && !other.state().isTerminal());
+    }
+}

@@ -1,0 +1,252 @@
+package io.rangeview.cluster.metadata;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.CommandResult;
+import io.rangeview.cluster.Job;
+import io.rangeview.cluster.JobKind;
+import io.rangeview.cluster.JobProgress;
+import io.rangeview.cluster.JobSpecification;
+import io.rangeview.cluster.JobState;
+import io.rangeview.cluster.JobTotals;
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.MetadataCommand.ReportJobProgress;
+import io.rangeview.cluster.MetadataCommand.ReportSegmentDrift;
+import io.rangeview.cluster.MetadataCommand.UpdateSchema;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The commands that start, control and report on jobs, including schema changes, which start and cancel builds. */
+record JobTransitions(MetadataDraft draft, JobScheduler scheduler) {
+    static final int MAX_UNFINISHED_OPERATOR_JOBS = 64;
+
+    JobTransitions(MetadataDraft draft) {
+        this(draft, new JobScheduler(draft));
+    }
+
+    CommandResult updateSchema(UpdateSchema command) {
+        Schema oldSchema = draft.schema;
+        Schema newSchema = command.schema();
+        if (oldSchema.version() != command.expectedVersion()) {
+            return CommandResult.createRefusal(
+                    "schema version is " + oldSchema.version() + ", expected " + command.expectedVersion());
+        }
+        if (newSchema.version() <= oldSchema.version()) {
+            return CommandResult.createRefusal(
+                    "new schema version must be above " + oldSchema.version() + ", got " + newSchema.version());
+        }
+        draft.schema = newSchema;
+        new RoleTransitions(draft).revokeGrantsOnDroppedKeyspaces(oldSchema);
+        for (Job job : draft.jobs) {
+            int viewId = job.specification().viewId();
+            if (!job.state().isTerminal()
+                    && viewId != JobSpecification.ALL_VIEWS
+                    && newSchema.findTable(viewId) == null) {
+                scheduler.endJob(job, JobState.CANCELLED, "view " + viewId + " was dropped or truncated");
+            }
+        }
+        long jobId = 0;
+        for (Table view : newSchema.getViews()) {
+            if (oldSchema.findTable(view.id()) == null) {
+                jobId = scheduler.addJob(
+                        new JobSpecification(JobKind.BUILD, view.id(), 0, getLastRange(), false), false);
+            }
+        }
+        scheduler.advanceJobs();
+        return new CommandResult(true, "", jobId);
+    }
+
+    CommandResult startOperatorJob(JobSpecification specification) {
+        String error = findSpecificationError(specification);
+        if (error != null) {
+            return CommandResult.createRefusal(error);
+        }
+        return new CommandResult(true, "", scheduler.addJob(specification, false));
+    }
+
+    CommandResult setJobState(long jobId, JobState state) {
+        Job job = draft.getMetadata().findJob(jobId);
+        if (job == null) {
+            return CommandResult.createRefusal("job " + jobId + " does not exist");
+        }
+        if (state != JobState.RUNNING && state != JobState.PAUSED && state != JobState.CANCELLED) {
+            return CommandResult.createRefusal("state must be RUNNING, PAUSED or CANCELLED, got " + state);
+        }
+        if (job.state() == state) {
+            return CommandResult.ACCEPTED;
+        }
+        if (job.state().isTerminal()) {
+            return CommandResult.createRefusal("job " + jobId + " has ended as " + job.state());
+        }
+        if (state != JobState.CANCELLED) {
+            scheduler.replaceJob(job.withState(state == JobState.PAUSED ? JobState.PAUSED : JobState.QUEUED));
+        } else if (job.getKind() == JobKind.BUILD) {
+            return CommandResult.createRefusal("job " + jobId + " is a build and cannot be cancelled; drop the view");
+        } else {
+            scheduler.endJob(job, JobState.CANCELLED, null);
+        }
+        // The first call admits a resumed job; the second ends its phase if all members finished it during the pause.
+        scheduler.advanceJobs();
+        scheduler.advanceJobs();
+        return CommandResult.ACCEPTED;
+    }
+
+    CommandResult recordProgress(ReportJobProgress report) {
+        ClusterMetadata metadata = draft.getMetadata();
+        Job job = metadata.findJob(report.jobId());
+        Member member = metadata.findMember(report.nodeId());
+        JobProgress progress = report.progress();
+        if (job == null || member == null || job.state().isTerminal() || job.phase() != progress.phase()) {
+            return CommandResult.createRefusal("job " + report.jobId() + " expects no report of phase "
+                    + progress.phase() + " from node " + report.nodeId());
+        }
+        if (job.isAutomatic()) {
+            recordAutomaticDrift(job.progress().get(report.nodeId()), progress);
+        }
+        Job updated = job.withProgress(report.nodeId(), progress);
+        if (progress.failure() == null) {
+            scheduler.replaceJob(updated);
+        } else {
+            scheduler.endJob(updated, JobState.FAILED, "node " + member.info().address() + ": " + progress.failure());
+        }
+        scheduler.advanceJobs();
+        return CommandResult.ACCEPTED;
+    }
+
+    CommandResult recordBaseDrift(int range) {
+        if (range < 0 || range >= draft.ranges.size()) {
+            return CommandResult.createRefusal("range must be from 0 to " + getLastRange() + ", got " + range);
+        }
+        addUnreportedDrift(List.of(range), 0, 0);
+        startAutomaticRepair(range, range);
+        return CommandResult.ACCEPTED;
+    }
+
+    CommandResult recordSegmentDrift(ReportSegmentDrift report) {
+        addUnreportedDrift(List.of(), report.segmentCount(), report.rebuiltRowCount());
+        return CommandResult.ACCEPTED;
+    }
+
+    CommandResult startBackgroundRepair(long intervalMillis) {
+        if (draft.ranges.isEmpty() || Math.abs(draft.timeMillis - draft.lastBackgroundRepairMillis) < intervalMillis) {
+            return CommandResult.createRefusal("no background repair is due");
+        }
+        draft.lastBackgroundRepairMillis = draft.timeMillis;
+        JobSpecification specification = createRepairSpecification(0, getLastRange());
+        if (draft.jobs.stream()
+                .noneMatch(job -> job.isAutomatic()
+                        && !job.state().isTerminal()
+                        && job.specification().equals(specification))) {
+            startAutomaticRepair(0, getLastRange());
+        }
+        return CommandResult.ACCEPTED;
+    }
+
+    /** A build goes on, as the node fills its view replicas when it returns. Other jobs would claim unscanned rows. */
+    CommandResult excludeNode(long nodeId) {
+        Member member = draft.getMetadata().findMember(nodeId);
+        if (member == null || draft.isReachable(nodeId)) {
+            return CommandResult.createRefusal("node " + nodeId + " is not an unreachable member");
+        }
+        for (Job job : draft.jobs) {
+            if (job.state() != JobState.RUNNING || job.isPhaseFinishedBy(nodeId)) {
+                continue;
+            }
+            if (job.getKind() == JobKind.BUILD) {
+                JobProgress none = new JobProgress(job.phase(), false, 0, 0, List.of(), List.of(), 0, 0, 0, null);
+                scheduler.replaceJob(job.withProgress(
+                        nodeId, job.progress().getOrDefault(nodeId, none).withFinished(true)));
+            } else {
+                scheduler.endJob(
+                        job,
+                        JobState.FAILED,
+                        "node " + member.info().address()
+                                + " is down and its replicas cannot be restored; restart it, or add a node and remove it");
+            }
+        }
+        scheduler.advanceJobs();
+        return CommandResult.ACCEPTED;
+    }
+
+    /** Keeps the queue at one job, whose range interval grows to cover later requests. */
+    private void startAutomaticRepair(int firstRange, int lastRange) {
+        for (Job job : draft.jobs) {
+            if (job.isAutomatic()
+                    && job.state() == JobState.QUEUED
+                    && job.phase() == 0
+                    && job.progress().isEmpty()) {
+                JobSpecification queued = job.specification();
+                JobSpecification merged = createRepairSpecification(
+                        Math.min(firstRange, queued.firstRange()), Math.max(lastRange, queued.lastRange()));
+                scheduler.replaceJob(new Job(
+                        job.id(),
+                        merged,
+                        true,
+                        JobState.QUEUED,
+                        0,
+                        Map.of(),
+                        job.startedAtMillis(),
+                        0,
+                        JobTotals.ZERO,
+                        null));
+                return;
+            }
+        }
+        scheduler.addJob(createRepairSpecification(firstRange, lastRange), true);
+    }
+
+    /** Counts drift as it is reported, so that an operator's repair that ends before the automatic one includes it. */
+    private void recordAutomaticDrift(@Nullable JobProgress previous, JobProgress current) {
+        JobTotals before = previous == null ? JobTotals.ZERO : previous.getTotals();
+        List<Integer> newRanges = new ArrayList<>(current.driftedBaseRanges());
+        newRanges.removeAll(before.driftedBaseRanges());
+        addUnreportedDrift(
+                newRanges,
+                current.driftedSegmentCount() - before.driftedSegmentCount(),
+                current.rebuiltRowCount() - before.rebuiltRowCount());
+    }
+
+    private void addUnreportedDrift(List<Integer> baseRanges, long segmentCount, long rowCount) {
+        draft.unreportedDrift = draft.unreportedDrift.add(
+                new JobTotals(baseRanges, Math.max(0, segmentCount), Math.max(0, rowCount), 0));
+    }
+
+    private @Nullable String findSpecificationError(JobSpecification specification) {
+        if (specification.kind() == JobKind.BUILD) {
+            return "a build starts only with a new view";
+        }
+        if (specification.isDryRun() && specification.kind() != JobKind.REPAIR) {
+            return "only a repair can be a dry run";
+        }
+        if (draft.ranges.isEmpty()) {
+            return "the cluster is still waiting for its initial nodes";
+        }
+        int firstRange = specification.firstRange();
+        int lastRange = specification.lastRange();
+        if (firstRange < 0 || firstRange > lastRange || lastRange > getLastRange()) {
+            return "ranges must be an interval within 0-" + getLastRange() + ", got " + firstRange + "-" + lastRange;
+        }
+        Table view = draft.schema.findTable(specification.viewId());
+        if (specification.viewId() != JobSpecification.ALL_VIEWS && (view == null || !view.isView())) {
+            return "view " + specification.viewId() + " does not exist";
+        }
+        if (draft.jobs.stream()
+                        .filter(job -> !job.isAutomatic() && !job.state().isTerminal())
+                        .count()
+                >= MAX_UNFINISHED_OPERATOR_JOBS) {
+            return MAX_UNFINISHED_OPERATOR_JOBS + " jobs are unfinished; wait for one or cancel it";
+        }
+        return null;
+    }
+
+    private int getLastRange() {
+        return draft.getMetadata().identity().rangeCount() - 1;
+    }
+
+    private static JobSpecification createRepairSpecification(int firstRange, int lastRange) {
+        return new JobSpecification(JobKind.REPAIR, JobSpecification.ALL_VIEWS, firstRange, lastRange, false);
+    }
+}

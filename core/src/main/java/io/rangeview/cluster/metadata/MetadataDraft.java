@@ -1,0 +1,100 @@
+package io.rangeview.cluster.metadata;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.Job;
+import io.rangeview.cluster.JobTotals;
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.RemovedNode;
+import io.rangeview.cluster.Role;
+import io.rangeview.schema.Schema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The state while one entry is applied. The list fields hold immutable lists that transitions replace, so successive
+ * versions share the lists that did not change. A transition refuses before it assigns any field.
+ */
+final class MetadataDraft {
+    final long timeMillis;
+    final Map<Long, Session> sessions;
+    List<Member> members;
+    List<RangePlacement> ranges;
+    Schema schema;
+    List<Job> jobs;
+    List<Role> roles;
+    List<RemovedNode> removedNodes;
+    JobTotals unreportedDrift;
+    long nextJobId;
+    int nextMemberNumber;
+    long lastBackgroundRepairMillis;
+    boolean isChanged;
+
+    private final ClusterMetadata original;
+    private final List<Long> unreachableNodeIds;
+
+    MetadataDraft(MetadataState state, MetadataEntry entry) {
+        original = state.metadata();
+        timeMillis = entry.timeMillis();
+        unreachableNodeIds = entry.unreachableNodeIds();
+        sessions = new TreeMap<>(state.sessions());
+        members = original.members();
+        ranges = original.ranges();
+        schema = original.schema();
+        jobs = original.jobs();
+        roles = original.roles();
+        removedNodes = original.removedNodes();
+        unreportedDrift = original.unreportedDrift();
+        nextJobId = state.nextJobId();
+        nextMemberNumber = state.nextMemberNumber();
+        lastBackgroundRepairMillis = state.lastBackgroundRepairMillis();
+    }
+
+    static <T> List<T> append(List<T> elements, T element) {
+        List<T> copy = new ArrayList<>(elements);
+        copy.add(element);
+        return List.copyOf(copy);
+    }
+
+    static <T> List<T> replace(List<T> elements, int index, T element) {
+        List<T> copy = new ArrayList<>(elements);
+        copy.set(index, element);
+        return List.copyOf(copy);
+    }
+
+    static <T> List<T> remove(List<T> elements, T element) {
+        List<T> copy = new ArrayList<>(elements);
+        copy.remove(element);
+        return List.copyOf(copy);
+    }
+
+    /** Returns whether the leader could reach the node when it proposed the entry. */
+    boolean isReachable(long nodeId) {
+        return !unreachableNodeIds.contains(nodeId);
+    }
+
+    /** Returns the current fields as the next version. */
+    ClusterMetadata getMetadata() {
+        return new ClusterMetadata(
+                original.version() + 1,
+                original.identity(),
+                members,
+                ranges,
+                schema,
+                jobs,
+                roles,
+                removedNodes,
+                unreportedDrift);
+    }
+
+    MetadataState toState() {
+        return new MetadataState(
+                isChanged ? getMetadata() : original,
+                sessions,
+                nextJobId,
+                nextMemberNumber,
+                lastBackgroundRepairMillis);
+    }
+}

@@ -1,0 +1,112 @@
+package io.rangeview.cluster.metadata;
+
+import io.rangeview.cluster.ClusterIdentity;
+import io.rangeview.cluster.DiskUsage;
+import io.rangeview.cluster.NodeInfo;
+import io.rangeview.cluster.Role;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * The settings of one node's {@link ReplicatedMetadataService}.
+ *
+ * @param isFounder true only for the node id that creates the cluster; any other empty disk with this setting would
+ *     create a second cluster
+ * @param seeds internode addresses through which this node joins
+ * @param nodeDownTimeout how long a member may be unreachable before its replicas are restored on the others
+ * @param maxMovesPerReceiver the most replicas that one node copies at a time
+ * @param initialRoles the roles that the founder creates
+ * @param diskUsageSupplier called about once a second on a worker thread
+ */
+public record MetadataOptions(
+        ClusterIdentity identity,
+        NodeInfo self,
+        boolean isFounder,
+        List<InetSocketAddress> seeds,
+        Duration nodeDownTimeout,
+        Duration backgroundRepairInterval,
+        int maxMovesPerReceiver,
+        List<Role> initialRoles,
+        Supplier<DiskUsage> diskUsageSupplier) {
+    public static MetadataOptions createDefault(
+            ClusterIdentity identity, NodeInfo self, boolean isFounder, List<InetSocketAddress> seeds) {
+        return new MetadataOptions(
+                identity,
+                self,
+                isFounder,
+                seeds,
+                Duration.ofMinutes(5),
+                Duration.ofHours(24),
+                16,
+                List.of(),
+                () -> DiskUsage.UNLIMITED);
+    }
+
+    public MetadataOptions withNodeDownTimeout(Duration timeout) {
+        return new MetadataOptions(
+                identity,
+                self,
+                isFounder,
+                seeds,
+                timeout,
+                backgroundRepairInterval,
+                maxMovesPerReceiver,
+                initialRoles,
+                diskUsageSupplier);
+    }
+
+    /** Sets the time between automatic repairs of everything; zero disables them. */
+    public MetadataOptions withBackgroundRepairInterval(Duration interval) {
+        return new MetadataOptions(
+                identity,
+                self,
+                isFounder,
+                seeds,
+                nodeDownTimeout,
+                interval,
+                maxMovesPerReceiver,
+                initialRoles,
+                diskUsageSupplier);
+    }
+
+    public MetadataOptions withMaxMovesPerReceiver(int moveCount) {
+        return new MetadataOptions(
+                identity,
+                self,
+                isFounder,
+                seeds,
+                nodeDownTimeout,
+                backgroundRepairInterval,
+                moveCount,
+                initialRoles,
+                diskUsageSupplier);
+    }
+
+    public MetadataOptions withInitialRoles(List<Role> roles) {
+        return new MetadataOptions(
+                identity,
+                self,
+                isFounder,
+                seeds,
+                nodeDownTimeout,
+                backgroundRepairInterval,
+                maxMovesPerReceiver,
+                roles,
+                diskUsageSupplier);
+    }
+
+    public MetadataOptions withDiskUsageSupplier(Supplier<DiskUsage> supplier) {
+        return new MetadataOptions(
+                identity,
+                self,
+                isFounder,
+                seeds,
+                nodeDownTimeout,
+                backgroundRepairInterval,
+                maxMovesPerReceiver,
+                initialRoles,
+                supplier);
+    }
+}

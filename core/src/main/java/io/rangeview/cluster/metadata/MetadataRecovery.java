@@ -1,0 +1,88 @@
+package io.rangeview.cluster.metadata;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.codec.ByteReader;
+import io.rangeview.raft.AppliedPosition;
+import io.rangeview.raft.Membership;
+import io.rangeview.schema.Schema;
+import io.rangeview.storage.DurableFile;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operator's override for a metadata group that lost its majority for good. It runs on the metadata file of one
+ * stopped survivor, which should be the one with the highest version. Changes that this survivor had not stored are
+ * lost. When it starts, it is the only voter in a new epoch, and the other nodes adopt its state.
+ */
+public final class MetadataRecovery {
+    /** Added to versions, so that they exceed any that the lost changes used. */
+    private static final long VERSION_GAP = 1_000_000;
+
+    private static final int TABLE_ID_GAP = 1_000;
+
+    private MetadataRecovery() {}
+
+    /** Returns the metadata that a node has stored, or null if it never joined. */
+    public static @Nullable ClusterMetadata readMetadata(DurableFile file) {
+        byte[] content = file.read();
+        return content == null
+                ? null
+                : MetadataSnapshot.readFrom(new ByteReader(content)).getMetadata();
+    }
+
+    /**
+     * Makes {@code survivorId}, the stopped node that owns {@code file}, the only voter.
+     *
+     * @throws IllegalArgumentException if the file does not list the node as a member
+     */
+    public static void forceSingleVoter(DurableFile file, long survivorId) {
+        byte[] content = file.read();
+        MetadataSnapshot snapshot = content == null ? null : MetadataSnapshot.readFrom(new ByteReader(content));
+        if (snapshot == null || snapshot.getMetadata().findMember(survivorId) == null) {
+            throw new IllegalArgumentException("the metadata file does not list node " + survivorId + " as a member");
+        }
+        AppliedPosition old = snapshot.position();
+        Membership membership = Membership.ofVoters(old.membership().version() + 1, List.of(survivorId));
+        MetadataState state = snapshot.state();
+        // Sessions are reset, because a surviving node may have seen a later sequence than this file holds.
+        MetadataState recovered = new MetadataState(
+                raiseVersions(state.metadata()),
+                Map.of(),
+                state.nextJobId(),
+                state.nextMemberNumber(),
+                state.lastBackgroundRepairMillis());
+        file.write(new MetadataSnapshot(
+                        snapshot.epoch() + 1, new AppliedPosition(old.index(), old.term(), membership), recovered)
+                .toBytes());
+    }
+
+    private static ClusterMetadata raiseVersions(ClusterMetadata metadata) {
+        List<RangePlacement> ranges = metadata.ranges().stream()
+                .map(old -> new RangePlacement(
+                        old.version() + VERSION_GAP,
+                        old.epoch(),
+                        old.replicas(),
+                        old.founders(),
+                        old.move(),
+                        old.preferredLeaderId()))
+                .toList();
+        Schema oldSchema = metadata.schema();
+        Schema schema = new Schema(
+                oldSchema.version() + VERSION_GAP,
+                oldSchema.keyspaces(),
+                oldSchema.tables(),
+                oldSchema.nextTableId() + TABLE_ID_GAP);
+        return new ClusterMetadata(
+                metadata.version() + VERSION_GAP,
+                metadata.identity(),
+                metadata.members(),
+                ranges,
+                schema,
+                metadata.jobs(),
+                metadata.roles(),
+                metadata.removedNodes(),
+                metadata.unreportedDrift());
+    }
+}

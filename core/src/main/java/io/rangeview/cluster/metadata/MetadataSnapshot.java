@@ -1,0 +1,59 @@
+package io.rangeview.cluster.metadata;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.DecodingException;
+import io.rangeview.codec.Encodable;
+import io.rangeview.codec.Json;
+import io.rangeview.raft.AppliedPosition;
+import io.rangeview.raft.Entry;
+import io.rangeview.raft.EntryType;
+import io.rangeview.raft.Membership;
+
+/**
+ * The state at one log position: the content of the metadata file, and what a lagging or joining node receives.
+ *
+ * <p>Encoding: {@code [formatVersion:1][epoch:varint][index:varint][term:varint][membership bytes][state JSON bytes]}.
+ *
+ * @param epoch starts at 0; only {@link MetadataRecovery} raises it
+ */
+record MetadataSnapshot(int epoch, AppliedPosition position, MetadataState state) implements Encodable {
+    private static final int FORMAT_VERSION = 1;
+
+    static MetadataSnapshot readFrom(ByteReader reader) {
+        int formatVersion = reader.readByte();
+        if (formatVersion != FORMAT_VERSION) {
+            throw new DecodingException(
+                    "metadata snapshot format version must be " + FORMAT_VERSION + ", got " + formatVersion);
+        }
+        int epoch = reader.readVarInt();
+        AppliedPosition position = new AppliedPosition(
+                reader.readVarLong(), reader.readVarLong(), Membership.fromBytes(reader.readBytes()));
+        return new MetadataSnapshot(epoch, position, Json.decode(reader.readBytes(), MetadataState.class));
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeByte(FORMAT_VERSION)
+                .writeVarLong(epoch)
+                .writeVarLong(position.index())
+                .writeVarLong(position.term());
+        writer.writeBytes(position.membership().toBytes()).writeBytes(Json.encode(state));
+    }
+
+    ClusterMetadata getMetadata() {
+        return state.metadata();
+    }
+
+    boolean isAfter(int otherEpoch, long otherIndex) {
+        return epoch > otherEpoch || (epoch == otherEpoch && position.index() > otherIndex);
+    }
+
+    MetadataSnapshot applyEntry(Entry entry) {
+        boolean isCommand = entry.type() == EntryType.COMMAND;
+        MetadataState next =
+                isCommand ? state.applyEntry(MetadataEntry.readFrom(new ByteReader(entry.payload()))) : state;
+        return new MetadataSnapshot(epoch, position.advance(entry), next);
+    }
+}

@@ -1,0 +1,123 @@
+package io.rangeview.cluster.metadata;
+
+import io.rangeview.cluster.ClusterIdentity;
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.CommandResult;
+import io.rangeview.cluster.InternalCommand.AdvanceMove;
+import io.rangeview.cluster.InternalCommand.AssignRanges;
+import io.rangeview.cluster.InternalCommand.CancelMove;
+import io.rangeview.cluster.InternalCommand.CompleteRemoval;
+import io.rangeview.cluster.InternalCommand.ExcludeFromJobs;
+import io.rangeview.cluster.InternalCommand.JoinNode;
+import io.rangeview.cluster.InternalCommand.MarkNodeDown;
+import io.rangeview.cluster.InternalCommand.ReorderSlots;
+import io.rangeview.cluster.InternalCommand.SetPreferredLeader;
+import io.rangeview.cluster.InternalCommand.StartBackgroundRepair;
+import io.rangeview.cluster.InternalCommand.StartMove;
+import io.rangeview.cluster.JobTotals;
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.MemberState;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.MetadataCommand.AlterRole;
+import io.rangeview.cluster.MetadataCommand.CreateRole;
+import io.rangeview.cluster.MetadataCommand.DropRole;
+import io.rangeview.cluster.MetadataCommand.GrantPermission;
+import io.rangeview.cluster.MetadataCommand.OverrideRange;
+import io.rangeview.cluster.MetadataCommand.RemoveNode;
+import io.rangeview.cluster.MetadataCommand.ReportBaseDrift;
+import io.rangeview.cluster.MetadataCommand.ReportJobProgress;
+import io.rangeview.cluster.MetadataCommand.ReportSegmentDrift;
+import io.rangeview.cluster.MetadataCommand.RevokePermission;
+import io.rangeview.cluster.MetadataCommand.SetJobState;
+import io.rangeview.cluster.MetadataCommand.StartJob;
+import io.rangeview.cluster.MetadataCommand.UpdateSchema;
+import io.rangeview.cluster.NodeInfo;
+import io.rangeview.cluster.Role;
+import io.rangeview.schema.Schema;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The whole immutable state of the metadata group: what it publishes and what only its commands need.
+ *
+ * @param sessions by node id
+ * @param lastBackgroundRepairMillis Unix time of the last background repair's start, or of the first range map
+ */
+record MetadataState(
+        ClusterMetadata metadata,
+        Map<Long, Session> sessions,
+        long nextJobId,
+        int nextMemberNumber,
+        long lastBackgroundRepairMillis) {
+    static MetadataState createFounding(ClusterIdentity identity, NodeInfo founder, List<Role> roles) {
+        List<Member> members = List.of(new Member(founder, 1, MemberState.ACTIVE));
+        ClusterMetadata metadata = new ClusterMetadata(
+                1, identity, members, List.of(), Schema.EMPTY, List.of(), roles, List.of(), JobTotals.ZERO);
+        return new MetadataState(metadata, Map.of(), 1, 2, 0);
+    }
+
+    Session getSession(long nodeId) {
+        return sessions.getOrDefault(nodeId, Session.NONE);
+    }
+
+    /** Returns whether {@code batch} is the next one of a member. */
+    boolean isNextBatch(CommandBatch batch) {
+        return metadata.findMember(batch.nodeId()) != null
+                && batch.sequence() == getSession(batch.nodeId()).sequence() + 1;
+    }
+
+    /** Returns the state after {@code entry}. */
+    MetadataState applyEntry(MetadataEntry entry) {
+        CommandBatch batch = entry.batch();
+        if (!isNextBatch(batch)) {
+            return this;
+        }
+        MetadataDraft draft = new MetadataDraft(this, entry);
+        Map<Integer, CommandResult> results = new TreeMap<>();
+        for (int index = 0; index < batch.commands().size(); index++) {
+            CommandResult result = applyCommand(draft, batch.commands().get(index));
+            draft.isChanged |= result.isAccepted();
+            if (!result.equals(CommandResult.ACCEPTED)) {
+                results.put(index, result);
+            }
+        }
+        if (draft.getMetadata().findMember(batch.nodeId()) != null) {
+            draft.sessions.put(batch.nodeId(), new Session(batch.sequence(), batch.batchId(), results));
+        }
+        return draft.toState();
+    }
+
+    private static CommandResult applyCommand(MetadataDraft draft, MetadataCommand command) {
+        NodeTransitions nodes = new NodeTransitions(draft);
+        RangeTransitions ranges = new RangeTransitions(draft);
+        JobTransitions jobs = new JobTransitions(draft);
+        RoleTransitions roles = new RoleTransitions(draft);
+        return switch (command) {
+            case JoinNode join -> nodes.joinNode(join.info());
+            case RemoveNode remove -> nodes.removeNode(remove.nodeId());
+            case MarkNodeDown mark -> nodes.markNodeDown(mark.nodeId());
+            case CompleteRemoval removal -> nodes.completeRemoval(removal.nodeId());
+            case AssignRanges assign -> ranges.assignRanges(assign.ranges());
+            case StartMove start -> ranges.startMove(start);
+            case AdvanceMove advance -> ranges.advanceMove(advance);
+            case CancelMove cancel -> ranges.cancelMove(cancel);
+            case SetPreferredLeader leader -> ranges.setPreferredLeader(leader);
+            case ReorderSlots reorder -> ranges.reorderSlots(reorder);
+            case OverrideRange override -> ranges.overrideRange(override);
+            case UpdateSchema update -> jobs.updateSchema(update);
+            case StartJob start -> jobs.startOperatorJob(start.specification());
+            case SetJobState change -> jobs.setJobState(change.jobId(), change.state());
+            case ReportJobProgress report -> jobs.recordProgress(report);
+            case ReportBaseDrift drift -> jobs.recordBaseDrift(drift.range());
+            case ReportSegmentDrift drift -> jobs.recordSegmentDrift(drift);
+            case ExcludeFromJobs exclude -> jobs.excludeNode(exclude.nodeId());
+            case StartBackgroundRepair start -> jobs.startBackgroundRepair(start.intervalMillis());
+            case CreateRole create -> roles.createRole(create.role());
+            case AlterRole alter -> roles.alterRole(alter);
+            case DropRole drop -> roles.dropRole(drop.name());
+            case GrantPermission grant -> roles.grantPermission(grant);
+            case RevokePermission revoke -> roles.revokePermission(revoke);
+        };
+    }
+}

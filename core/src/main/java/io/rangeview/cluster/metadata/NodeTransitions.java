@@ -1,0 +1,103 @@
+package io.rangeview.cluster.metadata;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.CommandResult;
+import io.rangeview.cluster.LeaveCause;
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.MemberState;
+import io.rangeview.cluster.NodeInfo;
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.RemovedNode;
+
+/** The commands that change the member list. */
+record NodeTransitions(MetadataDraft draft) {
+    /** Returns whether {@link #joinNode} would change anything. */
+    static boolean isJoinRequired(ClusterMetadata metadata, NodeInfo info) {
+        Member member = metadata.findMember(info.id());
+        if (member == null) {
+            return metadata.findRemovedNode(info.id()) == null;
+        }
+        return !member.info().equals(info) || (!member.isActive() && member.leaveCause() != LeaveCause.OPERATOR);
+    }
+
+    CommandResult joinNode(NodeInfo info) {
+        ClusterMetadata metadata = draft.getMetadata();
+        if (!isJoinRequired(metadata, info)) {
+            return CommandResult.createRefusal("node " + info.id() + " is already a member or was removed");
+        }
+        Member member = metadata.findMember(info.id());
+        if (member == null || member.leaveCause() == LeaveCause.REPLACED) {
+            for (Member other : metadata.members()) {
+                if (other.getId() != info.id()
+                        && other.info().hasSameEndpoint(info)
+                        && other.leaveCause() != LeaveCause.OPERATOR) {
+                    replaceMember(other, other.withLeaveCause(LeaveCause.REPLACED));
+                }
+            }
+        }
+        if (member == null) {
+            draft.members =
+                    MetadataDraft.append(draft.members, new Member(info, draft.nextMemberNumber++, MemberState.ACTIVE));
+        } else {
+            boolean isRemovedByOperator = member.leaveCause() == LeaveCause.OPERATOR;
+            replaceMember(
+                    member,
+                    new Member(info, member.number(), isRemovedByOperator ? MemberState.LEAVING : MemberState.ACTIVE));
+        }
+        return CommandResult.ACCEPTED;
+    }
+
+    CommandResult removeNode(long nodeId) {
+        ClusterMetadata metadata = draft.getMetadata();
+        Member member = metadata.findMember(nodeId);
+        if (member == null) {
+            return metadata.findRemovedNode(nodeId) != null
+                    ? CommandResult.ACCEPTED
+                    : CommandResult.createRefusal("node " + nodeId + " is not a member");
+        }
+        String prefix = "cannot remove node " + member.info().address() + ": ";
+        int remainingCount = metadata.countActiveMembers() - 1;
+        if (member.isActive() && remainingCount < metadata.getRequiredNodeCount()) {
+            return CommandResult.createRefusal(prefix + remainingCount + " nodes would remain for "
+                    + metadata.getRequiredNodeCount() + " replicas of each range; add a node first");
+        }
+        for (int range = 0; range < draft.ranges.size(); range++) {
+            RangePlacement placement = draft.ranges.get(range);
+            if (placement.replicas().contains(nodeId) && !placement.hasLiveMajority(draft::isReachable)) {
+                return CommandResult.createRefusal(prefix + "range " + range
+                        + " has no reachable majority; restart its replicas or override the range first");
+            }
+        }
+        replaceMember(member, member.withLeaveCause(LeaveCause.OPERATOR));
+        return CommandResult.ACCEPTED;
+    }
+
+    CommandResult markNodeDown(long nodeId) {
+        ClusterMetadata metadata = draft.getMetadata();
+        Member member = metadata.findMember(nodeId);
+        boolean hasSpareNode = metadata.countActiveMembers() > metadata.getRequiredNodeCount();
+        if (member == null || !member.isActive() || draft.isReachable(nodeId) || !hasSpareNode) {
+            return CommandResult.createRefusal("node " + nodeId + " is not an unreachable, replaceable, active member");
+        }
+        replaceMember(member, member.withLeaveCause(LeaveCause.DOWN_TIMEOUT));
+        return CommandResult.ACCEPTED;
+    }
+
+    CommandResult completeRemoval(long nodeId) {
+        ClusterMetadata metadata = draft.getMetadata();
+        Member member = metadata.findMember(nodeId);
+        if (member == null || member.isActive() || metadata.hasRangesOn(nodeId)) {
+            return CommandResult.createRefusal("node " + nodeId + " is not a leaving member without ranges");
+        }
+        boolean wasAlive = member.leaveCause() == LeaveCause.OPERATOR && draft.isReachable(nodeId);
+        draft.members = MetadataDraft.remove(draft.members, member);
+        draft.removedNodes = MetadataDraft.append(draft.removedNodes, new RemovedNode(nodeId, wasAlive));
+        draft.sessions.remove(nodeId);
+        new JobScheduler(draft).advanceJobs();
+        return CommandResult.ACCEPTED;
+    }
+
+    private void replaceMember(Member member, Member replacement) {
+        draft.members = MetadataDraft.replace(draft.members, draft.members.indexOf(member), replacement);
+    }
+}

@@ -1,0 +1,151 @@
+package io.rangeview.cluster.metadata;
+
+import io.rangeview.cluster.CommandResult;
+import io.rangeview.cluster.InternalCommand.AdvanceMove;
+import io.rangeview.cluster.InternalCommand.CancelMove;
+import io.rangeview.cluster.InternalCommand.ReorderSlots;
+import io.rangeview.cluster.InternalCommand.SetPreferredLeader;
+import io.rangeview.cluster.InternalCommand.StartMove;
+import io.rangeview.cluster.JobKind;
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.MetadataCommand.OverrideRange;
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.ReplicaMove;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The commands that change the range map. {@link ReplicaMove} lists the steps of a move. */
+record RangeTransitions(MetadataDraft draft) {
+    private static final CommandResult STALE_PLACEMENT = CommandResult.createRefusal("the placement has changed");
+
+    CommandResult assignRanges(List<RangePlacement> ranges) {
+        boolean areReplicasActive = ranges.stream()
+                .flatMap(placement -> placement.replicas().stream())
+                .distinct()
+                .allMatch(this::isActiveMember);
+        if (!draft.ranges.isEmpty() || !areReplicasActive) {
+            return STALE_PLACEMENT;
+        }
+        draft.ranges = List.copyOf(ranges);
+        draft.lastBackgroundRepairMillis = draft.timeMillis;
+        return CommandResult.ACCEPTED;
+    }
+
+    CommandResult startMove(StartMove command) {
+        RangePlacement placement = findPlacement(command.range(), command.expectedVersion());
+        long targetId = command.move().targetId();
+        if (placement == null
+                || placement.move() != null
+                || placement.isHeldBy(targetId)
+                || !isActiveMember(targetId)) {
+            return STALE_PLACEMENT;
+        }
+        return setPlacement(command.range(), placement.withMove(command.move()));
+    }
+
+    CommandResult advanceMove(AdvanceMove command) {
+        RangePlacement placement = findPlacement(command.range(), command.expectedVersion());
+        ReplicaMove move = placement == null ? null : placement.move();
+        if (placement == null || move == null) {
+            return STALE_PLACEMENT;
+        }
+        RangePlacement next = switch (move.step()) {
+            case COPYING -> placement.withMove(move.withStep(ReplicaMove.Step.PROMOTING));
+            case ABORTING -> placement.withMove(null);
+            case PROMOTING -> {
+                new JobScheduler(draft).requireScan(move.targetId(), command.range());
+                long leaderId = placement.preferredLeaderId() == move.sourceId()
+                        ? move.targetId()
+                        : placement.preferredLeaderId();
+                yield new RangePlacement(
+                        placement.version() + 1,
+                        placement.epoch(),
+                        placement.getReplicasAfterMove(),
+                        List.of(),
+                        null,
+                        leaderId);
+            }
+        };
+        return setPlacement(command.range(), next);
+    }
+
+    CommandResult cancelMove(CancelMove command) {
+        RangePlacement placement = findPlacement(command.range(), command.expectedVersion());
+        ReplicaMove move = placement == null ? null : placement.move();
+        if (placement == null || move == null) {
+            return STALE_PLACEMENT;
+        }
+        boolean wasNeverVoter = move.step() == ReplicaMove.Step.COPYING;
+        return setPlacement(
+                command.range(), placement.withMove(wasNeverVoter ? null : move.withStep(ReplicaMove.Step.ABORTING)));
+    }
+
+    CommandResult setPreferredLeader(SetPreferredLeader command) {
+        RangePlacement placement = findPlacement(command.range());
+        if (placement == null || !placement.replicas().contains(command.nodeId())) {
+            return STALE_PLACEMENT;
+        }
+        return setPlacement(command.range(), placement.withPreferredLeader(command.nodeId()));
+    }
+
+    CommandResult reorderSlots(ReorderSlots command) {
+        RangePlacement placement = findPlacement(command.range(), command.expectedVersion());
+        // A rebuild visits each slot once, so it would skip a replica that changes its slot.
+        if (placement == null || placement.move() != null || draft.getMetadata().hasUnfinishedJob(JobKind.REBUILD)) {
+            return STALE_PLACEMENT;
+        }
+        return setPlacement(
+                command.range(),
+                new RangePlacement(
+                        placement.version() + 1,
+                        placement.epoch(),
+                        command.replicas(),
+                        placement.founders(),
+                        null,
+                        placement.preferredLeaderId()));
+    }
+
+    CommandResult overrideRange(OverrideRange command) {
+        int range = command.range();
+        long survivorId = command.survivorId();
+        RangePlacement placement = findPlacement(range);
+        if (placement == null) {
+            return CommandResult.createRefusal(
+                    "range must be from 0 to " + (draft.ranges.size() - 1) + ", got " + range);
+        }
+        if (placement.epoch() != command.expectedEpoch()) {
+            return CommandResult.createRefusal(
+                    "range " + range + " is in epoch " + placement.epoch() + ", expected " + command.expectedEpoch());
+        }
+        if (placement.hasLiveMajority(draft::isReachable)) {
+            return CommandResult.createRefusal("range " + range + " has a reachable majority and needs no override");
+        }
+        ReplicaMove move = placement.move();
+        boolean isCopying = move != null && move.step() == ReplicaMove.Step.COPYING && move.targetId() == survivorId;
+        if (!placement.isHeldBy(survivorId) || isCopying || !draft.isReachable(survivorId)) {
+            return CommandResult.createRefusal("node " + survivorId + " is not a reachable replica of range " + range);
+        }
+        List<Long> replicas = List.of(survivorId);
+        return setPlacement(
+                range, new RangePlacement(placement.version() + 1, placement.epoch() + 1, replicas, replicas, null));
+    }
+
+    private boolean isActiveMember(long nodeId) {
+        Member member = draft.getMetadata().findMember(nodeId);
+        return member != null && member.isActive();
+    }
+
+    private @Nullable RangePlacement findPlacement(int range) {
+        return range >= 0 && range < draft.ranges.size() ? draft.ranges.get(range) : null;
+    }
+
+    private @Nullable RangePlacement findPlacement(int range, long expectedVersion) {
+        RangePlacement placement = findPlacement(range);
+        return placement != null && placement.version() == expectedVersion ? placement : null;
+    }
+
+    private CommandResult setPlacement(int range, RangePlacement placement) {
+        draft.ranges = MetadataDraft.replace(draft.ranges, range, placement);
+        return CommandResult.ACCEPTED;
+    }
+}

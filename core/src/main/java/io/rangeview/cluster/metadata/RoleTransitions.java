@@ -1,0 +1,105 @@
+package io.rangeview.cluster.metadata;
+
+import io.rangeview.cluster.CommandResult;
+import io.rangeview.cluster.Grant;
+import io.rangeview.cluster.MetadataCommand.AlterRole;
+import io.rangeview.cluster.MetadataCommand.GrantPermission;
+import io.rangeview.cluster.MetadataCommand.RevokePermission;
+import io.rangeview.cluster.Role;
+import io.rangeview.schema.Keyspace;
+import io.rangeview.schema.Schema;
+import java.util.List;
+import java.util.function.Function;
+
+/** The commands that change roles. None of them can remove the last cluster administrator. */
+record RoleTransitions(MetadataDraft draft) {
+    private static final int MAX_ROLE_COUNT = 1024;
+    private static final int MAX_NAME_LENGTH = 128;
+
+    CommandResult createRole(Role role) {
+        if (role.name().isEmpty() || role.name().length() > MAX_NAME_LENGTH) {
+            return CommandResult.createRefusal("role name must have 1 to " + MAX_NAME_LENGTH + " characters, got "
+                    + role.name().length());
+        }
+        if (draft.getMetadata().findRole(role.name()) != null) {
+            return CommandResult.createRefusal("role " + role.name() + " already exists");
+        }
+        if (draft.roles.size() >= MAX_ROLE_COUNT) {
+            return CommandResult.createRefusal("the cluster has reached the limit of " + MAX_ROLE_COUNT + " roles");
+        }
+        draft.roles = MetadataDraft.append(draft.roles, role);
+        return CommandResult.ACCEPTED;
+    }
+
+    CommandResult alterRole(AlterRole command) {
+        return changeRole(
+                command.name(),
+                role -> replaceRole(role, new Role(role.name(), command.passwordHash(), role.grants())));
+    }
+
+    CommandResult dropRole(String name) {
+        return changeRole(name, role -> MetadataDraft.remove(draft.roles, role));
+    }
+
+    CommandResult grantPermission(GrantPermission command) {
+        Grant grant = command.grant();
+        String keyspace = grant.keyspace();
+        if (keyspace != null && draft.schema.findKeyspace(keyspace) == null) {
+            return CommandResult.createRefusal("keyspace " + keyspace + " does not exist");
+        }
+        return changeRole(
+                command.roleName(),
+                role -> replaceGrants(role, MetadataDraft.append(MetadataDraft.remove(role.grants(), grant), grant)));
+    }
+
+    CommandResult revokePermission(RevokePermission command) {
+        return changeRole(
+                command.roleName(),
+                role -> replaceGrants(
+                        role,
+                        role.grants().stream()
+                                .filter(grant -> !grant.equals(command.grant()))
+                                .toList()));
+    }
+
+    /** Keeps a later keyspace of the same name from inheriting grants. */
+    void revokeGrantsOnDroppedKeyspaces(Schema oldSchema) {
+        for (Keyspace keyspace : oldSchema.keyspaces()) {
+            if (draft.schema.findKeyspace(keyspace.name()) != null) {
+                continue;
+            }
+            for (Role role : draft.roles) {
+                draft.roles = replaceGrants(
+                        role,
+                        role.grants().stream()
+                                .filter(grant -> !keyspace.name().equals(grant.keyspace()))
+                                .toList());
+            }
+        }
+    }
+
+    private CommandResult changeRole(String name, Function<Role, List<Role>> computeRoles) {
+        Role role = draft.getMetadata().findRole(name);
+        if (role == null) {
+            return CommandResult.createRefusal("role " + name + " does not exist");
+        }
+        List<Role> newRoles = computeRoles.apply(role);
+        if (hasAdministrator(draft.roles) && !hasAdministrator(newRoles)) {
+            return CommandResult.createRefusal("role " + name + " is the last one with ADMIN on all keyspaces");
+        }
+        draft.roles = newRoles;
+        return CommandResult.ACCEPTED;
+    }
+
+    private List<Role> replaceGrants(Role role, List<Grant> grants) {
+        return replaceRole(role, new Role(role.name(), role.passwordHash(), grants));
+    }
+
+    private List<Role> replaceRole(Role role, Role replacement) {
+        return MetadataDraft.replace(draft.roles, draft.roles.indexOf(role), replacement);
+    }
+
+    private static boolean hasAdministrator(List<Role> roles) {
+        return roles.stream().anyMatch(role -> role.grants().contains(Grant.CLUSTER_ADMIN));
+    }
+}

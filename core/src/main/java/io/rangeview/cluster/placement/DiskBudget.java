@@ -1,0 +1,47 @@
+package io.rangeview.cluster.placement;
+
+import io.rangeview.cluster.DiskUsage;
+import io.rangeview.cluster.RangePlacement;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Estimates whether a node's disk has room for more replicas. Ranges are equal slices of a hash space, so each is
+ * assumed to have the mean size.
+ */
+final class DiskBudget {
+    private static final long MIN_RESERVE_BYTES = 64L << 20;
+
+    /** Moves leave this fraction of a node's capacity free, for compaction and growth. */
+    private static final double RESERVE_FRACTION = 0.15;
+
+    private final Map<Long, DiskUsage> diskUsages;
+    private final long replicaBytes;
+
+    DiskBudget(List<RangePlacement> ranges, Map<Long, DiskUsage> diskUsages) {
+        this.diskUsages = diskUsages;
+        long reportedReplicaCount = ranges.stream()
+                .flatMap(placement -> placement.replicas().stream())
+                .filter(diskUsages::containsKey)
+                .count();
+        long usedBytes =
+                diskUsages.values().stream().mapToLong(DiskUsage::usedBytes).sum();
+        replicaBytes = usedBytes / Math.max(1, reportedReplicaCount);
+    }
+
+    /** Returns whether the node keeps its reserve with {@code replicaCount} more replicas; false without a report. */
+    boolean hasRoomFor(long nodeId, int replicaCount) {
+        DiskUsage usage = diskUsages.get(nodeId);
+        return usage != null && usage.freeBytes() - replicaCount * replicaBytes >= getReserveBytes(usage);
+    }
+
+    /** Returns whether the node has used half of its reserve, so that copies to it must stop. */
+    boolean isNearlyFull(long nodeId) {
+        DiskUsage usage = diskUsages.get(nodeId);
+        return usage != null && usage.freeBytes() < getReserveBytes(usage) / 2;
+    }
+
+    private static long getReserveBytes(DiskUsage usage) {
+        return Math.max(MIN_RESERVE_BYTES, (long) (RESERVE_FRACTION * (usage.freeBytes() + usage.usedBytes())));
+    }
+}

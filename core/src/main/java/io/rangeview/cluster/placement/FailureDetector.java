@@ -1,0 +1,90 @@
+package io.rangeview.cluster.placement;
+
+import io.rangeview.cluster.DiskUsage;
+import io.rangeview.cluster.LeaveCause;
+import io.rangeview.cluster.Member;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+
+/**
+ * Tells dead nodes from outages. Not thread-safe.
+ *
+ * <p>A node is dead when it has been unreachable for the timeout without being part of an outage. An outage is more
+ * than a fifth of the cluster, or more than half of a rack, being unreachable; one node is never an outage. Copying an
+ * outage's share would overload the survivors and is wasted when the nodes return.
+ */
+public final class FailureDetector {
+    private static final int OUTAGE_DIVISOR = 5;
+
+    private final long timeoutNanos;
+    private final Map<Long, Long> downSinceNanos = new TreeMap<>();
+
+    /** Like {@code downSinceNanos}, but restarted by an outage, so that the last node to return is not dead at once. */
+    private final Map<Long, Long> isolatedSinceNanos = new TreeMap<>();
+
+    public FailureDetector(Duration nodeDownTimeout) {
+        timeoutNanos = nodeDownTimeout.toNanos();
+    }
+
+    /** Discards all observations. */
+    public void resetTimers() {
+        downSinceNanos.clear();
+        isolatedSinceNanos.clear();
+    }
+
+    /** Records one observation of {@code members} and returns their health. */
+    public ClusterHealth observeMembers(
+            List<Member> members, LongPredicate isReachable, Map<Long, DiskUsage> diskUsages, long nowNanos) {
+        Map<Long, Duration> downDurations = new TreeMap<>();
+        for (Member member : members) {
+            if (!isReachable.test(member.getId())) {
+                long sinceNanos = downSinceNanos.computeIfAbsent(member.getId(), _ -> nowNanos);
+                downDurations.put(member.getId(), Duration.ofNanos(nowNanos - sinceNanos));
+            }
+        }
+        downSinceNanos.keySet().retainAll(downDurations.keySet());
+
+        List<Long> isolatedIds = listIsolatedFailures(members, downDurations.keySet());
+        isolatedSinceNanos.keySet().retainAll(isolatedIds);
+        List<Long> deadNodeIds = new ArrayList<>();
+        for (long nodeId : isolatedIds) {
+            if (nowNanos - isolatedSinceNanos.computeIfAbsent(nodeId, _ -> nowNanos) >= timeoutNanos) {
+                deadNodeIds.add(nodeId);
+            }
+        }
+        return new ClusterHealth(downDurations, deadNodeIds, new TreeMap<>(diskUsages));
+    }
+
+    private static List<Long> listIsolatedFailures(List<Member> members, Set<Long> downIds) {
+        // A member that timed out still counts, so that an outage that spreads slowly is recognized.
+        List<Member> counted = members.stream()
+                .filter(member -> member.isActive() || member.leaveCause() == LeaveCause.DOWN_TIMEOUT)
+                .toList();
+        List<Member> down = counted.stream()
+                .filter(member -> downIds.contains(member.getId()))
+                .toList();
+        if (down.size() > Math.max(1, counted.size() / OUTAGE_DIVISOR)) {
+            return List.of();
+        }
+        List<Long> isolatedIds = new ArrayList<>();
+        for (Member member : down) {
+            String rack = member.info().rack();
+            boolean isRackOutage = countInRack(down, rack) > Math.max(1, countInRack(counted, rack) / 2);
+            if (member.isActive() && !isRackOutage) {
+                isolatedIds.add(member.getId());
+            }
+        }
+        return isolatedIds;
+    }
+
+    private static long countInRack(List<Member> members, String rack) {
+        return members.stream()
+                .filter(member -> member.info().rack().equals(rack))
+                .count();
+    }
+}

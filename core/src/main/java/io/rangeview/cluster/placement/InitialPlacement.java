@@ -1,0 +1,72 @@
+package io.rangeview.cluster.placement;
+
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.RangePlacement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Computes the first range map. Each node belongs to about eight copysets (sets of nodes that hold the same ranges), so
+ * it has up to 16 peers: enough sources to restore it in parallel, and few enough that two dead nodes often share no
+ * range. See {@code journal/placement.md}.
+ */
+public final class InitialPlacement {
+    private static final int COPYSETS_PER_NODE = 8;
+
+    private InitialPlacement() {}
+
+    /** Places {@code rangeCount} ranges on the active {@code members}, of which there must be at least one. */
+    public static List<RangePlacement> placeRanges(List<Member> members, int rangeCount) {
+        PlacementModel model = new PlacementModel(members, rangeCount);
+        int nodeCount = model.getActiveNodes().size();
+        int replicaCount = Math.min(RangePlacement.REPLICA_COUNT, nodeCount);
+        int copysetCount = Math.min(rangeCount, nodeCount * COPYSETS_PER_NODE / replicaCount);
+        for (int copyset = 0; copyset < copysetCount; copyset++) {
+            chooseCopyset(model, copyset, replicaCount);
+            for (int range = copyset + copysetCount; range < rangeCount; range += copysetCount) {
+                for (PlacementModel.Node node : model.getReplicas(copyset)) {
+                    model.addReplica(range, node);
+                }
+            }
+        }
+        for (int range = 0; range < rangeCount; range++) {
+            PlacementModel.Transfer transfer = model.findSpreadingTransfer(range, _ -> true);
+            if (transfer != null) {
+                model.applyTransfer(transfer);
+            }
+        }
+        model.balanceReplicas(_ -> true, _ -> true, model::applyTransfer);
+        return createPlacements(model, members, rangeCount);
+    }
+
+    private static void chooseCopyset(PlacementModel model, int range, int replicaCount) {
+        Comparator<PlacementModel.Node> order = Comparator.comparingInt(PlacementModel.Node::getReplicaCount)
+                .thenComparingInt(node -> -model.countNewPeers(range, null, node));
+        for (int slot = 0; slot < replicaCount; slot++) {
+            model.addReplica(range, Collections.min(model.listCandidates(range, null), order));
+        }
+    }
+
+    private static List<RangePlacement> createPlacements(PlacementModel model, List<Member> members, int rangeCount) {
+        List<RangePlacement> placements = new ArrayList<>();
+        for (int range = 0; range < rangeCount; range++) {
+            List<Long> replicas = model.getReplicas(range).stream()
+                    .sorted(Comparator.comparing(node -> node.member.info().rack()))
+                    .map(PlacementModel.Node::getId)
+                    .toList();
+            placements.add(new RangePlacement(1, 0, replicas, replicas, null, replicas.get(range % replicas.size())));
+        }
+        List<Long> leaderIds = LeaderBalancer.selectLeaders(members, placements, true);
+        for (int range = 0; range < rangeCount; range++) {
+            List<Long> replicas = placements.get(range).replicas();
+            Long leaderId = leaderIds.get(range);
+            // The first founder campaigns first.
+            List<Long> founders = new ArrayList<>(replicas);
+            Collections.swap(founders, 0, founders.indexOf(leaderId));
+            placements.set(range, new RangePlacement(1, 0, replicas, founders, null, leaderId));
+        }
+        return placements;
+    }
+}

@@ -1,0 +1,175 @@
+package io.rangeview.cluster.placement;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.InternalCommand.CancelMove;
+import io.rangeview.cluster.InternalCommand.StartMove;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.ReplicaMove;
+import io.rangeview.runtime.ShardRuntime;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * One round of decisions about replica moves. It cancels moves that cannot finish, then restores and grows ranges, then
+ * spreads them over racks and machines, and last evens out the load. A stage runs only if no earlier one has work
+ * waiting.
+ *
+ * <p>A transfer whose best target is at {@code maxMovesPerReceiver} is applied to the model but not started. It thus
+ * waits for that target, and does not go to a node that would have to pass the replica on again.
+ */
+final class MovePlanner {
+    /** A target that restarts keeps its copy; one that stays down this long loses it. */
+    private static final Duration MAX_TARGET_DOWN_DURATION = Duration.ofSeconds(60);
+
+    private final List<RangePlacement> ranges;
+    private final ClusterHealth health;
+    private final Duration targetTimeout;
+    private final int maxMovesPerReceiver;
+    private final PlacementModel model;
+    private final DiskBudget diskBudget;
+    private final Map<Long, Integer> incomingCounts = new HashMap<>();
+    private final Set<Long> sourceIds = new HashSet<>();
+    private final boolean[] isMovable;
+    private final List<MetadataCommand> commands = new ArrayList<>();
+    private boolean hasWaitingTransfer;
+
+    MovePlanner(ClusterMetadata metadata, ClusterHealth health, Duration nodeDownTimeout, int maxMovesPerReceiver) {
+        this.ranges = metadata.ranges();
+        this.health = health;
+        this.targetTimeout = Collections.min(List.of(nodeDownTimeout, MAX_TARGET_DOWN_DURATION));
+        this.maxMovesPerReceiver = maxMovesPerReceiver;
+        this.model = new PlacementModel(metadata.members(), ranges.size());
+        this.diskBudget = new DiskBudget(ranges, health.diskUsages());
+        this.isMovable = new boolean[ranges.size()];
+        for (int range = 0; range < ranges.size(); range++) {
+            RangePlacement placement = ranges.get(range);
+            for (long nodeId : placement.getReplicasAfterMove()) {
+                model.addReplica(range, model.getNode(nodeId));
+            }
+            ReplicaMove move = placement.move();
+            isMovable[range] = move == null && model.getReplicas(range).stream().allMatch(this::isLiveAndActive);
+            if (move != null && placement.hasLiveMajority(health::isLive)) {
+                incomingCounts.merge(move.targetId(), 1, Integer::sum);
+                sourceIds.add(move.sourceId());
+            }
+        }
+    }
+
+    List<MetadataCommand> planMoves() {
+        for (int range = 0; range < ranges.size(); range++) {
+            RangePlacement placement = ranges.get(range);
+            ReplicaMove move = placement.move();
+            if (move == null) {
+                planRestore(range, placement);
+            } else if (shouldCancel(placement, move)) {
+                commands.add(new CancelMove(range, placement.version()));
+            }
+        }
+        if (!hasWaitingTransfer) {
+            planSpreading();
+        }
+        if (!hasWaitingTransfer) {
+            model.balanceReplicas(
+                    range -> isMovable[range],
+                    node -> isReceiver(node) && getIncomingCount(node) < maxMovesPerReceiver,
+                    transfer -> addTransfer(transfer, ReplicaMove.Reason.REBALANCE));
+        }
+        return commands;
+    }
+
+    /** Returns, after {@link #planMoves}, whether any move that can progress is running or planned. */
+    boolean hasMoves() {
+        return !sourceIds.isEmpty();
+    }
+
+    /** Returns, after {@link #planMoves}, whether such a move takes a replica from the node. */
+    boolean hasMovesFrom(long nodeId) {
+        return sourceIds.contains(nodeId);
+    }
+
+    private boolean shouldCancel(RangePlacement placement, ReplicaMove move) {
+        if (move.step() == ReplicaMove.Step.ABORTING) {
+            return false;
+        }
+        long targetId = move.targetId();
+        if (!isActive(targetId) || health.isDownFor(targetId, targetTimeout)) {
+            return true;
+        }
+        if (move.step() == ReplicaMove.Step.PROMOTING) {
+            return false;
+        }
+        boolean hasSourceReturned = move.reason() == ReplicaMove.Reason.RESTORE && isActive(move.sourceId());
+        boolean delaysRestore = move.reason() == ReplicaMove.Reason.REBALANCE
+                && placement.getReplicasAfterMove().stream().anyMatch(nodeId -> !isActive(nodeId));
+        return hasSourceReturned || delaysRestore || diskBudget.isNearlyFull(targetId);
+    }
+
+    private void planRestore(int range, RangePlacement placement) {
+        // A dead replica goes before a live one, which still counts toward the majority.
+        PlacementModel.Node source = model.getReplicas(range).stream()
+                .filter(node -> !node.member.isActive())
+                .min(Comparator.comparing(node -> health.isLive(node.getId())))
+                .orElse(null);
+        boolean isComplete = source == null && placement.replicas().size() >= RangePlacement.REPLICA_COUNT;
+        if (isComplete || !placement.hasLiveMajority(health::isLive)) {
+            return;
+        }
+        PlacementModel.Node target = model.findTarget(range, source, this::isReceiver);
+        if (target != null) {
+            addTransfer(
+                    new PlacementModel.Transfer(range, source, target),
+                    source == null ? ReplicaMove.Reason.GROW : ReplicaMove.Reason.RESTORE);
+        }
+    }
+
+    private void planSpreading() {
+        for (int range = 0; range < ranges.size(); range++) {
+            PlacementModel.Transfer transfer =
+                    isMovable[range] ? model.findSpreadingTransfer(range, this::isReceiver) : null;
+            if (transfer != null) {
+                addTransfer(transfer, ReplicaMove.Reason.REBALANCE);
+            }
+        }
+    }
+
+    private void addTransfer(PlacementModel.Transfer transfer, ReplicaMove.Reason reason) {
+        RangePlacement placement = ranges.get(transfer.range());
+        PlacementModel.Node source = transfer.source();
+        long sourceId = source == null ? ShardRuntime.NO_NODE : source.getId();
+        long targetId = transfer.target().getId();
+        model.applyTransfer(transfer);
+        isMovable[transfer.range()] = false;
+        sourceIds.add(sourceId);
+        if (incomingCounts.merge(targetId, 1, Integer::sum) > maxMovesPerReceiver) {
+            hasWaitingTransfer = true;
+            return;
+        }
+        int slot = source == null ? placement.replicas().size() : placement.getSlot(sourceId);
+        ReplicaMove move = new ReplicaMove(sourceId, targetId, slot, ReplicaMove.Step.COPYING, reason);
+        commands.add(new StartMove(transfer.range(), placement.version(), move));
+    }
+
+    private boolean isReceiver(PlacementModel.Node node) {
+        return health.isLive(node.getId()) && diskBudget.hasRoomFor(node.getId(), getIncomingCount(node) + 1);
+    }
+
+    private int getIncomingCount(PlacementModel.Node node) {
+        return incomingCounts.getOrDefault(node.getId(), 0);
+    }
+
+    private boolean isActive(long nodeId) {
+        return model.getNode(nodeId).member.isActive();
+    }
+
+    private boolean isLiveAndActive(PlacementModel.Node node) {
+        return node.member.isActive() && health.isLive(node.getId());
+    }
+}

@@ -1,0 +1,222 @@
+package io.rangeview.cluster.placement;
+
+import io.rangeview.cluster.Member;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A mutable assignment of ranges to nodes, with the searches that improve it. The criteria are, in order: few
+ * conflicts (two replicas on one machine or in one rack), equal replica counts, and few distinct peers for each node.
+ */
+final class PlacementModel {
+    private static final int MACHINE_CONFLICT_COST = 3;
+    private static final int RACK_CONFLICT_COST = 1;
+
+    /** A member and its load. */
+    static final class Node {
+        final Member member;
+        private final int index;
+        private final int rackIndex;
+        private final int machineIndex;
+        private final int[] sharedRangeCounts;
+        private int replicaCount;
+
+        private Node(Member member, int index, int rackIndex, int machineIndex, int nodeCount) {
+            this.member = member;
+            this.index = index;
+            this.rackIndex = rackIndex;
+            this.machineIndex = machineIndex;
+            this.sharedRangeCounts = new int[nodeCount];
+        }
+
+        long getId() {
+            return member.getId();
+        }
+
+        int getReplicaCount() {
+            return replicaCount;
+        }
+    }
+
+    /** The replacement of {@code source} by {@code target} in one range; a null {@code source} adds a replica. */
+    record Transfer(int range, @Nullable Node source, Node target) {}
+
+    private final Map<Long, Node> nodesById = new HashMap<>();
+    private final List<Node> activeNodes = new ArrayList<>();
+    private final List<List<Node>> replicasByRange = new ArrayList<>();
+
+    PlacementModel(List<Member> members, int rangeCount) {
+        Map<String, Integer> rackIndexes = new HashMap<>();
+        Map<String, Integer> machineIndexes = new HashMap<>();
+        for (Member member : members) {
+            int index = nodesById.size();
+            int rackIndex = rackIndexes.computeIfAbsent(member.info().rack(), _ -> index);
+            int machineIndex = machineIndexes.computeIfAbsent(member.info().machine(), _ -> index);
+            Node node = new Node(member, index, rackIndex, machineIndex, members.size());
+            nodesById.put(member.getId(), node);
+            if (member.isActive()) {
+                activeNodes.add(node);
+            }
+        }
+        for (int range = 0; range < rangeCount; range++) {
+            replicasByRange.add(new ArrayList<>());
+        }
+    }
+
+    Node getNode(long nodeId) {
+        return Objects.requireNonNull(nodesById.get(nodeId), () -> "node " + nodeId + " is not a member");
+    }
+
+    List<Node> getActiveNodes() {
+        return activeNodes;
+    }
+
+    List<Node> getReplicas(int range) {
+        return replicasByRange.get(range);
+    }
+
+    void addReplica(int range, Node node) {
+        updateCounts(range, node, 1);
+        getReplicas(range).add(node);
+    }
+
+    void applyTransfer(Transfer transfer) {
+        Node source = transfer.source();
+        if (source != null) {
+            getReplicas(transfer.range()).remove(source);
+            updateCounts(transfer.range(), source, -1);
+        }
+        addReplica(transfer.range(), transfer.target());
+    }
+
+    /**
+     * Returns the best node to replace {@code source}, or null. If the nodes with the fewest conflicts are not
+     * receivers now, the result is null and not a node in another rack.
+     */
+    @Nullable
+    Node findTarget(int range, @Nullable Node source, Predicate<Node> isReceiver) {
+        Comparator<Node> order = Comparator.comparingInt(Node::getReplicaCount)
+                .thenComparingInt(node -> countNewPeers(range, source, node));
+        return listCandidates(range, source).stream()
+                .filter(isReceiver)
+                .min(order)
+                .orElse(null);
+    }
+
+    /** Returns the active nodes outside the range that have the fewest conflicts as a replacement of {@code source}. */
+    List<Node> listCandidates(int range, @Nullable Node source) {
+        List<Node> candidates = new ArrayList<>();
+        int lowestCost = Integer.MAX_VALUE;
+        for (Node node : activeNodes) {
+            int cost = getConflictCost(range, source, node);
+            if (cost > lowestCost || getReplicas(range).contains(node)) {
+                continue;
+            }
+            if (cost < lowestCost) {
+                lowestCost = cost;
+                candidates.clear();
+            }
+            candidates.add(node);
+        }
+        return candidates;
+    }
+
+    /** Returns a transfer that spreads the range over more machines or racks, or null. */
+    @Nullable
+    Transfer findSpreadingTransfer(int range, Predicate<Node> isReceiver) {
+        List<Node> sources = new ArrayList<>(getReplicas(range));
+        sources.sort(Comparator.comparingInt(Node::getReplicaCount).reversed());
+        for (Node source : sources) {
+            int cost = getConflictCost(range, source, source);
+            Node target = cost == 0 ? null : findTarget(range, source, isReceiver);
+            if (target != null && getConflictCost(range, source, target) < cost) {
+                return new Transfer(range, source, target);
+            }
+        }
+        return null;
+    }
+
+    /**
+     * Finds transfers to the least loaded receivers until no transfer evens out the load without adding a conflict.
+     *
+     * @param transferHandler must call {@link #applyTransfer}
+     */
+    void balanceReplicas(IntPredicate isMovable, Predicate<Node> isReceiver, Consumer<Transfer> transferHandler) {
+        List<Node> targets = new ArrayList<>(activeNodes);
+        while (!targets.isEmpty()) {
+            Node target = Collections.min(targets, Comparator.comparingInt(Node::getReplicaCount));
+            Transfer transfer = isReceiver.test(target) ? findBalancingTransfer(target, isMovable) : null;
+            if (transfer == null) {
+                targets.remove(target);
+            } else {
+                transferHandler.accept(transfer);
+            }
+        }
+    }
+
+    /** Returns how many replicas of the range, other than {@code source}, share no range with {@code target}. */
+    int countNewPeers(int range, @Nullable Node source, Node target) {
+        int newPeerCount = 0;
+        for (Node replica : getReplicas(range)) {
+            if (!replica.equals(source) && target.sharedRangeCounts[replica.index] == 0) {
+                newPeerCount++;
+            }
+        }
+        return newPeerCount;
+    }
+
+    private @Nullable Transfer findBalancingTransfer(Node target, IntPredicate isMovable) {
+        Transfer best = null;
+        int bestSourceLoad = target.replicaCount + 2;
+        int bestNewPeerCount = Integer.MAX_VALUE;
+        for (int range = 0; range < replicasByRange.size(); range++) {
+            for (Node source : getReplicas(range)) {
+                if (source.replicaCount < bestSourceLoad
+                        || !canReplace(range, source, target)
+                        || !isMovable.test(range)) {
+                    continue;
+                }
+                int newPeerCount = countNewPeers(range, source, target);
+                if (source.replicaCount > bestSourceLoad || newPeerCount < bestNewPeerCount) {
+                    best = new Transfer(range, source, target);
+                    bestSourceLoad = source.replicaCount;
+                    bestNewPeerCount = newPeerCount;
+                }
+            }
+        }
+        return best;
+    }
+
+    private boolean canReplace(int range, Node source, Node target) {
+        return !getReplicas(range).contains(target)
+                && getConflictCost(range, source, target) <= getConflictCost(range, source, source);
+    }
+
+    private int getConflictCost(int range, @Nullable Node source, Node target) {
+        int cost = 0;
+        for (Node replica : getReplicas(range)) {
+            if (!replica.equals(source)) {
+                cost += replica.machineIndex == target.machineIndex ? MACHINE_CONFLICT_COST : 0;
+                cost += replica.rackIndex == target.rackIndex ? RACK_CONFLICT_COST : 0;
+            }
+        }
+        return cost;
+    }
+
+    private void updateCounts(int range, Node node, int delta) {
+        node.replicaCount += delta;
+        for (Node replica : getReplicas(range)) {
+            replica.sharedRangeCounts[node.index] += delta;
+            node.sharedRangeCounts[replica.index] += delta;
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package io.rangeview.cluster.placement;
+
+import io.rangeview.cluster.ClusterIdentity;
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.InternalCommand.AssignRanges;
+import io.rangeview.cluster.InternalCommand.CompleteRemoval;
+import io.rangeview.cluster.InternalCommand.ExcludeFromJobs;
+import io.rangeview.cluster.InternalCommand.MarkNodeDown;
+import io.rangeview.cluster.InternalCommand.ReorderSlots;
+import io.rangeview.cluster.InternalCommand.SetPreferredLeader;
+import io.rangeview.cluster.JobKind;
+import io.rangeview.cluster.JobState;
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.RangePlacement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Computes the next commands of the metadata leader. It keeps no state, so a new leader continues from the metadata
+ * alone, and a round may run on a worker thread.
+ *
+ * @param maxMovesPerReceiver the most replicas that one node copies at a time
+ */
+public record Planner(Duration nodeDownTimeout, int maxMovesPerReceiver) {
+    /**
+     * Returns the commands of one round.
+     *
+     * @param metadataVoters the committed voters of the metadata group
+     */
+    public List<MetadataCommand> planCommands(
+            ClusterMetadata metadata, ClusterHealth health, List<Long> metadataVoters) {
+        List<MetadataCommand> commands = new ArrayList<>(planNodeChanges(metadata, health, metadataVoters));
+        if (!commands.isEmpty()) {
+            return commands;
+        }
+        if (metadata.ranges().isEmpty()) {
+            return planFirstRangeMap(metadata, metadataVoters);
+        }
+        MovePlanner movePlanner = new MovePlanner(metadata, health, nodeDownTimeout, maxMovesPerReceiver);
+        commands.addAll(movePlanner.planMoves());
+        commands.addAll(planLeaders(metadata, !movePlanner.hasMoves()));
+        if (!movePlanner.hasMoves()) {
+            commands.addAll(planSlots(metadata));
+        }
+        for (Member member : metadata.members()) {
+            long nodeId = member.getId();
+            boolean isBlockingJob = metadata.jobs().stream()
+                    .anyMatch(job -> job.state() == JobState.RUNNING && !job.isPhaseFinishedBy(nodeId));
+            if (isBlockingJob
+                    && health.isDownFor(nodeId, nodeDownTimeout)
+                    && !movePlanner.hasMovesFrom(nodeId)
+                    && !isAwaitingRemoval(metadata, member)) {
+                commands.add(new ExcludeFromJobs(nodeId));
+            }
+        }
+        return commands;
+    }
+
+    private static List<MetadataCommand> planNodeChanges(
+            ClusterMetadata metadata, ClusterHealth health, List<Long> metadataVoters) {
+        List<MetadataCommand> commands = new ArrayList<>();
+        for (Member member : metadata.members()) {
+            if (isAwaitingRemoval(metadata, member) && !metadataVoters.contains(member.getId())) {
+                commands.add(new CompleteRemoval(member.getId()));
+            }
+        }
+        int spareNodeCount = metadata.countActiveMembers() - metadata.getRequiredNodeCount();
+        health.deadNodeIds().stream()
+                .limit(Math.max(0, spareNodeCount))
+                .forEach(nodeId -> commands.add(new MarkNodeDown(nodeId)));
+        return commands;
+    }
+
+    private static boolean isAwaitingRemoval(ClusterMetadata metadata, Member member) {
+        return !member.isActive() && !metadata.hasRangesOn(member.getId());
+    }
+
+    /** Waits for the voters too, so that a cluster that serves also survives the loss of its founder. */
+    private static List<MetadataCommand> planFirstRangeMap(ClusterMetadata metadata, List<Long> metadataVoters) {
+        ClusterIdentity identity = metadata.identity();
+        if (metadata.countActiveMembers() < identity.initialNodeCount()
+                || metadataVoters.size() < VoterSelector.getExpectedVoterCount(metadata.members())) {
+            return List.of();
+        }
+        return List.of(new AssignRanges(InitialPlacement.placeRanges(metadata.members(), identity.rangeCount())));
+    }
+
+    private static List<MetadataCommand> planLeaders(ClusterMetadata metadata, boolean shouldBalance) {
+        List<Long> leaderIds = LeaderBalancer.selectLeaders(metadata.members(), metadata.ranges(), shouldBalance);
+        List<MetadataCommand> commands = new ArrayList<>();
+        for (int range = 0; range < leaderIds.size(); range++) {
+            if (leaderIds.get(range) != metadata.ranges().get(range).preferredLeaderId()) {
+                commands.add(new SetPreferredLeader(range, leaderIds.get(range)));
+            }
+        }
+        return commands;
+    }
+
+    /** With three racks, orders slots by rack name, so that paired replicas are in one rack. */
+    private static List<MetadataCommand> planSlots(ClusterMetadata metadata) {
+        Map<Long, String> racks = new HashMap<>();
+        metadata.members()
+                .forEach(member -> racks.put(member.getId(), member.info().rack()));
+        if (new HashSet<>(racks.values()).size() != RangePlacement.REPLICA_COUNT
+                || metadata.hasUnfinishedJob(JobKind.REBUILD)) {
+            return List.of();
+        }
+        List<MetadataCommand> commands = new ArrayList<>();
+        for (int range = 0; range < metadata.ranges().size(); range++) {
+            RangePlacement placement = metadata.ranges().get(range);
+            List<Long> ordered = placement.replicas().stream()
+                    .sorted(Comparator.comparing(nodeId -> racks.getOrDefault(nodeId, "")))
+                    .toList();
+            if (placement.move() == null && !ordered.equals(placement.replicas())) {
+                commands.add(new ReorderSlots(range, placement.version(), ordered));
+            }
+        }
+        return commands;
+    }
+}

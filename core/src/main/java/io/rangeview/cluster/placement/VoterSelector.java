@@ -1,0 +1,72 @@
+package io.rangeview.cluster.placement;
+
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.NodeInfo;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+
+/**
+ * Chooses the voters of the metadata group: one, three or five, spread over racks and machines. An even count would
+ * tolerate no more failures than the odd count below it, and could put half of the voters in one rack.
+ */
+public final class VoterSelector {
+    private static final int MAX_VOTER_COUNT = 5;
+
+    private VoterSelector() {}
+
+    /**
+     * Returns the voters that the group should change to now, in ascending order. Only a caught-up member becomes a
+     * voter, and a caught-up majority remains.
+     */
+    public static List<Long> selectVoters(List<Member> members, List<Long> currentVoters, LongPredicate isCaughtUp) {
+        List<Member> candidates = members.stream()
+                .filter(member -> currentVoters.contains(member.getId()) || isCaughtUp.test(member.getId()))
+                .toList();
+        List<Long> voters = selectAmong(candidates, currentVoters);
+        boolean isTemporaryShrink =
+                voters.size() < currentVoters.size() && voters.size() < getExpectedVoterCount(members);
+        boolean hasCaughtUpMajority = voters.stream().filter(isCaughtUp::test).count() > voters.size() / 2;
+        List<Long> result = hasCaughtUpMajority && !isTemporaryShrink ? voters : currentVoters;
+        return result.stream().sorted().toList();
+    }
+
+    /** Returns the number of voters once all members have caught up. */
+    public static int getExpectedVoterCount(List<Member> members) {
+        return selectAmong(members, List.of()).size();
+    }
+
+    private static List<Long> selectAmong(List<Member> members, List<Long> currentVoters) {
+        List<Member> candidates =
+                new ArrayList<>(members.stream().filter(Member::isActive).toList());
+        int voterCount =
+                Math.min(MAX_VOTER_COUNT, candidates.size() % 2 == 0 ? candidates.size() - 1 : candidates.size());
+        List<Member> chosen = new ArrayList<>();
+        Comparator<Member> order = Comparator.<Member>comparingLong(
+                        member -> countMatches(chosen, member, NodeInfo::rack))
+                .thenComparingLong(member -> countMatches(chosen, member, NodeInfo::machine))
+                .thenComparing(member -> !currentVoters.contains(member.getId()))
+                .thenComparingInt(Member::number);
+        while (chosen.size() < voterCount) {
+            Member next = Collections.min(candidates, order);
+            candidates.remove(next);
+            chosen.add(next);
+        }
+        long rackCount =
+                chosen.stream().map(member -> member.info().rack()).distinct().count();
+        boolean hasRackWithMajority =
+                chosen.stream().anyMatch(member -> countMatches(chosen, member, NodeInfo::rack) > chosen.size() / 2);
+        List<Member> voters = rackCount == 3 && hasRackWithMajority ? chosen.subList(0, 3) : chosen;
+        return voters.stream().map(Member::getId).toList();
+    }
+
+    private static long countMatches(List<Member> chosen, Member member, Function<NodeInfo, String> getDomain) {
+        String domain = getDomain.apply(member.info());
+        return chosen.stream()
+                .filter(other -> getDomain.apply(other.info()).equals(domain))
+                .count();
+    }
+}

@@ -1,0 +1,194 @@
+package io.rangeview.cluster.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.cluster.InternalCommand.StartBackgroundRepair;
+import io.rangeview.cluster.Job;
+import io.rangeview.cluster.JobKind;
+import io.rangeview.cluster.JobProgress;
+import io.rangeview.cluster.JobSpecification;
+import io.rangeview.cluster.JobState;
+import io.rangeview.cluster.JobTotals;
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.MetadataCommand.ReportBaseDrift;
+import io.rangeview.cluster.MetadataCommand.ReportJobProgress;
+import io.rangeview.cluster.MetadataCommand.ReportSegmentDrift;
+import io.rangeview.cluster.MetadataCommand.SetJobState;
+import io.rangeview.cluster.MetadataCommand.StartJob;
+import io.rangeview.cluster.MetadataCommand.UpdateSchema;
+import io.rangeview.schema.Schema;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class JobTransitionsTest {
+    private final MetadataFixture cluster = new MetadataFixture("abc", 8);
+
+    @Test
+    void buildsANewViewAndEndsItsJobsWhenItIsDropped() {
+        Schema schema = MetadataFixture.addView(Schema.EMPTY);
+        long buildId = cluster.submit(new UpdateSchema(0, schema)).jobId();
+        long rebuildId = cluster.submit(new StartJob(new JobSpecification(JobKind.REBUILD, 2, 0, 7, false)))
+                .jobId();
+        assertThat(getJob(buildId).specification()).isEqualTo(new JobSpecification(JobKind.BUILD, 2, 0, 7, false));
+        assertThat(cluster.submit(new SetJobState(buildId, JobState.CANCELLED)).message())
+                .contains("drop the view");
+        cluster.submit(new UpdateSchema(1, schema.withTables(List.of())));
+        assertThat(List.of(getJob(buildId), getJob(rebuildId))).allMatch(job -> job.state() == JobState.CANCELLED);
+    }
+
+    @Test
+    void endsAPhaseWhenAllMembersHaveFinishedIt() {
+        long jobId = startJob(JobKind.REPAIR, false);
+        reportFinished(jobId, 1, 2);
+        reportFinished(jobId, 1, 2);
+        reportFinished(jobId, 2, 0);
+        assertThat(getJob(jobId).phase()).isZero();
+        JobProgress earlierPhase = getJob(jobId).progress().get(1L);
+        reportFinished(jobId, 3, 1);
+        assertThat(cluster.submit(new ReportJobProgress(jobId, 1, earlierPhase)).isAccepted())
+                .isFalse();
+        assertThat(finishJob(jobId).getTotals().driftedSegmentCount()).isEqualTo(3);
+    }
+
+    @Test
+    void advancesAPausedJobOnlyWhenItIsResumed() {
+        long jobId = startJob(JobKind.REPAIR, false);
+        cluster.submit(new SetJobState(jobId, JobState.PAUSED));
+        finishPhase(jobId);
+        assertThat(getJob(jobId).phase()).isZero();
+        cluster.submit(new SetJobState(jobId, JobState.RUNNING));
+        assertThat(getJob(jobId).phase()).isEqualTo(1);
+    }
+
+    @Test
+    void runsOneRebuildAtATime() {
+        long firstId = startJob(JobKind.REBUILD, false);
+        long secondId = startJob(JobKind.REBUILD, false);
+        cluster.submit(new SetJobState(firstId, JobState.PAUSED));
+        cluster.submit(new SetJobState(secondId, JobState.RUNNING));
+        assertThat(getJob(secondId).state()).isEqualTo(JobState.QUEUED);
+        cluster.submit(new SetJobState(firstId, JobState.CANCELLED));
+        assertThat(getJob(secondId).state()).isEqualTo(JobState.RUNNING);
+    }
+
+    @Test
+    void repairWaitsUntilTheRestoredRangesAreScanned() {
+        long targetId = cluster.replaceDisk(3);
+        long jobId = startJob(JobKind.REPAIR, false);
+        LongStream.of(1, 2, targetId).forEach(nodeId -> reportFinished(jobId, nodeId, 0));
+        cluster.advanceTime(MetadataFixture.NODE_DOWN_TIMEOUT);
+        cluster.runUntilStable();
+        assertThat(getJob(jobId).state()).isEqualTo(JobState.RUNNING);
+        assertThat(getJob(jobId).phase()).isZero();
+        reportFinished(jobId, targetId, 0);
+        assertThat(getJob(jobId).phase()).isEqualTo(1);
+    }
+
+    @Test
+    void failsARepairAndFinishesABuildWhenADeadNodeCannotBeReplaced() {
+        long buildId = cluster.submit(new UpdateSchema(0, MetadataFixture.addView(Schema.EMPTY)))
+                .jobId();
+        long repairId = startJob(JobKind.REPAIR, false);
+        reportFinished(buildId, 1, 0);
+        reportFinished(buildId, 2, 0);
+        cluster.stopNodes(3);
+        assertThat(cluster.runPlanner()).isEmpty();
+        cluster.advanceTime(MetadataFixture.NODE_DOWN_TIMEOUT);
+        cluster.runUntilStable();
+        assertThat(getJob(buildId).state()).isEqualTo(JobState.DONE);
+        assertThat(getJob(repairId).state()).isEqualTo(JobState.FAILED);
+        assertThat(getJob(repairId).failure()).contains("127.0.0.3 is down");
+    }
+
+    @Test
+    void reportsSelfRepairedDriftInDryRunsAndInOneRepair() {
+        cluster.submit(new ReportBaseDrift(1, 5));
+        cluster.submit(new ReportSegmentDrift(2, 3, 40));
+        Job automatic = cluster.getMetadata().jobs().getLast();
+        assertThat(automatic.isAutomatic()).isTrue();
+        assertThat(automatic.specification()).isEqualTo(new JobSpecification(JobKind.REPAIR, 0, 5, 5, false));
+        reportFinished(automatic.id(), 1, 1);
+        reportFinished(automatic.id(), 1, 2);
+        JobTotals expected = new JobTotals(List.of(5), 5, 40, 0);
+        assertThat(finishJob(startJob(JobKind.REPAIR, true)).getTotals()).isEqualTo(expected);
+        assertThat(finishJob(startJob(JobKind.REPAIR, false)).getTotals()).isEqualTo(expected);
+        finishJob(automatic.id());
+        assertThat(finishJob(startJob(JobKind.REPAIR, false)).getTotals().hasDrift())
+                .isFalse();
+    }
+
+    @Test
+    void mergesWaitingAutomaticRepairsAndNeverQueuesAnOperatorsRepair() {
+        IntStream.range(0, 8).forEach(range -> cluster.submit(new ReportBaseDrift(1, range)));
+        assertThat(cluster.getMetadata().jobs()).hasSize(JobScheduler.MAX_RUNNING_AUTOMATIC_JOBS + 1);
+        assertThat(cluster.getMetadata().jobs().getLast().specification())
+                .isEqualTo(new JobSpecification(JobKind.REPAIR, 0, 4, 7, false));
+        assertThat(getJob(startJob(JobKind.REPAIR, false)).state()).isEqualTo(JobState.RUNNING);
+    }
+
+    @Test
+    void startsOneBackgroundRepairPerInterval() {
+        assertThat(cluster.submit(new StartBackgroundRepair(1000)).isAccepted()).isFalse();
+        cluster.advanceTime(Duration.ofSeconds(1));
+        cluster.submit(new StartBackgroundRepair(1000));
+        cluster.submit(new StartBackgroundRepair(1000));
+        assertThat(cluster.getMetadata().jobs()).singleElement().matches(Job::isAutomatic);
+    }
+
+    @Test
+    void boundsTheHistory() {
+        for (int count = 0; count < 2 * JobScheduler.HISTORY_LENGTH; count++) {
+            finishJob(startJob(JobKind.REPAIR, false));
+        }
+        assertThat(cluster.getMetadata().jobs()).hasSize(JobScheduler.HISTORY_LENGTH);
+    }
+
+    @Test
+    void refusesInvalidSpecifications() {
+        assertThat(cluster.submit(new StartJob(new JobSpecification(JobKind.REPAIR, 0, 2, 8, false)))
+                        .message())
+                .isEqualTo("ranges must be an interval within 0-7, got 2-8");
+        assertThat(cluster.submit(new StartJob(new JobSpecification(JobKind.REBUILD, 9, 0, 7, false)))
+                        .message())
+                .isEqualTo("view 9 does not exist");
+        assertThat(cluster.submit(new StartJob(new JobSpecification(JobKind.BUILD, 0, 0, 7, false)))
+                        .isAccepted())
+                .isFalse();
+    }
+
+    private long startJob(JobKind kind, boolean isDryRun) {
+        return cluster.submit(new StartJob(new JobSpecification(kind, JobSpecification.ALL_VIEWS, 0, 7, isDryRun)))
+                .jobId();
+    }
+
+    private Job finishJob(long jobId) {
+        while (getJob(jobId).state() == JobState.RUNNING) {
+            finishPhase(jobId);
+        }
+        assertThat(getJob(jobId).state()).isEqualTo(JobState.DONE);
+        return getJob(jobId);
+    }
+
+    private void finishPhase(long jobId) {
+        Job job = getJob(jobId);
+        cluster.getMetadata().members().stream()
+                .map(Member::getId)
+                .filter(nodeId -> !job.isPhaseFinishedBy(nodeId))
+                .forEach(nodeId -> reportFinished(jobId, nodeId, 0));
+    }
+
+    private void reportFinished(long jobId, long nodeId, long driftedSegmentCount) {
+        JobProgress progress = new JobProgress(
+                getJob(jobId).phase(), true, 1, 1, List.of(), List.of(), driftedSegmentCount, 0, 0, null);
+        assertThat(cluster.submit(new ReportJobProgress(jobId, nodeId, progress))
+                        .isAccepted())
+                .isTrue();
+    }
+
+    private Job getJob(long jobId) {
+        return cluster.getMetadata().findJob(jobId);
+    }
+}
