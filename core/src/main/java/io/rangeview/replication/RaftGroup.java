@@ -23,6 +23,9 @@ public interface RaftGroup {
     /** Returns whether {@link #getMembership} is committed and not joint. */
     boolean isMembershipCommitted();
 
+    /** Returns whether this replica counts in majorities. After a start it does not, until its disk proves current. */
+    boolean isVerified();
+
     /**
      * Appends {@code command} in the current term. It is committed if the committed entry at the returned index has
      * that term.

@@ -1,0 +1,35 @@
+package io.rangeview.replication;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.DecodingException;
+
+/**
+ * The start of every message on the Raft channel: {@code [formatVersion:1]}, then the components in order. Any number
+ * of {@code [groupId + 1][epoch][message]} follow, see {@link MessageCodec}. {@link DiskAudit} explains the protocol.
+ *
+ * @param current the sender's disk
+ * @param observed the latest version of the recipient's disk that the sender has accepted
+ * @param checked the recipient's last {@code observed}, which the sender found in its own history
+ * @param isReplyRequested whether the sender needs a header in return to complete the exchange
+ */
+record BatchHeader(DiskVersion current, DiskVersion observed, DiskVersion checked, boolean isReplyRequested) {
+    private static final int FORMAT_VERSION = 1;
+
+    static BatchHeader readFrom(ByteReader in) {
+        int formatVersion = in.readByte();
+        if (formatVersion != FORMAT_VERSION) {
+            throw new DecodingException("Raft format version must be " + FORMAT_VERSION + ", got " + formatVersion);
+        }
+        return new BatchHeader(
+                DiskVersion.readFrom(in), DiskVersion.readFrom(in), DiskVersion.readFrom(in), in.readBoolean());
+    }
+
+    void writeTo(ByteWriter out) {
+        out.writeByte(FORMAT_VERSION);
+        current.writeTo(out);
+        observed.writeTo(out);
+        checked.writeTo(out);
+        out.writeBoolean(isReplyRequested);
+    }
+}

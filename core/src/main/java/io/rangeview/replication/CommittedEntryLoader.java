@@ -1,0 +1,60 @@
+package io.rangeview.replication;
+
+import io.rangeview.raft.Entry;
+import io.rangeview.runtime.WorkerPool;
+import java.util.List;
+
+/** Reads committed entries that have left memory for a state machine that replays or lags. One read at a time. */
+final class CommittedEntryLoader {
+    private static final int MAX_LOAD_ENTRIES = 4096;
+
+    private final GroupLog log;
+    private final WorkerPool workers;
+    private final Runnable loadListener;
+    private List<Entry> loadedEntries = List.of();
+    private boolean isLoading;
+
+    CommittedEntryLoader(GroupLog log, WorkerPool workers, Runnable loadListener) {
+        this.log = log;
+        this.workers = workers;
+        this.loadListener = loadListener;
+    }
+
+    /** Returns the loaded entries from {@code firstIndex}, or else starts loading them and returns none. */
+    List<Entry> takeEntries(long firstIndex, long lastIndex, int maxBytes) {
+        List<Entry> entries = loadedEntries;
+        loadedEntries = List.of();
+        if (!entries.isEmpty() && entries.getFirst().index() == firstIndex) {
+            int entryCount = countEntriesWithin(entries, maxBytes);
+            if (entryCount < entries.size()) {
+                loadedEntries = entries.subList(entryCount, entries.size());
+            }
+            return List.copyOf(entries.subList(0, entryCount));
+        }
+        if (!isLoading) {
+            isLoading = true;
+            long boundedLastIndex = Math.min(lastIndex, firstIndex + MAX_LOAD_ENTRIES - 1);
+            workers.submit(() -> log.readEntries(firstIndex, boundedLastIndex, maxBytes), this::handleLoadedEntries);
+        }
+        return List.of();
+    }
+
+    private void handleLoadedEntries(List<Entry> entries) {
+        isLoading = false;
+        loadedEntries = entries;
+        loadListener.run();
+    }
+
+    private static int countEntriesWithin(List<Entry> entries, int maxBytes) {
+        long byteCount = entries.getFirst().payload().length;
+        int entryCount = 1;
+        while (entryCount < entries.size()) {
+            byteCount += entries.get(entryCount).payload().length;
+            if (byteCount > maxBytes) {
+                break;
+            }
+            entryCount++;
+        }
+        return entryCount;
+    }
+}

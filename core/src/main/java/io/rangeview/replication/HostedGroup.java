@@ -1,0 +1,301 @@
+package io.rangeview.replication;
+
+import io.rangeview.raft.AppliedPosition;
+import io.rangeview.raft.Entry;
+import io.rangeview.raft.EntryLoad;
+import io.rangeview.raft.HardState;
+import io.rangeview.raft.LogPosition;
+import io.rangeview.raft.Membership;
+import io.rangeview.raft.Message;
+import io.rangeview.raft.RaftNode;
+import io.rangeview.raft.RaftOutput;
+import io.rangeview.raft.SyncPoint;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.runtime.WorkerPool;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connects one {@link RaftNode} to its host and its state machine. Every input schedules the group for the end of the
+ * loop turn. Once closed, the group has no effect on the log, the network or the state machine.
+ */
+final class HostedGroup implements RaftGroup {
+    private final HostContext host;
+    private final int groupId;
+    private final int epoch;
+    private final GroupLog log;
+    private final PendingReads reads = new PendingReads();
+    private final StateMachineNotifier notifier;
+    private final CommittedEntryLoader loader;
+    private final RaftNode node;
+    private final PeerVerification verification;
+    private long appliedIndex;
+    private long durableIndex;
+    private boolean isScheduled;
+    private boolean isOpen = true;
+
+    HostedGroup(
+            HostContext host,
+            int groupId,
+            int epoch,
+            GroupLog log,
+            AppliedPosition applied,
+            StateMachine stateMachine) {
+        this.host = host;
+        this.groupId = groupId;
+        this.epoch = epoch;
+        this.log = log;
+        ShardRuntime runtime = host.runtime();
+        notifier = new StateMachineNotifier(stateMachine, reads, () -> isOpen);
+        loader = new CommittedEntryLoader(log, runtime.foregroundWorkers(), this::handleLoadedCommits);
+        node = new RaftNode(
+                runtime.nodeId(), host.options(), log.recoverState(epoch), applied, new Output(), runtime.random());
+        verification = new PeerVerification(host.transport(), host.audit(), node);
+        appliedIndex = applied.index();
+        durableIndex = applied.index();
+    }
+
+    @Override
+    public boolean isLeader() {
+        return isOpen && node.isLeader();
+    }
+
+    @Override
+    public long getLeaderId() {
+        return isOpen ? node.getLeaderId() : ShardRuntime.NO_NODE;
+    }
+
+    @Override
+    public long getTerm() {
+        return node.getTerm();
+    }
+
+    @Override
+    public long getCommitIndex() {
+        return node.getCommitIndex();
+    }
+
+    @Override
+    public Membership getMembership() {
+        return node.getMembership();
+    }
+
+    @Override
+    public boolean isMembershipCommitted() {
+        return node.isMembershipCommitted();
+    }
+
+    @Override
+    public boolean isVerified() {
+        return node.isVerified();
+    }
+
+    @Override
+    public long propose(byte[] command) {
+        if (command.length > RaftHost.MAX_COMMAND_BYTES) {
+            throw new IllegalArgumentException(
+                    "command must have at most " + RaftHost.MAX_COMMAND_BYTES + " bytes, got " + command.length);
+        }
+        schedule();
+        return isOpen ? node.proposeCommand(command) : -1;
+    }
+
+    @Override
+    public long getUncommittedBytes() {
+        return node.getUncommittedBytes();
+    }
+
+    @Override
+    public void requestReadIndex(LongConsumer callback) {
+        reads.addRead(node.requestReadIndex(), callback);
+        if (!isOpen) {
+            reads.failReads();
+        }
+        schedule();
+    }
+
+    @Override
+    public List<Entry> getCommittedEntries(long afterIndex, int maxBytes) {
+        if (!isOpen || afterIndex >= node.getCommitIndex()) {
+            return List.of();
+        }
+        if (afterIndex + 1 >= node.getFirstCachedIndex()) {
+            return node.getCommittedEntries(afterIndex, maxBytes);
+        }
+        if (afterIndex < node.getBaseIndex()) {
+            return List.of(); // maintainLog requires a snapshot.
+        }
+        long lastIndex = Math.min(node.getCommitIndex(), node.getFirstCachedIndex() - 1);
+        return loader.takeEntries(afterIndex + 1, lastIndex, maxBytes);
+    }
+
+    @Override
+    public void setAppliedIndex(long index) {
+        appliedIndex = index;
+        node.setAppliedIndex(index);
+    }
+
+    @Override
+    public void setDurableIndex(long index) {
+        durableIndex = index;
+    }
+
+    @Override
+    public void restoreFromSnapshot(AppliedPosition position) {
+        if (isOpen) {
+            node.compactTo(log.getBaseIndex());
+            node.restoreFromSnapshot(position);
+            appliedIndex = position.index();
+            durableIndex = position.index();
+            notifier.handleRestore();
+            maintainLog();
+        }
+    }
+
+    @Override
+    public void setEligibleForLeadership(boolean isEligible) {
+        node.setEligibleForLeadership(isEligible);
+        schedule();
+    }
+
+    @Override
+    public boolean changeMembership(Membership target) {
+        schedule();
+        return isOpen && node.changeMembership(target);
+    }
+
+    @Override
+    public boolean transferLeadership(long nodeId) {
+        schedule();
+        return isOpen && node.transferLeadership(nodeId);
+    }
+
+    @Override
+    public boolean isCaughtUp(long nodeId) {
+        return isOpen && node.isCaughtUp(nodeId);
+    }
+
+    void handleMessage(long senderId, int messageEpoch, Message message) {
+        if (messageEpoch == epoch) {
+            node.handleMessage(senderId, message);
+            schedule();
+        }
+    }
+
+    void handleTick(long tickNumber) {
+        node.handleTick(tickNumber);
+        reads.handleTick();
+        verification.handleTick();
+        schedule();
+    }
+
+    void handleReachabilityChange(long nodeId, boolean isReachable) {
+        if (isReachable) {
+            node.handleConnection(nodeId);
+            verification.handleConnection(nodeId);
+        } else {
+            node.handleDisconnection(nodeId);
+        }
+        schedule();
+    }
+
+    void handleSync(SyncPoint point) {
+        if (isOpen) {
+            node.handleSync(point);
+            schedule();
+        }
+    }
+
+    void requireFlush() {
+        notifier.requireFlush();
+        schedule();
+    }
+
+    /** Releases the entries that are no longer needed, and learns which ones the log has deleted. */
+    void maintainLog() {
+        log.releaseEntries(Math.min(durableIndex, node.getDurableIndex()), node.getReplicatedIndex());
+        node.compactTo(log.getBaseIndex());
+        if (appliedIndex < Math.min(node.getBaseIndex(), node.getFirstCachedIndex() - 1)) {
+            notifier.requireSnapshot(node.getBaseIndex());
+        }
+        schedule();
+    }
+
+    @Nullable
+    SyncPoint flush() {
+        isScheduled = false;
+        return isOpen ? node.flush() : null;
+    }
+
+    void notifyStateMachine() {
+        notifier.notifyChanges(node);
+    }
+
+    void close() {
+        isOpen = false;
+        reads.failReads();
+        schedule();
+    }
+
+    private void schedule() {
+        if (!isScheduled) {
+            isScheduled = true;
+            host.scheduler().scheduleGroup(this);
+        }
+    }
+
+    private void handleLoadedCommits() {
+        if (isOpen) {
+            notifier.repeatCommit();
+            maintainLog();
+        }
+    }
+
+    private final class Output implements RaftOutput {
+        @Override
+        public void sendMessage(long recipientId, Message message) {
+            host.outbox().addMessage(recipientId, groupId, epoch, message);
+        }
+
+        @Override
+        public void saveHardState(HardState hardState) {
+            log.saveHardState(hardState);
+        }
+
+        @Override
+        public void appendEntries(List<Entry> entries) {
+            log.appendEntries(entries);
+        }
+
+        @Override
+        public void resetLog(LogPosition base) {
+            log.resetTo(base);
+        }
+
+        @Override
+        public void loadEntries(EntryLoad load) {
+            // Commits may wait for a voter, but never for a learner.
+            WorkerPool workers = node.getMembership().isVoter(load.followerId())
+                    ? host.runtime().foregroundWorkers()
+                    : host.runtime().backgroundWorkers();
+            workers.submit(() -> log.readEntries(load.firstIndex(), load.lastIndex(), load.maxBytes()), entries -> {
+                if (isOpen) {
+                    node.compactTo(log.getBaseIndex());
+                    node.handleLoadedEntries(load, entries);
+                    schedule();
+                }
+            });
+        }
+
+        @Override
+        public void requireSnapshot(long minIndex) {
+            notifier.requireSnapshot(minIndex);
+        }
+
+        @Override
+        public void completeReads(long readId, long readIndex) {
+            reads.completeReads(readId, readIndex);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package io.rangeview.replication;
+
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.raft.Entry;
+import io.rangeview.raft.Message;
+import io.rangeview.transport.Channel;
+import io.rangeview.transport.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** Collects the messages of all groups in one loop turn, and sends one batch per peer. See {@link BatchHeader}. */
+final class Outbox {
+    /** A batch is sent early instead of growing beyond this, unless a single message is larger. */
+    private static final int MAX_BATCH_BYTES = 1 << 20;
+
+    private record GroupMessage(int groupId, int epoch, Message message) {}
+
+    private static final class Batch {
+        final long peerId;
+        final List<GroupMessage> messages = new ArrayList<>();
+        long entryBytes;
+        boolean isPending;
+
+        Batch(long peerId) {
+            this.peerId = peerId;
+        }
+    }
+
+    private final Transport transport;
+    private final DiskAudit audit;
+    private final Long2ObjectHashMap<Batch> batches = new Long2ObjectHashMap<>();
+    private final List<Batch> pendingBatches = new ArrayList<>();
+
+    Outbox(Transport transport, DiskAudit audit) {
+        this.transport = transport;
+        this.audit = audit;
+    }
+
+    /** Sends the peer a batch in this turn, even if it has no message. */
+    void addHeader(long peerId) {
+        openBatch(peerId);
+    }
+
+    void addMessage(long peerId, int groupId, int epoch, Message message) {
+        Batch batch = openBatch(peerId);
+        long entryBytes = countEntryBytes(message);
+        if (batch.entryBytes > 0 && batch.entryBytes + entryBytes > MAX_BATCH_BYTES) {
+            sendBatch(batch);
+        }
+        batch.messages.add(new GroupMessage(groupId, epoch, message));
+        batch.entryBytes += entryBytes;
+    }
+
+    void sendBatches() {
+        for (Batch batch : pendingBatches) {
+            sendBatch(batch);
+            batch.isPending = false;
+        }
+        pendingBatches.clear();
+    }
+
+    private Batch openBatch(long peerId) {
+        Batch batch = batches.get(peerId);
+        if (batch == null) {
+            batch = new Batch(peerId);
+            batches.put(peerId, batch);
+        }
+        if (!batch.isPending) {
+            batch.isPending = true;
+            pendingBatches.add(batch);
+        }
+        return batch;
+    }
+
+    private void sendBatch(Batch batch) {
+        if (audit.maySend()) {
+            transport.send(batch.peerId, Channel.RAFT, out -> writeBatch(batch, out));
+        }
+        batch.messages.clear();
+        batch.entryBytes = 0;
+    }
+
+    private void writeBatch(Batch batch, ByteWriter out) {
+        audit.createHeader(batch.peerId).writeTo(out);
+        for (GroupMessage groupMessage : batch.messages) {
+            out.writeVarLong(groupMessage.groupId() + 1L).writeVarLong(groupMessage.epoch());
+            MessageCodec.writeMessage(groupMessage.message(), out);
+        }
+    }
+
+    private static long countEntryBytes(Message message) {
+        long byteCount = 0;
+        if (message instanceof Message.Append append) {
+            for (Entry entry : append.entries()) {
+                byteCount += entry.getByteCount();
+            }
+        }
+        return byteCount;
+    }
+}

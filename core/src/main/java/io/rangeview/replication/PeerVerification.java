@@ -1,0 +1,59 @@
+package io.rangeview.replication;
+
+import io.rangeview.raft.Membership;
+import io.rangeview.raft.RaftNode;
+import io.rangeview.transport.Transport;
+
+/**
+ * Verifies a restarted replica by its peers' records when neither a leader nor a unanimous election can, because a
+ * voter is missing. This keeps a group available when one node is dead and another restarts.
+ *
+ * <p>It is the weakest way to verify: peers that have restarted too know only the sync counts that they had saved, up
+ * to a second earlier. So it waits for the missing voter first.
+ */
+final class PeerVerification {
+    /** Applies when a voter is unreachable and every reachable node has vouched. */
+    private static final int MISSING_VOTER_TICKS = 20;
+
+    /** Applies otherwise: a node that is connected but takes no part for this long counts as unreachable. */
+    private static final int SILENT_NODE_TICKS = 80;
+
+    private final Transport transport;
+    private final DiskAudit audit;
+    private final RaftNode node;
+    private int waitedTicks;
+
+    PeerVerification(Transport transport, DiskAudit audit, RaftNode node) {
+        this.transport = transport;
+        this.audit = audit;
+        this.node = node;
+    }
+
+    void handleConnection(long nodeId) {
+        if (node.getMembership().isVoter(nodeId) && !audit.hasVouched(nodeId)) {
+            waitedTicks = 0;
+        }
+    }
+
+    void handleTick() {
+        if (node.isVerified()) {
+            return;
+        }
+        boolean hasMajority = node.canBeVerifiedBy(nodeId -> transport.isReachable(nodeId) && audit.hasVouched(nodeId));
+        waitedTicks = hasMajority ? waitedTicks + 1 : 0;
+        if (waitedTicks >= SILENT_NODE_TICKS
+                || (waitedTicks >= MISSING_VOTER_TICKS && isVoterUnreachable() && haveAllReachableNodesVouched())) {
+            node.markVerified();
+        }
+    }
+
+    private boolean isVoterUnreachable() {
+        Membership membership = node.getMembership();
+        return membership.listMembers().stream()
+                .anyMatch(nodeId -> membership.isVoter(nodeId) && !transport.isReachable(nodeId));
+    }
+
+    private boolean haveAllReachableNodesVouched() {
+        return transport.getReachablePeers().stream().allMatch(audit::hasVouched);
+    }
+}

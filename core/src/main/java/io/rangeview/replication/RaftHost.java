@@ -1,0 +1,195 @@
+package io.rangeview.replication;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.raft.AppliedPosition;
+import io.rangeview.raft.Message;
+import io.rangeview.raft.RaftOptions;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.storage.CorruptionException;
+import io.rangeview.storage.log.RaftLog;
+import io.rangeview.transport.Channel;
+import io.rangeview.transport.Transport;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Runs the Raft groups of one shard. Not thread-safe: it is constructed and used on the shard's event loop. Every shard
+ * of every node needs one, even without groups, because restarted peers ask it what it has seen of their disks.
+ *
+ * <p>One timer drives all groups. Timeouts are counted in its ticks, and a stalled loop misses ticks, so a node that
+ * was starved of CPU does not conclude that its peers were silent.
+ *
+ * <p>If the node's disk turns out to be an old copy, the host stops sending and throws {@link CorruptionException} from
+ * the loop. The node must then discard its data and rejoin with a new id.
+ */
+public final class RaftHost {
+    /** The largest command that {@link RaftGroup#propose} accepts. */
+    public static final int MAX_COMMAND_BYTES = Transport.MAX_MESSAGE_BYTES - (2 << 20);
+
+    static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final int MAINTENANCE_TICKS = 6;
+
+    /** With one maintenance interval to announce a sync count, a peer saves it within 900 ms. */
+    private static final int SAVE_RECORDS_TICKS = 2 * MAINTENANCE_TICKS;
+
+    private final ShardRuntime runtime;
+    private final Transport transport;
+    private final RaftLog raftLog;
+    private final NodeValueKeys keys;
+    private final DiskAudit audit;
+    private final Outbox outbox;
+    private final TurnScheduler scheduler;
+    private final HostContext context;
+    private final Int2ObjectHashMap<HostedGroup> groups = new Int2ObjectHashMap<>();
+    private long tickNumber;
+    private long announcedSyncCount;
+
+    public RaftHost(ShardRuntime runtime, Transport transport, RaftLog raftLog) {
+        this(runtime, transport, raftLog, RaftOptions.DEFAULT);
+    }
+
+    /** Starts the timer and handles {@link Channel#RAFT}. A tick of {@code options} is 50 ms. */
+    public RaftHost(ShardRuntime runtime, Transport transport, RaftLog raftLog, RaftOptions options) {
+        this.runtime = runtime;
+        this.transport = transport;
+        this.raftLog = raftLog;
+        keys = new NodeValueKeys(runtime.shardIndex());
+        audit = new DiskAudit(runtime, raftLog);
+        outbox = new Outbox(transport, audit);
+        scheduler = new TurnScheduler(runtime.loop(), raftLog, outbox, audit);
+        context = new HostContext(runtime, transport, options, audit, outbox, scheduler);
+        transport.setHandler(Channel.RAFT, this::handleBatch);
+        transport.addPeerListener(this::handleReachabilityChange);
+        runtime.loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
+        raftLog.requestSync(runtime.loop(), this::handleStartSynced);
+    }
+
+    /**
+     * Starts this node's replica of a group.
+     *
+     * @param epoch an epoch above the stored one discards the group's log and hard state. Replicas of different epochs
+     *     ignore each other.
+     * @param applied what the state machine durably holds: index 0 with the founding membership for a founder, {@link
+     *     AppliedPosition#EMPTY} for a joiner. It may be ahead of the log, or behind its first entry.
+     */
+    public RaftGroup openGroup(int groupId, int epoch, AppliedPosition applied, StateMachine stateMachine) {
+        if (groups.containsKey(groupId)) {
+            throw new IllegalStateException("group " + groupId + " is already open");
+        }
+        GroupLog log = new GroupLog(raftLog, keys, groupId);
+        HostedGroup group = new HostedGroup(context, groupId, epoch, log, applied, stateMachine);
+        groups.put(groupId, group);
+        group.maintainLog();
+        return group;
+    }
+
+    /** Stops the replica, if it is open, and keeps its log for a later {@link #openGroup}. */
+    public void closeGroup(int groupId) {
+        HostedGroup group = groups.remove(groupId);
+        if (group != null) {
+            group.close();
+        }
+    }
+
+    /**
+     * Stops the replica, if it is open, and deletes its entries. If the group is opened again in the same epoch, the
+     * replica does not vote until a leader has caught it up.
+     */
+    public void removeGroup(int groupId) {
+        closeGroup(groupId);
+        new GroupLog(raftLog, keys, groupId).discardEntries();
+        raftLog.requestSync(runtime.loop(), audit::handleSync);
+    }
+
+    /** Returns this shard's groups that are in the log and were not removed. Negative ids belong to shard 0. */
+    public List<Integer> getStoredGroupIds() {
+        return raftLog.getGroupIds().stream()
+                .filter(groupId -> runtime.ownsRange(Math.max(groupId, 0)))
+                .filter(groupId -> !new GroupLog(raftLog, keys, groupId).isRemoved())
+                .toList();
+    }
+
+    private void handleStartSynced() {
+        audit.handleSync();
+        for (long peerId : transport.getReachablePeers()) {
+            handleReachabilityChange(peerId, true);
+        }
+    }
+
+    private void handleBatch(long senderId, ByteReader reader) {
+        BatchHeader header = BatchHeader.readFrom(reader);
+        boolean isAccepted = audit.handleHeader(senderId, header);
+        if (!isAccepted || header.isReplyRequested()) {
+            outbox.addHeader(senderId);
+            scheduler.requestTurn();
+        }
+        while (isAccepted && reader.hasRemaining()) {
+            HostedGroup group = groups.get((int) (reader.readVarLong() - 1));
+            int epoch = reader.readVarInt();
+            Message message = MessageCodec.readMessage(reader);
+            if (group != null) {
+                group.handleMessage(senderId, epoch, message);
+            }
+        }
+    }
+
+    private void handleReachabilityChange(long nodeId, boolean isReachable) {
+        if (nodeId == runtime.nodeId()) {
+            return;
+        }
+        if (isReachable) {
+            outbox.addHeader(nodeId);
+            scheduler.requestTurn();
+        }
+        for (HostedGroup group : groups.values()) {
+            group.handleReachabilityChange(nodeId, isReachable);
+        }
+    }
+
+    private void handleTick() {
+        tickNumber++;
+        for (HostedGroup group : groups.values()) {
+            group.handleTick(tickNumber);
+        }
+        if (tickNumber % MAINTENANCE_TICKS == 0) {
+            maintainLog();
+            announceDiskVersion();
+        }
+        if (tickNumber % SAVE_RECORDS_TICKS == 0 && audit.saveRecords()) {
+            raftLog.requestSync(runtime.loop(), () -> {});
+        }
+    }
+
+    private void maintainLog() {
+        for (HostedGroup group : groups.values()) {
+            group.maintainLog();
+        }
+        for (int groupId : raftLog.getBlockingGroupIds()) {
+            HostedGroup group = groups.get(groupId);
+            if (group != null) {
+                group.requireFlush();
+            }
+        }
+    }
+
+    /** Repeats unfinished exchanges, and tells the other members, followers included, of a new sync count. */
+    private void announceDiskVersion() {
+        for (long peerId : transport.getReachablePeers()) {
+            if (audit.isExchangePending(peerId)) {
+                outbox.addHeader(peerId);
+            }
+        }
+        if (audit.getReportedSyncCount() != announcedSyncCount) {
+            announcedSyncCount = audit.getReportedSyncCount();
+            for (HostedGroup group : groups.values()) {
+                for (long memberId : group.getMembership().listMembers()) {
+                    if (memberId != runtime.nodeId()) {
+                        outbox.addHeader(memberId);
+                    }
+                }
+            }
+        }
+        scheduler.requestTurn();
+    }
+}

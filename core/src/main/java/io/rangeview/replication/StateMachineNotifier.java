@@ -1,0 +1,66 @@
+package io.rangeview.replication;
+
+import io.rangeview.raft.RaftNode;
+import java.util.function.BooleanSupplier;
+
+/** Turns the changes of one loop turn into at most one call of each {@link StateMachine} method. */
+final class StateMachineNotifier {
+    private final StateMachine stateMachine;
+    private final PendingReads reads;
+    private final BooleanSupplier isOpen;
+    private long notifiedLeaderId;
+    private long notifiedTerm;
+    private long notifiedCommitIndex;
+    private long requiredSnapshotIndex;
+    private boolean isFlushRequired;
+
+    StateMachineNotifier(StateMachine stateMachine, PendingReads reads, BooleanSupplier isOpen) {
+        this.stateMachine = stateMachine;
+        this.reads = reads;
+        this.isOpen = isOpen;
+    }
+
+    /** Reports the commit index again even if it has not changed, because entries up to it can now be fetched. */
+    void repeatCommit() {
+        notifiedCommitIndex = 0;
+    }
+
+    void requireSnapshot(long minIndex) {
+        requiredSnapshotIndex = Math.max(requiredSnapshotIndex, minIndex);
+    }
+
+    void requireFlush() {
+        isFlushRequired = true;
+    }
+
+    void handleRestore() {
+        requiredSnapshotIndex = 0;
+        repeatCommit();
+    }
+
+    /** Makes the calls. Each of them may remove the group. */
+    void notifyChanges(RaftNode node) {
+        if (isOpen.getAsBoolean() && (node.getLeaderId() != notifiedLeaderId || node.getTerm() != notifiedTerm)) {
+            if (notifiedLeaderId != 0) {
+                reads.failReads();
+            }
+            notifiedLeaderId = node.getLeaderId();
+            notifiedTerm = node.getTerm();
+            stateMachine.handleLeaderChange();
+        }
+        if (isOpen.getAsBoolean() && node.getCommitIndex() > notifiedCommitIndex) {
+            notifiedCommitIndex = node.getCommitIndex();
+            stateMachine.handleCommit();
+        }
+        if (requiredSnapshotIndex != 0 && isOpen.getAsBoolean()) {
+            long minIndex = requiredSnapshotIndex;
+            requiredSnapshotIndex = 0;
+            stateMachine.handleSnapshotRequired(minIndex);
+        }
+        if (isFlushRequired && isOpen.getAsBoolean()) {
+            isFlushRequired = false;
+            stateMachine.handleFlushRequired();
+        }
+        reads.runCallbacks();
+    }
+}

@@ -1,0 +1,76 @@
+package io.rangeview.replication;
+
+import io.rangeview.raft.SyncPoint;
+import io.rangeview.runtime.CoalescedTask;
+import io.rangeview.runtime.EventLoop;
+import io.rangeview.storage.log.RaftLog;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Runs once per loop turn, after the pending input, for the groups that have work: flushes them, sends one batch per
+ * peer, requests one log sync, and only then calls their state machines.
+ */
+final class TurnScheduler {
+    private record PendingSync(HostedGroup group, SyncPoint point) {}
+
+    private final EventLoop loop;
+    private final RaftLog raftLog;
+    private final Outbox outbox;
+    private final DiskAudit audit;
+    private final CoalescedTask turnTask;
+    private List<HostedGroup> scheduledGroups = new ArrayList<>();
+    private List<HostedGroup> runningGroups = new ArrayList<>();
+
+    TurnScheduler(EventLoop loop, RaftLog raftLog, Outbox outbox, DiskAudit audit) {
+        this.loop = loop;
+        this.raftLog = raftLog;
+        this.outbox = outbox;
+        this.audit = audit;
+        turnTask = new CoalescedTask(loop, this::runTurn);
+    }
+
+    /** Adds a group that is not scheduled yet. */
+    void scheduleGroup(HostedGroup group) {
+        scheduledGroups.add(group);
+        turnTask.requestRun();
+    }
+
+    void requestTurn() {
+        turnTask.requestRun();
+    }
+
+    private void runTurn() {
+        List<HostedGroup> groups = scheduledGroups;
+        scheduledGroups = runningGroups;
+        runningGroups = groups;
+        if (!audit.isDiskOld()) {
+            flushGroups(groups);
+            for (HostedGroup group : groups) {
+                group.notifyStateMachine();
+            }
+        }
+        groups.clear();
+    }
+
+    private void flushGroups(List<HostedGroup> groups) {
+        List<PendingSync> pendingSyncs = new ArrayList<>();
+        for (HostedGroup group : groups) {
+            SyncPoint point = group.flush();
+            if (point != null) {
+                pendingSyncs.add(new PendingSync(group, point));
+            }
+        }
+        outbox.sendBatches();
+        if (!pendingSyncs.isEmpty()) {
+            raftLog.requestSync(loop, () -> handleSync(pendingSyncs));
+        }
+    }
+
+    private void handleSync(List<PendingSync> pendingSyncs) {
+        audit.handleSync(); // First, so that the acknowledgements carry the count of their own sync.
+        for (PendingSync pendingSync : pendingSyncs) {
+            pendingSync.group().handleSync(pendingSync.point());
+        }
+    }
+}

@@ -1,0 +1,187 @@
+package io.rangeview.raft;
+
+import java.util.HashSet;
+import java.util.List;
+
+/** The leader of one term. It sends entries while its own copy is still being synced, and counts that copy after. */
+final class Leader implements Role {
+    private static final byte[] EMPTY_PAYLOAD = new byte[0];
+
+    private final Replica replica;
+    private final MemberTable members;
+    private final LeadershipConfirmations confirmations;
+    private final LeadershipTransfer transfer;
+    private final long termStartIndex;
+    private boolean isHeartbeatDue = true;
+    private int removedTicks;
+    private long commitIndexAtLastHeartbeat;
+
+    /** The commit index one to two heartbeat intervals ago. A member that holds it is caught up. */
+    private long recentCommitIndex;
+
+    Leader(Replica replica) {
+        this.replica = replica;
+        termStartIndex = replica.log.getLastIndex() + 1;
+        replica.log.append(new Entry(termStartIndex, replica.getTerm(), EntryType.NO_OP, EMPTY_PAYLOAD));
+        members = new MemberTable(replica);
+        members.updateMembers();
+        confirmations = new LeadershipConfirmations(replica, members, termStartIndex);
+        transfer = new LeadershipTransfer(replica, members);
+    }
+
+    @Override
+    public long getLeaderId() {
+        return replica.id;
+    }
+
+    long computeUnusedIndex() {
+        return members.computeUnusedIndex();
+    }
+
+    long proposeCommand(byte[] command) {
+        return transfer.isInProgress() ? -1 : appendEntry(EntryType.COMMAND, command);
+    }
+
+    boolean changeMembership(Membership target) {
+        Membership current = replica.getMembership();
+        if (transfer.isInProgress() || !isMembershipSettled() || current.isJoint() || isRemoved()) {
+            return false;
+        }
+        boolean hasSameVoters = new HashSet<>(current.voters()).equals(new HashSet<>(target.voters()));
+        List<Long> outgoingVoters = hasSameVoters ? List.of() : current.voters();
+        appendMembership(new Membership(target.version(), target.voters(), outgoingVoters, target.learners()));
+        return true;
+    }
+
+    boolean transferLeadership(long nodeId) {
+        return transfer.startTransfer(nodeId);
+    }
+
+    boolean isCaughtUp(long nodeId) {
+        ReplicationStream stream = members.findStream(nodeId);
+        if (stream == null) {
+            return nodeId == replica.id;
+        }
+        return members.isResponsive(stream)
+                && stream.progress.isVerified()
+                && stream.progress.matchIndex.getValue() >= getCaughtUpIndex();
+    }
+
+    void handleLoadedEntries(EntryLoad load, List<Entry> entries) {
+        ReplicationStream stream = members.findStream(load.followerId());
+        if (stream != null) {
+            stream.handleLoadedEntries(entries);
+        }
+    }
+
+    /** Sends a heartbeat to a member that has reconnected, to find what it has missed. */
+    void handleReconnection(long nodeId) {
+        ReplicationStream stream = members.findStream(nodeId);
+        if (stream != null) {
+            stream.sendHeartbeat(0);
+        }
+    }
+
+    @Override
+    public void handleMessage(long senderId, Message message) {
+        ReplicationStream stream = members.findStream(senderId);
+        if (stream == null) {
+            return;
+        }
+        switch (message) {
+            case Message.Acknowledgement acknowledgement ->
+                stream.handleAcknowledgement(acknowledgement, members.getTickCount());
+            case Message.Rejection rejection -> stream.handleRejection(rejection);
+            case Message.ReadIndexRequest request ->
+                confirmations.addRead(senderId, request.requestId(), request.isVerified());
+            case Message.VerificationRequest request -> confirmations.addVerification(senderId, request.requestId());
+            case Message.FromLeader _, Message.VoteRequest _, Message.VoteResponse _ -> {}
+        }
+    }
+
+    @Override
+    public void handleTick(boolean isHeartbeatTick) {
+        members.handleTick();
+        transfer.handleTick(isHeartbeatTick);
+        if (isHeartbeatTick) {
+            isHeartbeatDue = true;
+            recentCommitIndex = commitIndexAtLastHeartbeat;
+            commitIndexAtLastHeartbeat = replica.log.getCommitIndex();
+            replica.setReplicatedIndex(members.computeReplicatedIndex());
+        }
+        boolean isHandOverOverdue = isRemoved() && ++removedTicks > replica.options.minElectionTicks();
+        if (isHandOverOverdue || members.computeTicksWithoutQuorum() > replica.options.quorumTimeoutTicks()) {
+            replica.becomeFollower(replica.getTerm(), Replica.NO_NODE);
+        }
+    }
+
+    @Override
+    public void flush() {
+        advanceCommitIndex();
+        if (replica.reads.isRequestDue()) {
+            confirmations.addRead(replica.id, replica.reads.startRequest(), true);
+        }
+        for (ReplicationStream stream : members.getStreams()) {
+            if (members.isResponsive(stream)) {
+                stream.sendUpdates();
+            }
+        }
+        confirmations.answerConfirmedRequests();
+        if (isHeartbeatDue || confirmations.isRoundDue()) {
+            sendHeartbeats();
+        }
+        if (!transfer.isInProgress() && (!replica.isEligible() || isRemoved())) {
+            transfer.startTransferToBestVoter(getCaughtUpIndex());
+        }
+        transfer.sendTimeoutNowIfCaughtUp();
+    }
+
+    private void advanceCommitIndex() {
+        ReplicaLog log = replica.log;
+        if (log.getCommitIndex() < log.getLastIndex()) {
+            long quorumIndex = members.computeQuorumIndex();
+            // Counting replicas commits only entries of the current term (Raft paper, figure 8).
+            if (quorumIndex >= termStartIndex) {
+                log.commitTo(quorumIndex);
+            }
+        }
+        Membership membership = replica.getMembership();
+        if (membership.isJoint() && isMembershipSettled()) {
+            appendMembership(
+                    new Membership(membership.version(), membership.voters(), List.of(), membership.learners()));
+        }
+    }
+
+    private void sendHeartbeats() {
+        long round = confirmations.startRound();
+        for (ReplicationStream stream : members.getStreams()) {
+            if (isHeartbeatDue || replica.getMembership().isVoter(stream.followerId)) {
+                stream.sendHeartbeat(round);
+            }
+        }
+        isHeartbeatDue = false;
+    }
+
+    private boolean isMembershipSettled() {
+        return replica.log.getMemberships().isLatestCommitted() && replica.log.getCommitIndex() >= termStartIndex;
+    }
+
+    private boolean isRemoved() {
+        return !replica.getMembership().isVoter(replica.id) && isMembershipSettled();
+    }
+
+    private long getCaughtUpIndex() {
+        return Math.max(termStartIndex, recentCommitIndex);
+    }
+
+    private void appendMembership(Membership membership) {
+        appendEntry(EntryType.MEMBERSHIP, membership.toBytes());
+        members.updateMembers();
+    }
+
+    private long appendEntry(EntryType type, byte[] payload) {
+        long index = replica.log.getLastIndex() + 1;
+        replica.log.append(new Entry(index, replica.getTerm(), type, payload));
+        return index;
+    }
+}

@@ -1,0 +1,67 @@
+package io.rangeview.raft;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The last committed membership and the later ones in the log. A membership takes effect when it is appended, and a
+ * truncation reverts it.
+ */
+final class MembershipHistory {
+    private record Change(long index, Membership membership, Quorum quorum) {
+        Change(long index, Membership membership) {
+            this(index, membership, new Quorum(membership));
+        }
+    }
+
+    /** Ascending by index. Only the first is known to be committed. */
+    private final List<Change> changes = new ArrayList<>();
+
+    MembershipHistory(long index, Membership membership) {
+        changes.add(new Change(index, membership));
+    }
+
+    Membership getLatest() {
+        return changes.getLast().membership();
+    }
+
+    Quorum getQuorum() {
+        return changes.getLast().quorum();
+    }
+
+    boolean isLatestCommitted() {
+        return changes.size() == 1;
+    }
+
+    /**
+     * Returns whether the node votes in the latest membership or, while that may be uncommitted, in the one before. A
+     * node that an uncommitted change removes can hold the only log that wins an election.
+     */
+    boolean mayCampaign(long nodeId) {
+        return getLatest().isVoter(nodeId)
+                || (changes.size() > 1
+                        && changes.get(changes.size() - 2).membership().isVoter(nodeId));
+    }
+
+    void append(Entry entry) {
+        changes.add(new Change(entry.index(), Membership.fromBytes(entry.payload())));
+    }
+
+    void truncateFrom(long index) {
+        changes.removeIf(change -> change.index() >= index);
+    }
+
+    void commitTo(long commitIndex) {
+        while (changes.size() > 1 && changes.get(1).index() <= commitIndex) {
+            changes.removeFirst();
+        }
+    }
+
+    /** Replaces the memberships up to {@code position}, unless a later one is committed. */
+    void restore(AppliedPosition position) {
+        commitTo(position.index());
+        if (changes.getFirst().index() <= position.index()) {
+            changes.set(0, new Change(position.index(), position.membership()));
+        }
+    }
+}

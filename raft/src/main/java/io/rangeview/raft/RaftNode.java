@@ -1,0 +1,273 @@
+package io.rangeview.raft;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a Raft group. Not thread-safe. It has no clock, thread or I/O: the caller supplies messages, ticks and
+ * completed syncs, calls {@link #flush} after each batch of them, and carries out the effects on {@link RaftOutput}.
+ *
+ * <p>A replica starts <em>unverified</em>, because its disk may be older than its promises, and counts only in a
+ * unanimous {@link Quorum}. It becomes verified when a confirmed leader has caught it up, when it is elected, or when
+ * the caller vouches for its disk with {@link #markVerified}.
+ */
+public final class RaftNode {
+    private final Replica replica;
+    private final ReplicaLog log;
+    private long appliedIndex;
+
+    /**
+     * Opens a replica.
+     *
+     * @param applied what the state machine durably holds, which may be ahead of the log or behind its base
+     */
+    public RaftNode(
+            long nodeId,
+            RaftOptions options,
+            RecoveredState state,
+            AppliedPosition applied,
+            RaftOutput output,
+            RandomGenerator random) {
+        replica = new Replica(nodeId, options, state, output, random);
+        log = replica.log;
+        restoreFromSnapshot(applied);
+        List<Long> voters = getMembership().voters();
+        if (!voters.isEmpty() && voters.getFirst() == nodeId) {
+            replica.becomeFollower(getTerm(), Replica.NO_NODE).shortenElectionTimeout(0);
+        }
+    }
+
+    public boolean isLeader() {
+        return replica.getRole() instanceof Leader;
+    }
+
+    /** Returns the known leader of the current term, or 0. */
+    public long getLeaderId() {
+        return replica.getRole().getLeaderId();
+    }
+
+    public long getTerm() {
+        return replica.getTerm();
+    }
+
+    public long getCommitIndex() {
+        return log.getCommitIndex();
+    }
+
+    /** Returns the highest index that the log no longer holds. */
+    public long getBaseIndex() {
+        return log.getBaseIndex();
+    }
+
+    /** Returns the index up to which this replica's log is synced. */
+    public long getDurableIndex() {
+        return log.getDurableIndex();
+    }
+
+    /** Returns the highest index that all members held at a recent heartbeat. */
+    public long getReplicatedIndex() {
+        return replica.getReplicatedIndex();
+    }
+
+    public long getUncommittedBytes() {
+        return log.getUncommittedBytes();
+    }
+
+    /** Returns the last membership in the log, committed or not. */
+    public Membership getMembership() {
+        return replica.getMembership();
+    }
+
+    public boolean isMembershipCommitted() {
+        return log.getMemberships().isLatestCommitted() && !getMembership().isJoint();
+    }
+
+    /** Returns the lowest index that {@link #getCommittedEntries} serves. The caller reads earlier ones from disk. */
+    public long getFirstCachedIndex() {
+        return log.getFirstCachedIndex();
+    }
+
+    /** Returns committed entries after {@code afterIndex}: the first, and further ones within {@code maxBytes}. */
+    public List<Entry> getCommittedEntries(long afterIndex, int maxBytes) {
+        if (afterIndex + 1 < log.getFirstCachedIndex()) {
+            throw new IllegalArgumentException(
+                    "afterIndex must be at least " + (log.getFirstCachedIndex() - 1) + ", got " + afterIndex);
+        }
+        return log.getCachedEntries(afterIndex + 1, log.getCommitIndex(), maxBytes);
+    }
+
+    public boolean isVerified() {
+        return replica.isVerified();
+    }
+
+    /**
+     * Returns whether {@link #markVerified} is appropriate: no leader is catching the replica up, and it forms a
+     * majority together with the voters that satisfy {@code hasVouched}.
+     */
+    public boolean canBeVerifiedBy(LongPredicate hasVouched) {
+        if (replica.getHardState().isLogDiscarded()
+                || (replica.getRole() instanceof Follower follower && follower.isAwaitingCatchUp())) {
+            return false;
+        }
+        LongPredicate isCounted = nodeId -> nodeId == replica.id || hasVouched.test(nodeId);
+        return replica.getQuorum().isReached(isCounted, isCounted);
+    }
+
+    /** Declares that this replica's disk has lost none of its promises. */
+    public void markVerified() {
+        replica.markVerified();
+    }
+
+    /** Returns the new entry's index, or -1 if this replica is not the leader or is transferring leadership. */
+    public long proposeCommand(byte[] command) {
+        return replica.getRole() instanceof Leader leader ? leader.proposeCommand(command) : -1;
+    }
+
+    /** Starts a read and returns its id for {@link RaftOutput#completeReads}. It is retried across leader changes. */
+    public long requestReadIndex() {
+        return replica.reads.addRead();
+    }
+
+    /** Returns whether a change to {@code target} has started; only a leader without another change starts one. */
+    public boolean changeMembership(Membership target) {
+        int nodeCount = target.voters().size() + target.learners().size();
+        if (target.isJoint() || target.voters().isEmpty() || new HashSet<>(target.listMembers()).size() != nodeCount) {
+            throw new IllegalArgumentException(
+                    "target must have a voter, no outgoing voters and no repeated node, got " + target);
+        }
+        return replica.getRole() instanceof Leader leader && leader.changeMembership(target);
+    }
+
+    /** Returns whether this replica leads and a transfer to the node is in progress. */
+    public boolean transferLeadership(long nodeId) {
+        return replica.getRole() instanceof Leader leader && leader.transferLeadership(nodeId);
+    }
+
+    /** Returns whether this replica leads, and the node responds, is verified and holds the recent commits. */
+    public boolean isCaughtUp(long nodeId) {
+        return replica.getRole() instanceof Leader leader && leader.isCaughtUp(nodeId);
+    }
+
+    /** An ineligible replica campaigns only when the others fail to, and as leader hands over as soon as it can. */
+    public void setEligibleForLeadership(boolean isEligible) {
+        replica.setEligible(isEligible);
+    }
+
+    /** Allows the entries up to {@code index} to leave memory. */
+    public void setAppliedIndex(long index) {
+        appliedIndex = index;
+        evictEntries();
+    }
+
+    /** Reports that the disk no longer holds the entries up to {@code baseIndex}, which are committed. */
+    public void compactTo(long baseIndex) {
+        log.compactTo(baseIndex);
+    }
+
+    /** Reports that the state machine durably holds {@code position}. The log is discarded unless it contains that. */
+    public void restoreFromSnapshot(AppliedPosition position) {
+        if (position.term() > getTerm()) {
+            replica.becomeFollower(position.term(), Replica.NO_NODE);
+        }
+        Membership previousMembership = getMembership();
+        boolean isDiscarded = log.restore(position);
+        if (isDiscarded || !getMembership().equals(previousMembership)) {
+            replica.becomeFollower(getTerm(), isLeader() ? Replica.NO_NODE : getLeaderId());
+        }
+        appliedIndex = position.index();
+    }
+
+    public void handleMessage(long senderId, Message message) {
+        if (message instanceof Message.VoteRequest request) {
+            VoteHandler.handleRequest(replica, senderId, request);
+        } else if (message instanceof Message.FromLeader) {
+            handleLeaderMessage(senderId, message);
+        } else if (message.term() > getTerm()) {
+            replica.becomeFollower(message.term(), Replica.NO_NODE);
+        } else if (message.term() == getTerm() || message instanceof Message.VoteResponse) {
+            replica.getRole().handleMessage(senderId, message); // A pre-vote may come from an earlier term.
+        }
+    }
+
+    /** Advances time. Replicas that get the same {@code tickNumber} send their heartbeats at the same tick. */
+    public void handleTick(long tickNumber) {
+        boolean isHeartbeatDue = tickNumber % replica.options.heartbeatTicks() == 0;
+        if (isHeartbeatDue) {
+            replica.reads.retryUnanswered();
+        }
+        replica.getRole().handleTick(isHeartbeatDue);
+    }
+
+    /** Reports that the writes up to a point returned by {@link #flush} are durable. Points are reported in order. */
+    public void handleSync(SyncPoint point) {
+        replica.handleSync(point);
+    }
+
+    /** Delivers the result of {@link RaftOutput#loadEntries}, which is empty if the entries were compacted. */
+    public void handleLoadedEntries(EntryLoad load, List<Entry> entries) {
+        if (load.term() == getTerm() && replica.getRole() instanceof Leader leader) {
+            leader.handleLoadedEntries(load, entries);
+        }
+    }
+
+    /** Reports a lost connection. If the node is the leader, the voters campaign one after another without delay. */
+    public void handleDisconnection(long nodeId) {
+        if (nodeId == getLeaderId() && !isLeader()) {
+            List<Long> voters = getMembership().voters();
+            int distance = voters.indexOf(replica.id) - voters.indexOf(nodeId) - 1;
+            int rank = Math.floorMod(distance, Math.max(voters.size(), 1));
+            replica.becomeFollower(getTerm(), Replica.NO_NODE).shortenElectionTimeout(2 * rank);
+        }
+    }
+
+    /** Reports a new connection, so that messages that the node has missed are repeated without delay. */
+    public void handleConnection(long nodeId) {
+        switch (replica.getRole()) {
+            case Leader leader -> leader.handleReconnection(nodeId);
+            case Candidate candidate -> candidate.repeatRequests();
+            case Follower _ -> {}
+        }
+    }
+
+    /**
+     * Sends the messages and issues the writes that the calls since the last flush have made necessary.
+     *
+     * @return the point to pass to {@link #handleSync} once the writes are durable, or null if there were none
+     */
+    public @Nullable SyncPoint flush() {
+        Role flushedRole;
+        do {
+            flushedRole = replica.getRole();
+            flushedRole.flush();
+        } while (!flushedRole.equals(replica.getRole()));
+        SyncPoint point = replica.writeChanges();
+        evictEntries();
+        return point;
+    }
+
+    private void handleLeaderMessage(long senderId, Message message) {
+        if (message.term() < getTerm()) {
+            if (message instanceof Message.Heartbeat) {
+                // Deposes the sender. A replica whose term ran ahead could otherwise never follow it.
+                replica.output.sendMessage(senderId, new Message.Acknowledgement(getTerm(), 0, 0, false, false));
+            }
+            return;
+        }
+        if (message.term() == getTerm() && isLeader()) {
+            throw new IllegalStateException(
+                    "nodes " + replica.id + " and " + senderId + " both lead term " + getTerm());
+        }
+        if (message.term() > getTerm() || getLeaderId() != senderId) {
+            replica.becomeFollower(message.term(), senderId);
+        }
+        replica.getRole().handleMessage(senderId, message);
+    }
+
+    private void evictEntries() {
+        long unusedIndex = replica.getRole() instanceof Leader leader ? leader.computeUnusedIndex() : Long.MAX_VALUE;
+        log.evictEntries(Math.min(appliedIndex, unusedIndex), replica.options.maxCachedBytes());
+    }
+}

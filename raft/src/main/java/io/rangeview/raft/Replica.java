@@ -1,0 +1,172 @@
+package io.rangeview.raft;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The state that outlives a {@link Role}, and the transitions between roles. */
+final class Replica {
+    static final long NO_NODE = 0;
+
+    private record WithheldMessage(long recipientId, Message message) {}
+
+    final long id;
+    final RaftOptions options;
+    final RaftOutput output;
+    final RandomGenerator random;
+    final ReplicaLog log;
+    final ReadRequests reads;
+
+    private final List<WithheldMessage> withheldMessages = new ArrayList<>();
+    private HardState hardState;
+
+    /** Starts above the durable version, so that the recovered state is synced before anything relies on it. */
+    private long hardStateVersion = 1;
+
+    private long flushedHardStateVersion;
+    private long durableHardStateVersion;
+    private Role role;
+    private boolean isVerified;
+    private boolean isEligible = true;
+    private long replicatedIndex;
+
+    Replica(long id, RaftOptions options, RecoveredState state, RaftOutput output, RandomGenerator random) {
+        this.id = id;
+        this.options = options;
+        this.output = output;
+        this.random = random;
+        log = new ReplicaLog(state, output);
+        reads = new ReadRequests(drawRequestId(random), output);
+        hardState = state.hardState();
+        role = new Follower(this, NO_NODE);
+    }
+
+    /** Returns a positive id that no request before a restart has used, with room to count up from it. */
+    static long drawRequestId(RandomGenerator random) {
+        return random.nextLong(1, 1L << 55);
+    }
+
+    Role getRole() {
+        return role;
+    }
+
+    HardState getHardState() {
+        return hardState;
+    }
+
+    long getTerm() {
+        return hardState.term();
+    }
+
+    Membership getMembership() {
+        return log.getMemberships().getLatest();
+    }
+
+    Quorum getQuorum() {
+        return log.getMemberships().getQuorum();
+    }
+
+    boolean isVerified() {
+        return isVerified;
+    }
+
+    boolean isEligible() {
+        return isEligible;
+    }
+
+    void setEligible(boolean isEligible) {
+        this.isEligible = isEligible;
+    }
+
+    long getReplicatedIndex() {
+        return replicatedIndex;
+    }
+
+    void setReplicatedIndex(long replicatedIndex) {
+        this.replicatedIndex = replicatedIndex;
+    }
+
+    boolean isHardStateDurable() {
+        return durableHardStateVersion == hardStateVersion;
+    }
+
+    boolean mayCampaign() {
+        return !hardState.isLogDiscarded() && log.getMemberships().mayCampaign(id);
+    }
+
+    int drawElectionTicks() {
+        return random.nextInt(options.minElectionTicks(), options.maxElectionTicks());
+    }
+
+    /** Follows {@code leaderId}, which may be {@link #NO_NODE}, in {@code term}. */
+    Follower becomeFollower(long term, long leaderId) {
+        if (term > getTerm()) {
+            saveHardState(new HardState(term, NO_NODE, hardState.isLogDiscarded()));
+        }
+        Follower follower = new Follower(this, leaderId);
+        changeRole(follower);
+        return follower;
+    }
+
+    void becomePreCandidate() {
+        changeRole(new Candidate(this, true));
+    }
+
+    void becomeCandidate() {
+        saveHardState(new HardState(getTerm() + 1, id, false));
+        changeRole(new Candidate(this, false));
+    }
+
+    /** The quorum that elected this replica has vouched for its log and term, which verifies it. */
+    void becomeLeader() {
+        isVerified = true;
+        changeRole(new Leader(this));
+    }
+
+    /** Records the vote, and sends {@code response} once it is durable. */
+    void grantVote(long candidateId, Message response) {
+        saveHardState(new HardState(getTerm(), candidateId, false));
+        withheldMessages.add(new WithheldMessage(candidateId, response));
+    }
+
+    /** Verifies a replica that {@code leaderId} has caught up. A forgotten vote in this term is not cast again. */
+    void markCaughtUp(long leaderId) {
+        isVerified = true;
+        if (hardState.votedFor() == NO_NODE || hardState.isLogDiscarded()) {
+            saveHardState(new HardState(getTerm(), leaderId, false));
+        }
+    }
+
+    void markVerified() {
+        isVerified = true;
+    }
+
+    /** Writes the new entries, and returns the point to sync to if anything was written since the last call. */
+    @Nullable
+    SyncPoint writeChanges() {
+        boolean hasWritten = log.writeEntries() || flushedHardStateVersion != hardStateVersion;
+        flushedHardStateVersion = hardStateVersion;
+        return hasWritten ? new SyncPoint(hardStateVersion, log.getTruncationCount(), log.getLastIndex()) : null;
+    }
+
+    void handleSync(SyncPoint point) {
+        log.handleSync(point);
+        durableHardStateVersion = Math.max(durableHardStateVersion, point.hardStateVersion());
+        if (isHardStateDurable() && !withheldMessages.isEmpty()) {
+            withheldMessages.forEach(withheld -> output.sendMessage(withheld.recipientId(), withheld.message()));
+            withheldMessages.clear();
+        }
+    }
+
+    private void saveHardState(HardState newHardState) {
+        hardState = newHardState;
+        hardStateVersion++;
+        output.saveHardState(newHardState);
+    }
+
+    private void changeRole(Role newRole) {
+        role = newRole;
+        reads.retryUnanswered();
+    }
+}

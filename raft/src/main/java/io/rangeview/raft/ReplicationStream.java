@@ -1,0 +1,144 @@
+package io.rangeview.raft;
+
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * Sends a leader's log to one other member, within a window of unacknowledged bytes and entries.
+ *
+ * <p>Invariant: the entries below {@code nextIndex} were sent in this generation or are assumed to be held. If the
+ * member needs entries that the log no longer has, the stream pauses, and heartbeats test the log's base until the
+ * member has restored a snapshot.
+ */
+final class ReplicationStream {
+    private record InflightAppend(long lastIndex, int entryCount, long byteCount) {}
+
+    final long followerId;
+    final MemberProgress progress;
+
+    private final Replica replica;
+    private final ArrayDeque<InflightAppend> inflightAppends = new ArrayDeque<>();
+    private long inflightBytes;
+    private int inflightEntries;
+    private long nextIndex;
+    private long generation;
+    private long sentCommitIndex;
+    private boolean isAwaitingSnapshot;
+    private boolean isLoading;
+
+    ReplicationStream(Replica replica, long followerId, long nextIndex, long tickCount) {
+        this.replica = replica;
+        this.followerId = followerId;
+        this.nextIndex = nextIndex;
+        progress = new MemberProgress(tickCount);
+    }
+
+    /** Returns the index up to which this stream needs no cached entries. */
+    long getUnusedIndex() {
+        return isAwaitingSnapshot ? Long.MAX_VALUE : nextIndex - 1;
+    }
+
+    void handleAcknowledgement(Message.Acknowledgement acknowledgement, long tickCount) {
+        progress.handleAcknowledgement(acknowledgement, tickCount);
+        long durableIndex = acknowledgement.durableIndex();
+        while (!inflightAppends.isEmpty() && inflightAppends.getFirst().lastIndex() <= durableIndex) {
+            InflightAppend append = inflightAppends.removeFirst();
+            inflightBytes -= append.byteCount();
+            inflightEntries -= append.entryCount();
+        }
+        if (isAwaitingSnapshot && durableIndex >= replica.log.getBaseIndex()) {
+            restartAfter(durableIndex);
+        }
+        nextIndex = Math.max(nextIndex, durableIndex + 1);
+    }
+
+    void handleRejection(Message.Rejection rejection) {
+        if (rejection.generation() == generation) {
+            // The match index drops only if the member has lost acknowledged entries.
+            progress.matchIndex.lowerTo(rejection.hint().index());
+            restartAfter(replica.log.getTerms().findLastIndexAtMost(rejection.hint()));
+        }
+    }
+
+    void handleLoadedEntries(List<Entry> entries) {
+        isLoading = false;
+        pauseIfCompacted();
+        if (!isAwaitingSnapshot && !entries.isEmpty() && entries.getFirst().index() == nextIndex) {
+            sendAppend(entries);
+        }
+    }
+
+    /** Sends the entries that fit in the window, and the commit index if none carried it. */
+    void sendUpdates() {
+        pauseIfCompacted();
+        if (isAwaitingSnapshot) {
+            return;
+        }
+        ReplicaLog log = replica.log;
+        RaftOptions options = replica.options;
+        while (nextIndex <= log.getLastIndex()
+                && !isLoading
+                && inflightBytes < options.maxInflightBytes()
+                && inflightEntries < options.maxInflightEntries()) {
+            long windowEndIndex = nextIndex + options.maxInflightEntries() - inflightEntries - 1;
+            if (nextIndex >= log.getFirstCachedIndex()) {
+                long lastIndex = Math.min(windowEndIndex, log.getLastIndex());
+                sendAppend(log.getCachedEntries(nextIndex, lastIndex, options.maxAppendBytes()));
+            } else {
+                isLoading = true;
+                long lastIndex = Math.min(windowEndIndex, log.getFirstCachedIndex() - 1);
+                replica.output.loadEntries(
+                        new EntryLoad(replica.getTerm(), followerId, nextIndex, lastIndex, options.maxAppendBytes()));
+            }
+        }
+        if (sentCommitIndex < Math.min(log.getCommitIndex(), nextIndex - 1)) {
+            sentCommitIndex = log.getCommitIndex();
+            replica.output.sendMessage(followerId, new Message.Commit(replica.getTerm(), sentCommitIndex));
+        }
+    }
+
+    void sendHeartbeat(long round) {
+        pauseIfCompacted();
+        ReplicaLog log = replica.log;
+        LogPosition previous = log.getPosition(isAwaitingSnapshot ? log.getBaseIndex() : nextIndex - 1);
+        sentCommitIndex = log.getCommitIndex();
+        replica.output.sendMessage(
+                followerId,
+                new Message.Heartbeat(
+                        replica.getTerm(),
+                        generation,
+                        previous,
+                        sentCommitIndex,
+                        round,
+                        replica.getReplicatedIndex(),
+                        isAwaitingSnapshot));
+    }
+
+    private void sendAppend(List<Entry> entries) {
+        LogPosition previous = replica.log.getPosition(nextIndex - 1);
+        sentCommitIndex = replica.log.getCommitIndex();
+        replica.output.sendMessage(
+                followerId, new Message.Append(replica.getTerm(), generation, previous, sentCommitIndex, entries));
+        long byteCount = 0;
+        for (Entry entry : entries) {
+            byteCount += entry.getByteCount();
+        }
+        nextIndex += entries.size();
+        inflightAppends.addLast(new InflightAppend(nextIndex - 1, entries.size(), byteCount));
+        inflightBytes += byteCount;
+        inflightEntries += entries.size();
+    }
+
+    private void pauseIfCompacted() {
+        isAwaitingSnapshot |= nextIndex <= replica.log.getBaseIndex();
+    }
+
+    private void restartAfter(long index) {
+        generation++;
+        nextIndex = index + 1;
+        isAwaitingSnapshot = index < replica.log.getBaseIndex();
+        inflightAppends.clear();
+        inflightBytes = 0;
+        inflightEntries = 0;
+    }
+}

@@ -1,0 +1,181 @@
+package io.rangeview.raft;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+
+/** The replicas of one group, with ids from 1, on a virtual clock and a faulty network. A seed determines a run. */
+final class SimulatedGroup {
+    static final int TICK_MILLIS = 50;
+
+    /** Decides whether a message is delivered. */
+    @FunctionalInterface
+    interface MessageFilter {
+        boolean isDelivered(long senderId, long recipientId, Message message);
+    }
+
+    private record Event(long timeMillis, long sequence, Runnable task) {}
+
+    private record Link(long senderId, long recipientId) {}
+
+    final SplittableRandom random;
+    final RaftOptions options;
+    final SafetyChecker checker;
+    final List<SimulatedReplica> replicas = new ArrayList<>();
+
+    /** The probability of each of loss, duplication and a long delay. */
+    double faultProbability;
+
+    int minDelayMillis = 1;
+    int maxDelayMillis = 1;
+    int minSyncMillis = 1;
+    int maxSyncMillis = 1;
+    MessageFilter filter = (_, _, _) -> true;
+
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::timeMillis).thenComparingLong(Event::sequence));
+    private final Set<Link> blockedLinks = new HashSet<>();
+    private long nowMillis;
+    private long eventCount;
+    private long commandCount;
+
+    /** Starts {@code nodeCount} replicas, of which the first {@code voterCount} found the group. */
+    SimulatedGroup(long seed, int voterCount, int nodeCount, RaftOptions options) {
+        this.options = options;
+        random = new SplittableRandom(seed);
+        Membership founders = Membership.ofVoters(
+                0, LongStream.rangeClosed(1, voterCount).boxed().toList());
+        checker = new SafetyChecker(founders);
+        for (long nodeId = 1; nodeId <= nodeCount; nodeId++) {
+            AppliedPosition position =
+                    nodeId <= voterCount ? new AppliedPosition(0, 0, founders) : AppliedPosition.EMPTY;
+            SimulatedReplica replica = new SimulatedReplica(this, nodeId, position);
+            replicas.add(replica);
+            replica.start();
+            schedule(random.nextInt(TICK_MILLIS), () -> tickRepeatedly(replica, 1));
+        }
+    }
+
+    long getNowMillis() {
+        return nowMillis;
+    }
+
+    SimulatedReplica getReplica(long nodeId) {
+        return replicas.get((int) nodeId - 1);
+    }
+
+    RaftNode getNode(long nodeId) {
+        return getReplica(nodeId).getNode();
+    }
+
+    /** Returns the running leader with the highest term, or null. */
+    SimulatedReplica findLeader() {
+        return replicas.stream()
+                .filter(replica -> replica.isRunning() && replica.getNode().isLeader())
+                .max(Comparator.comparingLong(replica -> replica.getNode().getTerm()))
+                .orElse(null);
+    }
+
+    /** Returns the state of a random running replica that has applied {@code minIndex}, or null. */
+    AppliedPosition findSnapshot(long minIndex) {
+        List<AppliedPosition> snapshots = replicas.stream()
+                .filter(replica -> replica.isRunning() && replica.getApplied().index() >= minIndex)
+                .map(SimulatedReplica::getApplied)
+                .toList();
+        return snapshots.isEmpty() ? null : snapshots.get(random.nextInt(snapshots.size()));
+    }
+
+    /** Proposes {@code count} unique commands at the replica, if it leads. */
+    void proposeCommands(SimulatedReplica replica, int count) {
+        for (int index = 0; index < count; index++) {
+            byte[] command =
+                    ByteBuffer.allocate(Long.BYTES).putLong(++commandCount).array();
+            replica.handleInput(node -> node.proposeCommand(command));
+        }
+    }
+
+    void blockLink(long senderId, long recipientId) {
+        blockedLinks.add(new Link(senderId, recipientId));
+    }
+
+    void isolateNode(long nodeId) {
+        for (SimulatedReplica other : replicas) {
+            blockLink(nodeId, other.id);
+            blockLink(other.id, nodeId);
+        }
+    }
+
+    void healNetwork() {
+        blockedLinks.clear();
+    }
+
+    /** Tells every replica that its connection to the node has closed. */
+    void reportDisconnection(long nodeId) {
+        for (SimulatedReplica other : replicas) {
+            schedule(drawDelayMillis(), () -> other.handleInput(node -> node.handleDisconnection(nodeId)));
+        }
+    }
+
+    void sendMessage(long senderId, long recipientId, Message message) {
+        if (blockedLinks.contains(new Link(senderId, recipientId))
+                || !filter.isDelivered(senderId, recipientId, message)
+                || drawFault()) {
+            return;
+        }
+        for (int copyCount = drawFault() ? 2 : 1; copyCount > 0; copyCount--) {
+            schedule(
+                    drawFault() ? random.nextInt(3000) : drawDelayMillis(),
+                    () -> getReplica(recipientId).handleInput(node -> node.handleMessage(senderId, message)));
+        }
+    }
+
+    int drawSyncMillis() {
+        return random.nextInt(minSyncMillis, maxSyncMillis + 1);
+    }
+
+    void schedule(long delayMillis, Runnable task) {
+        events.add(new Event(nowMillis + delayMillis, eventCount++, task));
+    }
+
+    void runFor(long durationMillis) {
+        long endMillis = nowMillis + durationMillis;
+        while (events.element().timeMillis() <= endMillis) {
+            Event event = events.remove();
+            nowMillis = event.timeMillis();
+            event.task().run();
+        }
+        nowMillis = endMillis;
+    }
+
+    /** Runs until {@code condition} holds and returns the virtual time that took. */
+    long runUntil(String description, long timeoutMillis, BooleanSupplier condition) {
+        long startMillis = nowMillis;
+        while (!condition.getAsBoolean()) {
+            if (nowMillis - startMillis >= timeoutMillis) {
+                throw new AssertionError("liveness: expected " + description + " within " + timeoutMillis + " ms");
+            }
+            runFor(1);
+        }
+        return nowMillis - startMillis;
+    }
+
+    private int drawDelayMillis() {
+        return random.nextInt(minDelayMillis, maxDelayMillis + 1);
+    }
+
+    private boolean drawFault() {
+        return faultProbability > 0 && random.nextDouble() < faultProbability;
+    }
+
+    private void tickRepeatedly(SimulatedReplica replica, long tickNumber) {
+        replica.handleInput(node -> node.handleTick(tickNumber));
+        schedule(TICK_MILLIS, () -> tickRepeatedly(replica, tickNumber + 1));
+    }
+}

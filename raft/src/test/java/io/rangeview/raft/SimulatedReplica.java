@@ -1,0 +1,240 @@
+package io.rangeview.raft;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One {@link RaftNode} with a disk that loses unsynced writes in a crash, and a state machine that applies at once. */
+final class SimulatedReplica implements RaftOutput {
+    private record Read(long readId, long commitIndexAtRequest) {}
+
+    final long id;
+
+    private final SimulatedGroup group;
+    private final ArrayDeque<Consumer<DiskImage>> unsyncedWrites = new ArrayDeque<>();
+    private final ArrayDeque<Read> reads = new ArrayDeque<>();
+    private DiskImage durableImage;
+    private DiskImage currentImage;
+    private RaftNode node;
+    private AppliedPosition applied;
+    private int incarnation;
+    private long writeCount;
+    private long lastSyncMillis;
+    private boolean isFlushScheduled;
+    private boolean isPullingSnapshot;
+    private boolean isEligible = true;
+    private int completedReadCount;
+    private int restoredSnapshotCount;
+
+    SimulatedReplica(SimulatedGroup group, long id, AppliedPosition initialPosition) {
+        this.group = group;
+        this.id = id;
+        durableImage = new DiskImage(initialPosition);
+    }
+
+    boolean isRunning() {
+        return node != null;
+    }
+
+    RaftNode getNode() {
+        return node;
+    }
+
+    AppliedPosition getApplied() {
+        return applied;
+    }
+
+    int getCompletedReadCount() {
+        return completedReadCount;
+    }
+
+    int getRestoredSnapshotCount() {
+        return restoredSnapshotCount;
+    }
+
+    DiskImage copyDisk() {
+        return durableImage.createCopy();
+    }
+
+    void start() {
+        currentImage = durableImage.createCopy();
+        applied = durableImage.applied;
+        node = new RaftNode(id, group.options, currentImage.recoverState(), applied, this, group.random);
+        node.setEligibleForLeadership(isEligible);
+        scheduleFlush();
+    }
+
+    /** Stops the replica. A random prefix of its unsynced writes survives. */
+    void crash() {
+        persistWrites(group.random.nextInt(unsyncedWrites.size() + 1));
+        unsyncedWrites.clear();
+        reads.clear();
+        node = null;
+        incarnation++;
+        isFlushScheduled = false;
+        isPullingSnapshot = false;
+    }
+
+    void replaceDisk(DiskImage image) {
+        durableImage = image.createCopy();
+    }
+
+    /** Deletes everything but the hard state from a stopped replica that has left the group. */
+    void discardLog() {
+        HardState hardState = durableImage.hardState;
+        durableImage = new DiskImage(AppliedPosition.EMPTY);
+        durableImage.hardState = new HardState(hardState.term(), hardState.votedFor(), true);
+    }
+
+    /** Passes the node to {@code input} if it is running, and flushes it soon after. */
+    void handleInput(Consumer<RaftNode> input) {
+        if (isRunning()) {
+            input.accept(node);
+            scheduleFlush();
+        }
+    }
+
+    void setEligible(boolean newIsEligible) {
+        isEligible = newIsEligible;
+        handleInput(raftNode -> raftNode.setEligibleForLeadership(newIsEligible));
+    }
+
+    void startRead() {
+        handleInput(
+                raftNode -> reads.add(new Read(raftNode.requestReadIndex(), group.checker.getHighestCommitIndex())));
+    }
+
+    /** Makes the state machine durable, and deletes all but {@code retainedCount} of the entries that it covers. */
+    void compactLog(int retainedCount) {
+        durableImage.applied = applied;
+        long index = Math.min(applied.index(), node.getDurableIndex()) - retainedCount;
+        if (unsyncedWrites.isEmpty() && index > currentImage.base.index()) {
+            durableImage.compactTo(index);
+            currentImage.compactTo(index);
+            handleInput(raftNode -> raftNode.compactTo(index));
+        }
+    }
+
+    @Override
+    public void sendMessage(long recipientId, Message message) {
+        group.sendMessage(id, recipientId, message);
+    }
+
+    @Override
+    public void saveHardState(HardState hardState) {
+        write(image -> image.hardState = hardState);
+    }
+
+    @Override
+    public void appendEntries(List<Entry> entries) {
+        for (Entry entry : entries) {
+            group.checker.checkWrittenEntry(entry, currentImage.getTerm(entry.index() - 1));
+            write(image -> image.appendEntry(entry));
+        }
+    }
+
+    @Override
+    public void resetLog(LogPosition base) {
+        write(image -> image.resetLog(base));
+    }
+
+    @Override
+    public void loadEntries(EntryLoad load) {
+        scheduleWhileRunning(group.random.nextInt(10), () -> {
+            List<Entry> entries = currentImage.readEntries(load.firstIndex(), load.lastIndex());
+            handleInput(raftNode -> raftNode.handleLoadedEntries(load, entries));
+        });
+    }
+
+    @Override
+    public void requireSnapshot(long minIndex) {
+        if (isPullingSnapshot) {
+            return;
+        }
+        AppliedPosition snapshot = group.findSnapshot(minIndex);
+        if (snapshot != null) {
+            isPullingSnapshot = true;
+            scheduleWhileRunning(group.random.nextInt(1000), () -> restoreSnapshot(snapshot));
+        }
+    }
+
+    @Override
+    public void completeReads(long readId, long readIndex) {
+        while (!reads.isEmpty() && reads.getFirst().readId() <= readId) {
+            group.checker.checkReadIndex(id, reads.removeFirst().commitIndexAtRequest(), readIndex);
+            completedReadCount++;
+        }
+    }
+
+    private void restoreSnapshot(AppliedPosition snapshot) {
+        isPullingSnapshot = false;
+        if (snapshot.index() > applied.index()) {
+            applied = snapshot;
+            durableImage.applied = snapshot;
+            restoredSnapshotCount++;
+            handleInput(raftNode -> raftNode.restoreFromSnapshot(snapshot));
+        }
+    }
+
+    private void write(Consumer<DiskImage> change) {
+        change.accept(currentImage);
+        unsyncedWrites.add(change);
+        writeCount++;
+    }
+
+    private void persistWrites(long count) {
+        for (long index = 0; index < count; index++) {
+            unsyncedWrites.removeFirst().accept(durableImage);
+        }
+    }
+
+    private void scheduleFlush() {
+        if (!isFlushScheduled) {
+            isFlushScheduled = true;
+            scheduleWhileRunning(group.random.nextInt(2), this::flushNode);
+        }
+    }
+
+    private void flushNode() {
+        isFlushScheduled = false;
+        SyncPoint point = node.flush();
+        if (point != null) {
+            long syncedWriteCount = writeCount;
+            lastSyncMillis = Math.max(lastSyncMillis, group.getNowMillis() + group.drawSyncMillis());
+            scheduleWhileRunning(lastSyncMillis - group.getNowMillis(), () -> {
+                persistWrites(syncedWriteCount - (writeCount - unsyncedWrites.size()));
+                handleInput(raftNode -> raftNode.handleSync(point));
+            });
+        }
+        if (node.isLeader()) {
+            group.checker.checkLeader(id, node.getTerm());
+        }
+        group.checker.recordCommitIndex(node.getCommitIndex());
+        applyCommittedEntries();
+    }
+
+    private void applyCommittedEntries() {
+        while (applied.index() < node.getCommitIndex()) {
+            List<Entry> entries = applied.index() + 1 >= node.getFirstCachedIndex()
+                    ? node.getCommittedEntries(applied.index(), 1000)
+                    : currentImage.readEntries(applied.index() + 1, node.getCommitIndex());
+            for (Entry entry : entries) {
+                group.checker.checkAppliedEntry(id, entry);
+                applied = applied.advance(entry);
+            }
+            if (entries.isEmpty()) {
+                throw new AssertionError("node " + id + " cannot read committed index " + (applied.index() + 1));
+            }
+        }
+        node.setAppliedIndex(applied.index());
+    }
+
+    private void scheduleWhileRunning(long delayMillis, Runnable task) {
+        int scheduledIncarnation = incarnation;
+        group.schedule(delayMillis, () -> {
+            if (incarnation == scheduledIncarnation) {
+                task.run();
+            }
+        });
+    }
+}
