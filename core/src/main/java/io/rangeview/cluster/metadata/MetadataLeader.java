@@ -1,0 +1,190 @@
+package io.rangeview.cluster.metadata;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.DiskUsage;
+import io.rangeview.cluster.InternalCommand.StartBackgroundRepair;
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.placement.ClusterHealth;
+import io.rangeview.cluster.placement.FailureDetector;
+import io.rangeview.cluster.placement.Planner;
+import io.rangeview.cluster.placement.VoterSelector;
+import io.rangeview.raft.Membership;
+import io.rangeview.replication.RaftGroup;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.transport.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The duties of the metadata group's leader: it proposes forwarded batches, maintains the group's membership and runs
+ * the {@link Planner}. It does nothing on other nodes. Not thread-safe.
+ */
+final class MetadataLeader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MetadataLeader.class);
+    private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
+
+    /** Disk usage, timeouts and jobs do not trigger a round, so one runs at least this often. */
+    private static final long PLAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** The inputs whose change triggers a planner round at once. */
+    private record PlanTrigger(
+            List<Member> members,
+            List<RangePlacement> ranges,
+            List<Long> voters,
+            Set<Long> downNodeIds,
+            List<Long> deadNodeIds,
+            int diskReportCount) {}
+
+    private final ShardRuntime runtime;
+    private final Transport transport;
+    private final MetadataOptions options;
+    private final MetadataReplica replica;
+    private final CommandForwarder forwarder;
+    private final Planner planner;
+    private final FailureDetector failureDetector;
+    private final Map<Long, DiskUsage> diskUsages = new TreeMap<>();
+    private @Nullable PlanTrigger lastTrigger;
+    private long planAtNanos;
+    private long observedTerm;
+    private boolean isPlanning;
+
+    MetadataLeader(
+            ShardRuntime runtime,
+            Transport transport,
+            MetadataOptions options,
+            MetadataReplica replica,
+            CommandForwarder forwarder) {
+        this.runtime = runtime;
+        this.transport = transport;
+        this.options = options;
+        this.replica = replica;
+        this.forwarder = forwarder;
+        this.planner = new Planner(options.nodeDownTimeout(), options.maxMovesPerReceiver());
+        this.failureDetector = new FailureDetector(options.nodeDownTimeout());
+    }
+
+    void proposeBatch(CommandBatch batch) {
+        RaftGroup group = replica.getGroup();
+        MetadataSnapshot applied = replica.getApplied();
+        if (group == null
+                || applied == null
+                || !group.isLeader()
+                || group.getUncommittedBytes() > MAX_UNCOMMITTED_BYTES) {
+            return;
+        }
+        if (batch.sequence() > applied.state().getSession(batch.nodeId()).sequence()) {
+            List<Long> unreachableIds = applied.getMetadata().members().stream()
+                    .map(Member::getId)
+                    .filter(nodeId -> !transport.isReachable(nodeId))
+                    .toList();
+            group.propose(new MetadataEntry(getWallClockMillis(), unreachableIds, batch).toBytes());
+        }
+    }
+
+    void recordDiskUsage(long nodeId, DiskUsage usage) {
+        MetadataSnapshot applied = replica.getApplied();
+        if (applied != null && applied.getMetadata().findMember(nodeId) != null) {
+            diskUsages.put(nodeId, usage);
+        }
+    }
+
+    void performDuties() {
+        RaftGroup group = replica.getGroup();
+        MetadataSnapshot applied = replica.getApplied();
+        // Until it has applied an entry of its own term, a leader's state may be stale.
+        if (group == null
+                || applied == null
+                || !group.isLeader()
+                || applied.position().term() != group.getTerm()) {
+            return;
+        }
+        if (observedTerm != group.getTerm()) {
+            observedTerm = group.getTerm();
+            failureDetector.resetTimers();
+            lastTrigger = null;
+        }
+        ClusterMetadata metadata = applied.getMetadata();
+        ClusterHealth health = failureDetector.observeMembers(
+                metadata.members(), transport::isReachable, diskUsages, runtime.getNowNanos());
+        if (isPlanning) {
+            return;
+        }
+        Membership membership = group.getMembership();
+        if (group.isMembershipCommitted()) {
+            maintainMembership(group, metadata.members());
+        }
+        List<Long> voters =
+                membership.listMembers().stream().filter(membership::isVoter).toList();
+        PlanTrigger trigger = new PlanTrigger(
+                metadata.members(),
+                metadata.ranges(),
+                voters,
+                health.downDurations().keySet(),
+                health.deadNodeIds(),
+                diskUsages.size());
+        boolean isPlanDue = !trigger.equals(lastTrigger) || runtime.getNowNanos() - planAtNanos >= 0;
+        if (isPlanDue && group.isMembershipCommitted()) {
+            lastTrigger = trigger;
+            planAtNanos = runtime.getNowNanos() + PLAN_INTERVAL_NANOS;
+            diskUsages.keySet().removeIf(nodeId -> metadata.findMember(nodeId) == null);
+            isPlanning = true;
+            runtime.foregroundWorkers()
+                    .submit(
+                            () -> planner.planCommands(metadata, health, voters),
+                            commands -> submitPlan(applied.state(), commands));
+        }
+    }
+
+    private void maintainMembership(RaftGroup group, List<Member> members) {
+        Membership current = group.getMembership();
+        List<Long> voters = VoterSelector.selectVoters(
+                members, current.voters(), nodeId -> nodeId == runtime.nodeId() || group.isCaughtUp(nodeId));
+        List<Long> learners = members.stream()
+                .map(Member::getId)
+                .filter(nodeId -> !voters.contains(nodeId))
+                .toList();
+        if (!voters.equals(current.voters()) || !learners.equals(current.learners())) {
+            group.changeMembership(new Membership(current.version() + 1, voters, List.of(), learners));
+        }
+    }
+
+    private void submitPlan(MetadataState state, List<MetadataCommand> planned) {
+        List<MetadataCommand> commands =
+                new ArrayList<>(planned.subList(0, Math.min(planned.size(), CommandForwarder.MAX_BATCH_COMMANDS)));
+        long intervalMillis = options.backgroundRepairInterval().toMillis();
+        // The absolute value keeps one leader's clock that was far ahead from postponing all later repairs.
+        boolean isRepairDue = Math.abs(getWallClockMillis() - state.lastBackgroundRepairMillis()) >= intervalMillis;
+        if (intervalMillis > 0 && isRepairDue && !state.metadata().ranges().isEmpty()) {
+            commands.add(new StartBackgroundRepair(intervalMillis));
+        }
+        if (commands.isEmpty() || replica.getLeaderId() != runtime.nodeId()) {
+            isPlanning = false;
+            return;
+        }
+        LOGGER.debug(
+                "The planner submits {} commands at metadata version {}",
+                commands.size(),
+                state.metadata().version());
+        // Commands complete in order, so the round ends with its last one.
+        MetadataCommand lastCommand = commands.removeLast();
+        commands.forEach(command -> forwarder.submitCommand(command, new CompletableFuture<>()));
+        forwarder.submitCommand(lastCommand, () -> {
+            isPlanning = false;
+            performDuties();
+        });
+    }
+
+    private long getWallClockMillis() {
+        return TimeUnit.MICROSECONDS.toMillis(runtime.clock().getWallClockMicros());
+    }
+}

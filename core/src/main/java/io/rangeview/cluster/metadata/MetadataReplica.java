@@ -1,0 +1,207 @@
+package io.rangeview.cluster.metadata;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.raft.AppliedPosition;
+import io.rangeview.raft.Entry;
+import io.rangeview.raft.Membership;
+import io.rangeview.replication.RaftGroup;
+import io.rangeview.replication.RaftHost;
+import io.rangeview.replication.StateMachine;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.storage.DurableFile;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's replica of the metadata group. It applies committed entries in memory and writes the result to the
+ * metadata file on a worker, one write at a time. Only the written state is visible. Not thread-safe.
+ *
+ * <p>A joining node has no Raft group until it has received a snapshot that lists it, so it never sees the history
+ * before its join.
+ */
+final class MetadataReplica implements StateMachine {
+    static final int GROUP_ID = -1;
+
+    private static final int MAX_APPLY_BYTES = 1 << 20;
+
+    /** The pause after a write, which limits rewrites of a large file to 10 MB/s. */
+    private static final long WRITE_PAUSE_NANOS_PER_BYTE = 100;
+
+    private final ShardRuntime runtime;
+    private final RaftHost raftHost;
+    private final DurableFile file;
+    private final List<Runnable> changeListeners = new ArrayList<>();
+    private @Nullable RaftGroup group;
+    private int groupEpoch;
+    private @Nullable MetadataSnapshot applied;
+    private @Nullable MetadataSnapshot durable;
+    private byte[] durableBytes = new byte[0];
+    private long requiredIndex;
+    private boolean isWriting;
+
+    /** Whether {@code applied} did not come from the log, and the group has not been told yet. */
+    private boolean isInstalling;
+
+    /** Reads {@code file}, and so blocks. */
+    MetadataReplica(ShardRuntime runtime, RaftHost raftHost, DurableFile file) {
+        this.runtime = runtime;
+        this.raftHost = raftHost;
+        this.file = file;
+        byte[] content = file.read();
+        if (content != null) {
+            durableBytes = content;
+            durable = MetadataSnapshot.readFrom(new ByteReader(content));
+            applied = durable;
+        }
+    }
+
+    void start(MetadataOptions options) {
+        if (durable != null) {
+            openGroup(durable);
+        } else if (options.isFounder()) {
+            AppliedPosition position = new AppliedPosition(0, 0, Membership.ofVoters(1, List.of(runtime.nodeId())));
+            installSnapshot(new MetadataSnapshot(
+                    0,
+                    position,
+                    MetadataState.createFounding(options.identity(), options.self(), options.initialRoles())));
+        }
+    }
+
+    /** Adds a listener for changes of the durable state or the leader. */
+    void addChangeListener(Runnable listener) {
+        changeListeners.add(listener);
+    }
+
+    @Nullable
+    RaftGroup getGroup() {
+        return group;
+    }
+
+    long getLeaderId() {
+        return group == null ? ShardRuntime.NO_NODE : group.getLeaderId();
+    }
+
+    @Nullable
+    MetadataSnapshot getApplied() {
+        return applied;
+    }
+
+    @Nullable
+    MetadataSnapshot getDurable() {
+        return durable;
+    }
+
+    /** Returns the encoding of {@link #getDurable}. */
+    byte[] getDurableBytes() {
+        return durableBytes;
+    }
+
+    /** Returns the least index of the snapshot that the group waits for, or 0. */
+    long getRequiredIndex() {
+        return applied != null && applied.position().index() < requiredIndex ? requiredIndex : 0;
+    }
+
+    /** Replaces the state with {@code snapshot} if that is newer. */
+    void installSnapshot(MetadataSnapshot snapshot) {
+        if (applied != null) {
+            boolean isLeaderWithLog =
+                    getLeaderId() == runtime.nodeId() && snapshot.epoch() == applied.epoch() && getRequiredIndex() == 0;
+            if (isLeaderWithLog
+                    || !snapshot.isAfter(applied.epoch(), applied.position().index())) {
+                return;
+            }
+        }
+        applied = snapshot;
+        isInstalling = true;
+        writeState();
+    }
+
+    @Override
+    public void handleCommit() {
+        if (group == null || applied == null || isInstalling) {
+            return;
+        }
+        MetadataSnapshot snapshot = applied;
+        List<Entry> entries = group.getCommittedEntries(snapshot.position().index(), MAX_APPLY_BYTES);
+        if (entries.isEmpty()) {
+            return;
+        }
+        for (Entry entry : entries) {
+            snapshot = snapshot.applyEntry(entry);
+        }
+        applied = snapshot;
+        group.setAppliedIndex(snapshot.position().index());
+        writeState();
+        if (snapshot.position().index() < group.getCommitIndex()) {
+            runtime.loop().execute(this::handleCommit);
+        }
+    }
+
+    @Override
+    public void handleLeaderChange() {
+        changeListeners.forEach(Runnable::run);
+    }
+
+    @Override
+    public void handleSnapshotRequired(long minIndex) {
+        requiredIndex = minIndex;
+    }
+
+    @Override
+    public void handleFlushRequired() {
+        // Every applied entry is already being written.
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Snapshots are immutable, and comparing their content is slow.
+    private void writeState() {
+        MetadataSnapshot snapshot = applied;
+        if (isWriting || snapshot == null || snapshot == durable) {
+            return;
+        }
+        isWriting = true;
+        runtime.foregroundWorkers()
+                .submit(
+                        () -> {
+                            byte[] content = snapshot.toBytes();
+                            file.write(content);
+                            return content;
+                        },
+                        content -> handleWritten(snapshot, content, snapshot == applied));
+    }
+
+    private void handleWritten(MetadataSnapshot snapshot, byte[] content, boolean isLatest) {
+        durable = snapshot;
+        durableBytes = content;
+        if (isInstalling && isLatest) {
+            finishInstall(snapshot);
+        } else if (!isInstalling && group != null) {
+            group.setDurableIndex(snapshot.position().index());
+        }
+        changeListeners.forEach(Runnable::run);
+        runtime.loop().schedule(content.length * WRITE_PAUSE_NANOS_PER_BYTE, () -> {
+            isWriting = false;
+            writeState();
+        });
+    }
+
+    private void finishInstall(MetadataSnapshot snapshot) {
+        isInstalling = false;
+        if (group != null && groupEpoch == snapshot.epoch()) {
+            group.restoreFromSnapshot(snapshot.position());
+            runtime.loop().execute(this::handleCommit);
+            return;
+        }
+        if (group != null) {
+            raftHost.closeGroup(GROUP_ID);
+        }
+        openGroup(snapshot);
+    }
+
+    private void openGroup(MetadataSnapshot snapshot) {
+        requiredIndex = 0;
+        groupEpoch = snapshot.epoch();
+        group = raftHost.openGroup(GROUP_ID, groupEpoch, snapshot.position(), this);
+        runtime.loop().execute(this::handleCommit);
+    }
+}

@@ -1,0 +1,226 @@
+package io.rangeview.cluster.metadata;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.CommandResult;
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.MetadataService;
+import io.rangeview.cluster.NodeInfo;
+import io.rangeview.cluster.RemovedNode;
+import io.rangeview.codec.ByteReader;
+import io.rangeview.replication.RaftHost;
+import io.rangeview.runtime.EventLoop;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.storage.DurableFile;
+import io.rangeview.transport.Channel;
+import io.rangeview.transport.Transport;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link MetadataService} of a node, on the Raft host and event loop of shard 0. Thread-safe. */
+public final class ReplicatedMetadataService implements MetadataService {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedMetadataService.class);
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A listener with at most one queued delivery. */
+    private final class Subscription {
+        private final Executor executor;
+        private final Consumer<ClusterMetadata> listener;
+        private final AtomicBoolean isQueued = new AtomicBoolean();
+        private long deliveredVersion = -1;
+
+        Subscription(Executor executor, Consumer<ClusterMetadata> listener) {
+            this.executor = executor;
+            this.listener = listener;
+        }
+
+        void requestDelivery() {
+            if (isQueued.compareAndSet(false, true)) {
+                executor.execute(this::deliverMetadata);
+            }
+        }
+
+        private synchronized void deliverMetadata() {
+            isQueued.set(false);
+            ClusterMetadata latest = metadata;
+            if (latest.version() != deliveredVersion) {
+                deliveredVersion = latest.version();
+                listener.accept(latest);
+            }
+        }
+    }
+
+    private final ShardRuntime runtime;
+    private final Transport transport;
+    private final MetadataOptions options;
+    private final MetadataReplica replica;
+    private final CommandForwarder forwarder;
+    private final LinearizableReader reader;
+    private final NodeReporter reporter;
+    private final MetadataLeader leader;
+    private final List<Subscription> subscriptions = new CopyOnWriteArrayList<>();
+    private final CompletableFuture<RemovedNode> removal = new CompletableFuture<>();
+    private volatile ClusterMetadata metadata;
+    private volatile long leaderId;
+
+    /**
+     * Reads {@code file}, and so blocks.
+     *
+     * @throws io.rangeview.storage.CorruptionException if the file is damaged; the node must then rejoin as an empty one
+     */
+    public ReplicatedMetadataService(
+            ShardRuntime runtime, Transport transport, RaftHost raftHost, DurableFile file, MetadataOptions options) {
+        this.runtime = runtime;
+        this.transport = transport;
+        this.options = options;
+        replica = new MetadataReplica(runtime, raftHost, file);
+        forwarder = new CommandForwarder(runtime, transport, replica);
+        reader = new LinearizableReader(runtime, replica);
+        reporter = new NodeReporter(runtime, transport, options, replica, forwarder);
+        leader = new MetadataLeader(runtime, transport, options, replica, forwarder);
+        MetadataSnapshot durable = replica.getDurable();
+        metadata = durable == null ? ClusterMetadata.createEmpty(options.identity()) : durable.getMetadata();
+    }
+
+    /** Opens, founds or joins the group, and from then on maintains the peer addresses of shard 0. */
+    public void start() {
+        maintainPeerAddresses(runtime.loop(), transport);
+        runtime.loop().execute(() -> {
+            transport.setHandler(Channel.METADATA, this::handleMessage);
+            replica.addChangeListener(this::handleReplicaChange);
+            replica.start(options);
+            handleReplicaChange();
+            runtime.loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
+        });
+    }
+
+    /** Keeps {@code shardTransport}, which belongs to {@code loop}, connected to the seeds and all other members. */
+    public void maintainPeerAddresses(EventLoop loop, Transport shardTransport) {
+        List<NodeInfo> knownNodes = new ArrayList<>(List.of(options.self()));
+        loop.execute(() -> shardTransport.setPeerAddresses(listPeerAddresses(knownNodes)));
+        addListener(loop, latest -> {
+            List<NodeInfo> nodes = latest.members().stream().map(Member::info).toList();
+            if (!nodes.equals(knownNodes)) {
+                knownNodes.clear();
+                knownNodes.addAll(nodes);
+                shardTransport.setPeerAddresses(listPeerAddresses(nodes));
+            }
+        });
+    }
+
+    /** Returns a future that completes when this node learns that it is no longer a member. */
+    public CompletableFuture<RemovedNode> getRemoval() {
+        return removal;
+    }
+
+    @Override
+    public long getLeaderId() {
+        return leaderId;
+    }
+
+    @Override
+    public ClusterMetadata getMetadata() {
+        return metadata;
+    }
+
+    @Override
+    public void addListener(Executor executor, Consumer<ClusterMetadata> listener) {
+        Subscription subscription = new Subscription(executor, listener);
+        subscriptions.add(subscription);
+        subscription.requestDelivery();
+    }
+
+    @Override
+    public CompletableFuture<CommandResult> submit(MetadataCommand command) {
+        CompletableFuture<CommandResult> future = new CompletableFuture<>();
+        runtime.loop().execute(() -> forwarder.submitCommand(command, future));
+        return future;
+    }
+
+    @Override
+    public CompletableFuture<ClusterMetadata> readLatest() {
+        CompletableFuture<ClusterMetadata> future = new CompletableFuture<>();
+        runtime.loop().execute(() -> reader.startRead(future));
+        return future;
+    }
+
+    private void handleMessage(long senderId, ByteReader input) {
+        switch (MetadataMessage.readFrom(input)) {
+            case MetadataMessage.Submit submit -> leader.proposeBatch(submit.batch());
+            case MetadataMessage.Snapshot snapshot ->
+                replica.installSnapshot(MetadataSnapshot.readFrom(new ByteReader(snapshot.content())));
+            case MetadataMessage.NodeReport report -> {
+                leader.recordDiskUsage(senderId, report.diskUsage());
+                reporter.handleReport(report);
+            }
+        }
+    }
+
+    private void handleTick() {
+        forwarder.handleTick();
+        reader.advanceReads();
+        reporter.sendReportIfDue();
+        leader.performDuties();
+    }
+
+    private void handleReplicaChange() {
+        leaderId = replica.getLeaderId();
+        MetadataSnapshot durable = replica.getDurable();
+        if (durable != null && durable.getMetadata().version() != metadata.version()) {
+            logMemberChanges(metadata, durable.getMetadata());
+            metadata = durable.getMetadata();
+            subscriptions.forEach(Subscription::requestDelivery);
+        }
+        forwarder.advanceBatch();
+        reader.advanceReads();
+        reporter.sendReportIfDue();
+        leader.performDuties();
+        RemovedNode removedSelf = metadata.findRemovedNode(runtime.nodeId());
+        if (removedSelf != null) {
+            removal.complete(removedSelf);
+        }
+    }
+
+    private List<InetSocketAddress> listPeerAddresses(List<NodeInfo> nodes) {
+        Set<InetSocketAddress> addresses = new LinkedHashSet<>(options.seeds());
+        nodes.stream()
+                .filter(node -> node.id() != runtime.nodeId())
+                .forEach(node -> addresses.add(node.getInternodeAddress()));
+        addresses.remove(options.self().getInternodeAddress());
+        return List.copyOf(addresses);
+    }
+
+    private static void logMemberChanges(ClusterMetadata previous, ClusterMetadata current) {
+        if (previous.members().equals(current.members())) {
+            return;
+        }
+        for (Member member : current.members()) {
+            if (!member.equals(previous.findMember(member.getId()))) {
+                LOGGER.info(
+                        "Node {} at {} is {}",
+                        member.getId(),
+                        member.info().address(),
+                        member.isActive() ? "active" : "leaving: " + member.leaveCause());
+            }
+        }
+        for (Member member : previous.members()) {
+            if (current.findMember(member.getId()) == null) {
+                LOGGER.info(
+                        "Node {} at {} is removed",
+                        member.getId(),
+                        member.info().address());
+            }
+        }
+    }
+}
