@@ -1,6 +1,8 @@
 package io.rangeview.coordinator;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.CommandResult;
+import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.schema.Schema;
 import io.rangeview.table.PartitionWrite;
 import io.rangeview.table.ReadRequest;
@@ -47,4 +49,7 @@ public interface Database {
      * @return whether the schema changed
      */
     CompletableFuture<Boolean> changeSchema(UnaryOperator<Schema> change);
+
+    /** Commits a command that changes roles. If it is accepted, {@link #getMetadata} shows it on completion. */
+    CompletableFuture<CommandResult> submitRoleCommand(MetadataCommand command);
 }

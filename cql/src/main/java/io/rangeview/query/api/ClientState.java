@@ -8,14 +8,23 @@ import org.jspecify.annotations.Nullable;
  * @param keyspace the keyspace of unqualified table names, or null before {@code USE}
  * @param writerId a non-zero hash of the driver's {@code CLIENT_ID}, else of the connection
  * @param roleName the role that logged in, or null if none did
+ * @param isSuperuser whether the client logged in with the cluster's generated credentials, which allow everything
  */
 public record ClientState(
-        @Nullable String keyspace, long writerId, @Nullable String roleName) {
+        @Nullable String keyspace, long writerId, @Nullable String roleName, boolean isSuperuser) {
+    public ClientState(@Nullable String keyspace, long writerId, @Nullable String roleName) {
+        this(keyspace, writerId, roleName, false);
+    }
+
     public ClientState withKeyspace(String newKeyspace) {
-        return new ClientState(newKeyspace, writerId, roleName);
+        return new ClientState(newKeyspace, writerId, roleName, isSuperuser);
     }
 
     public ClientState withRoleName(String newRoleName) {
-        return new ClientState(keyspace, writerId, newRoleName);
+        return new ClientState(keyspace, writerId, newRoleName, false);
+    }
+
+    public ClientState withSuperuser(String superuserName) {
+        return new ClientState(keyspace, writerId, superuserName, true);
     }
 }

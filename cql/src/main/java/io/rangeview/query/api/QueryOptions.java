@@ -27,6 +27,11 @@ public record QueryOptions(
 
     public static final QueryOptions DEFAULT = new QueryOptions(List.of(), null, false, 0, null, NO_TIMESTAMP);
 
+    @SuppressWarnings("ReferenceEquality")
+    public static boolean isUnset(byte @Nullable [] value) {
+        return value == UNSET;
+    }
+
     public QueryOptions withValues(List<byte @Nullable []> newValues) {
         return new QueryOptions(newValues, valueNames, isSerial, pageSize, pagingState, timestampMicros);
     }

@@ -1,0 +1,85 @@
+package io.rangeview.query;
+
+import io.rangeview.query.api.QueryException;
+import io.rangeview.query.api.QueryResult;
+import io.rangeview.query.api.VirtualTable;
+import io.rangeview.query.ddl.SchemaPlan;
+import io.rangeview.query.parse.RoleStatement;
+import io.rangeview.query.parse.SchemaStatement;
+import io.rangeview.query.parse.Statement;
+import io.rangeview.query.parse.TableName;
+import io.rangeview.query.plan.Plan;
+import io.rangeview.query.plan.SchemaLookup;
+import io.rangeview.query.read.SelectPlan;
+import io.rangeview.query.read.VirtualSelectPlan;
+import io.rangeview.query.role.PasswordHasher;
+import io.rangeview.query.role.RolePlan;
+import io.rangeview.query.write.WritePlanner;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Chooses and builds the plan of a statement. Thread-safe. */
+final class Planner {
+    private final Map<TableName, VirtualTable> virtualTables = new HashMap<>();
+    private final Set<String> virtualKeyspaces = new HashSet<>();
+    private final PasswordHasher hasher;
+
+    Planner(List<VirtualTable> virtualTables, PasswordHasher hasher) {
+        this.hasher = hasher;
+        for (VirtualTable virtualTable : virtualTables) {
+            Table table = virtualTable.getTable();
+            this.virtualTables.put(new TableName(table.keyspace(), table.name()), virtualTable);
+            virtualKeyspaces.add(table.keyspace());
+        }
+    }
+
+    Set<String> getVirtualKeyspaces() {
+        return virtualKeyspaces;
+    }
+
+    Plan planStatement(Statement statement, Schema schema) {
+        return switch (statement) {
+            case Statement.Select select -> planSelect(select, schema);
+            case Statement.Write write -> {
+                checkNotVirtual(write.table().keyspace());
+                yield WritePlanner.planWrite(write, schema);
+            }
+            case Statement.Use use -> planUse(use.keyspace(), schema);
+            case SchemaStatement change -> {
+                checkNotVirtual(change.keyspace());
+                yield new SchemaPlan(change);
+            }
+            case RoleStatement roleStatement -> new RolePlan(roleStatement, hasher);
+        };
+    }
+
+    private Plan planSelect(Statement.Select select, Schema schema) {
+        if (!virtualKeyspaces.contains(select.table().keyspace())) {
+            return new SelectPlan(select, SchemaLookup.getTable(schema, select.table()));
+        }
+        VirtualTable virtualTable = virtualTables.get(select.table());
+        if (virtualTable == null) {
+            throw QueryException.createInvalid("table " + select.table() + " does not exist");
+        }
+        return new VirtualSelectPlan(select, virtualTable);
+    }
+
+    private Plan planUse(String keyspace, Schema schema) {
+        if (!virtualKeyspaces.contains(keyspace)) {
+            SchemaLookup.checkKeyspaceExists(schema, keyspace);
+        }
+        return _ -> CompletableFuture.completedFuture(new QueryResult.SetKeyspace(keyspace));
+    }
+
+    private void checkNotVirtual(String keyspace) {
+        if (virtualKeyspaces.contains(keyspace)) {
+            throw new QueryException(QueryException.Kind.UNAUTHORIZED, "system keyspace " + keyspace + " is read-only");
+        }
+    }
+}

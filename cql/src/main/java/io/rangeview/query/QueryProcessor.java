@@ -1,0 +1,169 @@
+package io.rangeview.query;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.coordinator.Database;
+import io.rangeview.query.api.ClientState;
+import io.rangeview.query.api.PreparedStatement;
+import io.rangeview.query.api.QueryException;
+import io.rangeview.query.api.QueryException.Kind;
+import io.rangeview.query.api.QueryOptions;
+import io.rangeview.query.api.QueryResult;
+import io.rangeview.query.api.VirtualTable;
+import io.rangeview.query.parse.ParsedStatement;
+import io.rangeview.query.parse.RoleStatement;
+import io.rangeview.query.parse.Statement;
+import io.rangeview.query.parse.StatementParser;
+import io.rangeview.query.plan.Execution;
+import io.rangeview.query.plan.Failures;
+import io.rangeview.query.plan.Plan;
+import io.rangeview.query.role.Authorizer;
+import io.rangeview.query.role.PasswordHasher;
+import io.rangeview.query.term.Scope;
+import io.rangeview.query.term.ValueGenerator;
+import io.rangeview.runtime.Clock;
+import io.rangeview.runtime.netty.SystemClock;
+import io.rangeview.table.RequestException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Supplier;
+
+/**
+ * Prepares and executes CQL statements on a {@link Database}. Thread-safe and non-blocking.
+ *
+ * <p>No method throws. A future fails with a {@link QueryException}, possibly inside a {@code CompletionException}; any
+ * other failure is a bug.
+ *
+ * <p>A statement is authorized and planned against this node's metadata. If that lacks the table or grant, or a replica
+ * reports that the table is gone, the metadata is refreshed and the statement starts again.
+ */
+public final class QueryProcessor {
+    /** More than one, because the table may be truncated again while the metadata is refreshed. */
+    private static final int MAX_REFRESH_COUNT = 3;
+
+    private final Database database;
+    private final Clock clock;
+    private final ValueGenerator generator;
+    private final Planner planner;
+    private final Authorizer authorizer;
+    private final StatementCache cache = new StatementCache();
+
+    /** With {@code isLoginRequired}, every statement is checked against the client's role. */
+    public QueryProcessor(Database database, List<VirtualTable> virtualTables, boolean isLoginRequired) {
+        this(database, virtualTables, isLoginRequired, new SystemClock());
+    }
+
+    QueryProcessor(Database database, List<VirtualTable> virtualTables, boolean isLoginRequired, Clock clock) {
+        SecureRandom random = new SecureRandom();
+        this.database = database;
+        this.clock = clock;
+        this.generator = new ValueGenerator(clock, random);
+        this.planner = new Planner(virtualTables, new PasswordHasher(ForkJoinPool.commonPool(), random));
+        this.authorizer = new Authorizer(isLoginRequired, planner.getVirtualKeyspaces());
+    }
+
+    public CompletableFuture<PreparedStatement> prepareStatement(String text, ClientState client) {
+        return captureFailure(() -> {
+            ParsedStatement parsedStatement = StatementParser.parseStatement(text, client.keyspace());
+            if (parsedStatement.hasPassword()) {
+                throw QueryException.createInvalid("a statement with a password cannot be prepared; execute its text");
+            }
+            return runWithRefresh(() -> prepareOnce(text, parsedStatement, client), true, 0);
+        });
+    }
+
+    public CompletableFuture<QueryResult> executeQuery(String text, QueryOptions options, ClientState client) {
+        return captureFailure(() -> {
+            boolean hasValues = !options.values().isEmpty();
+            return executeStatement(cache.getUnprepared(text, client.keyspace(), hasValues), options, client);
+        });
+    }
+
+    /** Fails with {@link Kind#UNPREPARED} if this node does not hold {@code id}. */
+    public CompletableFuture<QueryResult> executePrepared(byte[] id, QueryOptions options, ClientState client) {
+        CachedStatement statement = cache.findPrepared(id);
+        if (statement == null) {
+            return CompletableFuture.failedFuture(
+                    new QueryException(Kind.UNPREPARED, "the statement is not prepared on this node"));
+        }
+        return executeStatement(statement, options, client);
+    }
+
+    /** Answers the protocol's {@code BATCH} message with the same refusal as {@code BEGIN BATCH}. */
+    public CompletableFuture<QueryResult> executeBatch() {
+        return CompletableFuture.failedFuture(QueryException.createUnsupported(StatementParser.BATCH_FEATURE));
+    }
+
+    private CompletableFuture<PreparedStatement> prepareOnce(
+            String text, ParsedStatement parsedStatement, ClientState client) {
+        ClusterMetadata metadata = database.getMetadata();
+        authorizer.checkAccess(parsedStatement.statement(), client, metadata);
+        Plan plan = planner.planStatement(parsedStatement.statement(), metadata.schema());
+        byte[] id = cache.addPrepared(text, client.keyspace(), parsedStatement, plan);
+        return CompletableFuture.completedFuture(
+                new PreparedStatement(id, plan.getVariables(), plan.getPartitionKeyIndexes(), plan.getResultColumns()));
+    }
+
+    private CompletableFuture<QueryResult> executeStatement(
+            CachedStatement statement, QueryOptions options, ClientState client) {
+        Statement syntax = statement.getParsedStatement().statement();
+        boolean isRead = syntax instanceof Statement.Select || syntax instanceof RoleStatement.ListRoles;
+        return runWithRefresh(() -> executeOnce(statement, options, client), isRead, 0);
+    }
+
+    private CompletableFuture<QueryResult> executeOnce(
+            CachedStatement statement, QueryOptions options, ClientState client) {
+        ClusterMetadata metadata = database.getMetadata();
+        authorizer.checkAccess(statement.getParsedStatement().statement(), client, metadata);
+        Plan plan = statement.getPlan(metadata.schema(), planner);
+        Scope scope = Scope.bindValues(plan.getVariables(), options, generator);
+        long schemaVersion = metadata.schema().version();
+        return plan.executeStatement(new Execution(database, clock, schemaVersion, scope, options, client));
+    }
+
+    private <T> CompletableFuture<T> runWithRefresh(
+            Supplier<CompletableFuture<T>> attempt, boolean isRead, int refreshCount) {
+        return captureFailure(attempt).exceptionallyCompose(wrappedFailure -> {
+            Throwable failure = Failures.getCause(wrappedFailure);
+            boolean needsRefresh = failure instanceof QueryException.MissingMetadata
+                    ? refreshCount == 0
+                    : Failures.isStaleSchema(failure) && refreshCount < MAX_REFRESH_COUNT;
+            if (!needsRefresh) {
+                return CompletableFuture.failedFuture(translateFailure(failure, isRead));
+            }
+            return database.refreshMetadata()
+                    .exceptionallyCompose(_ -> CompletableFuture.failedFuture(describeFailedRefresh(failure)))
+                    .thenCompose(_ -> runWithRefresh(attempt, isRead, refreshCount + 1));
+        });
+    }
+
+    private static Throwable describeFailedRefresh(Throwable failure) {
+        if (failure instanceof QueryException exception && exception.getKind() == Kind.UNAUTHORIZED) {
+            return failure;
+        }
+        return new QueryException(
+                Kind.UNAVAILABLE, "cannot read the latest schema; in this node's copy, " + failure.getMessage());
+    }
+
+    private static Throwable translateFailure(Throwable failure, boolean isRead) {
+        if (!(failure instanceof RequestException exception)) {
+            return failure;
+        }
+        Kind kind = switch (exception.getKind()) {
+            case INVALID -> Kind.INVALID;
+            case STALE_SCHEMA, UNAVAILABLE -> Kind.UNAVAILABLE;
+            case OVERLOADED -> Kind.OVERLOADED;
+            case TIMEOUT -> isRead ? Kind.READ_TIMEOUT : Kind.WRITE_TIMEOUT;
+        };
+        return new QueryException(kind, String.valueOf(exception.getMessage()));
+    }
+
+    private static <T> CompletableFuture<T> captureFailure(Supplier<CompletableFuture<T>> action) {
+        try {
+            return action.get();
+        } catch (RuntimeException exception) {
+            return CompletableFuture.failedFuture(exception);
+        }
+    }
+}

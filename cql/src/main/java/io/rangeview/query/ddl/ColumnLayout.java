@@ -1,0 +1,79 @@
+package io.rangeview.query.ddl;
+
+import static io.rangeview.query.api.QueryException.createInvalid;
+
+import io.rangeview.query.api.QueryLimits;
+import io.rangeview.query.parse.Ordering;
+import io.rangeview.query.parse.SchemaStatement.PrimaryKey;
+import io.rangeview.query.parse.TableName;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnKind;
+import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.ViewDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The columns of a new table or view, divided by its primary key. */
+record ColumnLayout(List<Column> partitionKey, List<Column> clusteringKey, List<Column> regularColumns) {
+    /** Keeps the id and type of each column, and its order if it is a clustering column that no ordering names. */
+    static ColumnLayout arrangeColumns(List<Column> columns, PrimaryKey primaryKey, List<Ordering> orderings) {
+        int keyColumnCount =
+                primaryKey.partitionKey().size() + primaryKey.clusteringKey().size();
+        QueryLimits.checkLimit("the number of columns", columns.size(), QueryLimits.MAX_COLUMN_COUNT);
+        QueryLimits.checkLimit("the number of key columns", keyColumnCount, QueryLimits.MAX_KEY_COLUMN_COUNT);
+        Map<String, Column> remainingColumns = new TreeMap<>();
+        for (Column column : columns) {
+            if (remainingColumns.put(column.name(), column) != null) {
+                throw createInvalid("column " + column.name() + " is given more than once");
+            }
+        }
+        List<Column> partitionKey = new ArrayList<>();
+        for (String name : primaryKey.partitionKey()) {
+            partitionKey.add(copyColumn(removeKeyColumn(remainingColumns, name), ColumnKind.PARTITION_KEY, false));
+        }
+        checkOrderings(orderings, primaryKey.clusteringKey());
+        List<Column> clusteringKey = new ArrayList<>();
+        for (String name : primaryKey.clusteringKey()) {
+            Column column = removeKeyColumn(remainingColumns, name);
+            int index = clusteringKey.size();
+            boolean isDescending =
+                    index < orderings.size() ? orderings.get(index).isDescending() : column.isDescending();
+            clusteringKey.add(copyColumn(column, ColumnKind.CLUSTERING, isDescending));
+        }
+        List<Column> regularColumns = remainingColumns.values().stream()
+                .map(column -> copyColumn(column, ColumnKind.REGULAR, false))
+                .toList();
+        return new ColumnLayout(partitionKey, clusteringKey, regularColumns);
+    }
+
+    Table createTable(int id, TableName name, Map<String, String> options, @Nullable ViewDefinition view) {
+        return new Table(id, name.keyspace(), name.name(), partitionKey, clusteringKey, regularColumns, options, view);
+    }
+
+    private static Column removeKeyColumn(Map<String, Column> remainingColumns, String name) {
+        Column column = remainingColumns.remove(name);
+        if (column == null) {
+            throw createInvalid("PRIMARY KEY column " + name + " is undefined or given more than once");
+        }
+        if (column.type() == ScalarType.DURATION) {
+            throw createInvalid("PRIMARY KEY column " + name + " cannot have type duration, which has no order");
+        }
+        return column;
+    }
+
+    private static void checkOrderings(List<Ordering> orderings, List<String> clusteringKey) {
+        List<String> names = orderings.stream().map(Ordering::columnName).toList();
+        if (names.size() > clusteringKey.size() || !names.equals(clusteringKey.subList(0, names.size()))) {
+            throw createInvalid("CLUSTERING ORDER must list the clustering columns " + clusteringKey + " in that order,"
+                    + " got " + names);
+        }
+    }
+
+    private static Column copyColumn(Column column, ColumnKind kind, boolean isDescending) {
+        return new Column(column.id(), column.name(), column.type(), kind, isDescending);
+    }
+}

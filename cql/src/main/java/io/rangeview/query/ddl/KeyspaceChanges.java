@@ -1,0 +1,103 @@
+package io.rangeview.query.ddl;
+
+import io.rangeview.query.api.QueryException;
+import io.rangeview.query.api.QueryLimits;
+import io.rangeview.query.parse.Property;
+import io.rangeview.query.parse.SchemaStatement;
+import io.rangeview.query.plan.SchemaLookup;
+import io.rangeview.schema.Keyspace;
+import io.rangeview.schema.Schema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** {@code CREATE KEYSPACE} and {@code DROP KEYSPACE}. */
+final class KeyspaceChanges {
+    private static final String STRATEGY_PACKAGE = "org.apache.cassandra.locator.";
+    private static final String CLASS_KEY = "class";
+    private static final int MAX_REPLICA_COUNT = 3;
+
+    private KeyspaceChanges() {}
+
+    static Schema createKeyspace(Schema schema, SchemaStatement.CreateKeyspace statement) {
+        Keyspace keyspace = buildKeyspace(statement);
+        if (schema.findKeyspace(keyspace.name()) != null) {
+            if (statement.isConditional()) {
+                return schema;
+            }
+            throw new QueryException.AlreadyExists(keyspace.name(), "");
+        }
+        List<Keyspace> keyspaces = new ArrayList<>(schema.keyspaces());
+        keyspaces.add(keyspace);
+        return schema.withKeyspaces(keyspaces);
+    }
+
+    static Schema dropKeyspace(Schema schema, SchemaStatement.DropKeyspace statement) {
+        String name = statement.keyspace();
+        if (statement.isConditional() && schema.findKeyspace(name) == null) {
+            return schema;
+        }
+        SchemaLookup.checkKeyspaceExists(schema, name);
+        return schema.withContent(
+                schema.keyspaces().stream()
+                        .filter(keyspace -> !keyspace.name().equals(name))
+                        .toList(),
+                schema.tables().stream()
+                        .filter(table -> !table.keyspace().equals(name))
+                        .toList());
+    }
+
+    /** Warns if the replication options ask for another number of copies than a cluster of {@code nodeCount} keeps. */
+    static List<String> getWarnings(SchemaStatement.CreateKeyspace statement, int nodeCount) {
+        long requestedCount = 0;
+        for (String value : buildKeyspace(statement).replication().values()) {
+            requestedCount += isReplicationFactor(value) ? Integer.parseInt(value) : 0;
+        }
+        int actualCount = Math.min(MAX_REPLICA_COUNT, nodeCount);
+        if (requestedCount == actualCount) {
+            return List.of();
+        }
+        return List.of("the replication factor " + requestedCount + " has no effect: the cluster keeps min("
+                + MAX_REPLICA_COUNT + ", nodes) copies of all data, currently " + actualCount);
+    }
+
+    private static Keyspace buildKeyspace(SchemaStatement.CreateKeyspace statement) {
+        SchemaNames.checkSyntax(statement.keyspace(), QueryLimits.MAX_KEYSPACE_NAME_LENGTH);
+        Map<String, String> replication = new TreeMap<>();
+        boolean hasDurableWrites = true;
+        for (Property property : statement.properties()) {
+            switch (property.name()) {
+                case "replication" -> replication.putAll(PropertyValues.getMap(property));
+                case "durable_writes" -> hasDurableWrites = PropertyValues.getBoolean(property);
+                default -> throw PropertyValues.createError("unknown keyspace option " + property.name());
+            }
+        }
+        String className = replication.remove(CLASS_KEY);
+        if (className == null) {
+            throw PropertyValues.createError("option replication must be a map with a 'class'");
+        }
+        checkReplicationFactors(className, replication);
+        replication.put(CLASS_KEY, className.contains(".") ? className : STRATEGY_PACKAGE + className);
+        return new Keyspace(statement.keyspace(), replication, hasDurableWrites);
+    }
+
+    /** Drivers parse the factors of these two classes, and lose all schema metadata if one is malformed. */
+    private static void checkReplicationFactors(String className, Map<String, String> factors) {
+        boolean isSimple = className.endsWith("SimpleStrategy");
+        if (isSimple && !factors.containsKey("replication_factor")) {
+            throw PropertyValues.createError("SimpleStrategy needs a 'replication_factor'");
+        }
+        if (isSimple || className.endsWith("NetworkTopologyStrategy")) {
+            factors.forEach((name, factor) -> {
+                if (!isReplicationFactor(factor)) {
+                    throw PropertyValues.createError("replication option " + name + " must be 0 to 999, got " + factor);
+                }
+            });
+        }
+    }
+
+    private static boolean isReplicationFactor(String value) {
+        return value.matches("[0-9]{1,3}");
+    }
+}

@@ -1,0 +1,79 @@
+package io.rangeview.query.ddl;
+
+import static io.rangeview.query.api.QueryException.createInvalid;
+
+import io.rangeview.query.parse.SchemaStatement;
+import io.rangeview.query.parse.TableName;
+import io.rangeview.query.plan.SchemaLookup;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnKind;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.ViewDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** {@code CREATE TABLE}, {@code TRUNCATE}, and {@code DROP} of a table or view. */
+final class TableChanges {
+    private TableChanges() {}
+
+    static Schema createTable(Schema schema, SchemaStatement.CreateTable statement) {
+        if (!SchemaNames.checkNewTableName(schema, statement.table(), statement.isConditional())) {
+            return schema;
+        }
+        List<Column> columns = new ArrayList<>();
+        for (SchemaStatement.ColumnDefinition definition : statement.columns()) {
+            columns.add(new Column(columns.size(), definition.name(), definition.type(), ColumnKind.REGULAR, false));
+        }
+        ColumnLayout layout = ColumnLayout.arrangeColumns(
+                columns, statement.primaryKey(), statement.options().clusteringOrder());
+        Map<String, String> options =
+                TableOptionParser.parseOptions(statement.options().properties(), false);
+        return schema.withTable(layout.createTable(schema.nextTableId(), statement.table(), options, null));
+    }
+
+    static Schema dropTable(Schema schema, SchemaStatement.DropTable statement) {
+        TableName name = statement.table();
+        if (statement.isConditional() && schema.findTable(name.keyspace(), name.name()) == null) {
+            return schema;
+        }
+        Table table = SchemaLookup.getTable(schema, name);
+        if (table.isView() != statement.isView()) {
+            throw createInvalid(
+                    table.isView()
+                            ? name + " is a materialized view; use DROP MATERIALIZED VIEW"
+                            : name + " is a base table; use DROP TABLE");
+        }
+        List<String> viewNames =
+                schema.getViewsOf(table.id()).stream().map(Table::name).toList();
+        if (!viewNames.isEmpty()) {
+            throw createInvalid("cannot drop table " + name + " before its materialized views " + viewNames);
+        }
+        return schema.withTables(schema.tables().stream()
+                .filter(other -> other.id() != table.id())
+                .toList());
+    }
+
+    /** Gives the table and its views new ids, under which they have no rows. */
+    static Schema truncateTable(Schema schema, SchemaStatement.Truncate statement) {
+        Table baseTable = SchemaLookup.getTable(schema, statement.table());
+        if (baseTable.isView()) {
+            throw createInvalid("cannot truncate materialized view " + statement.table() + "; truncate its base table");
+        }
+        int newBaseTableId = schema.nextTableId();
+        int lastId = newBaseTableId;
+        List<Table> tables = new ArrayList<>();
+        for (Table table : schema.tables()) {
+            ViewDefinition view = table.view();
+            if (table.id() == baseTable.id()) {
+                tables.add(table.withId(newBaseTableId));
+            } else if (view != null && view.baseTableId() == baseTable.id()) {
+                tables.add(table.withId(++lastId).withView(view.withBaseTableId(newBaseTableId)));
+            } else {
+                tables.add(table);
+            }
+        }
+        return schema.withTables(tables);
+    }
+}

@@ -1,0 +1,154 @@
+package io.rangeview.query.ddl;
+
+import static io.rangeview.query.api.QueryException.createInvalid;
+import static io.rangeview.query.api.QueryException.createUnsupported;
+
+import io.rangeview.query.api.QueryLimits;
+import io.rangeview.query.parse.CqlFormatter;
+import io.rangeview.query.parse.Expression;
+import io.rangeview.query.parse.Property;
+import io.rangeview.query.parse.Relation;
+import io.rangeview.query.parse.SchemaStatement;
+import io.rangeview.query.parse.TableName;
+import io.rangeview.query.plan.SchemaLookup;
+import io.rangeview.query.term.Term;
+import io.rangeview.query.term.TermCompiler;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnFilter;
+import io.rangeview.schema.Operator;
+import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.ViewDefinition;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** {@code CREATE MATERIALIZED VIEW} and {@code ALTER MATERIALIZED VIEW}. */
+final class ViewChanges {
+    /** Every base write evaluates the filters. */
+    private static final int MAX_WHERE_CLAUSE_LENGTH = 8192;
+
+    private ViewChanges() {}
+
+    static Schema createView(Schema schema, SchemaStatement.CreateView statement) {
+        if (!SchemaNames.checkNewTableName(schema, statement.table(), statement.isConditional())) {
+            return schema;
+        }
+        Table baseTable = getBaseTable(schema, statement);
+        TermCompiler compiler = new TermCompiler(baseTable);
+        List<ColumnFilter> filters = statement.relations().stream()
+                .map(relation -> compileFilter(relation, compiler))
+                .toList();
+        String whereClause = CqlFormatter.formatRelations(statement.relations());
+        QueryLimits.checkLimit("the length of a view's WHERE clause", whereClause.length(), MAX_WHERE_CLAUSE_LENGTH);
+
+        List<Property> properties = statement.options().properties();
+        ViewDefinition definition = new ViewDefinition(
+                baseTable.id(),
+                filters,
+                whereClause,
+                statement.columnNames().isEmpty(),
+                TableOptionParser.parseMaxStalenessMillis(properties, TableOptionParser.DEFAULT_MAX_STALENESS_MILLIS));
+        ColumnLayout layout = ColumnLayout.arrangeColumns(
+                getSelectedColumns(statement, compiler),
+                statement.primaryKey(),
+                statement.options().clusteringOrder());
+        Table view = layout.createTable(
+                schema.nextTableId(), statement.table(), TableOptionParser.parseOptions(properties, true), definition);
+        checkPrimaryKey(view, baseTable, filters);
+        return schema.withTable(view);
+    }
+
+    static Schema alterView(Schema schema, SchemaStatement.AlterView statement) {
+        TableName name = statement.table();
+        if (statement.isConditional() && schema.findTable(name.keyspace(), name.name()) == null) {
+            return schema;
+        }
+        Table view = SchemaLookup.getTable(schema, name);
+        ViewDefinition definition = view.view();
+        if (definition == null) {
+            throw createInvalid(name + " is a base table, not a materialized view");
+        }
+        Map<String, String> options = new TreeMap<>(view.options());
+        options.putAll(TableOptionParser.parseOptions(statement.properties(), true));
+        long maxStalenessMillis =
+                TableOptionParser.parseMaxStalenessMillis(statement.properties(), definition.maxStalenessMillis());
+        Table newView = view.withOptions(options).withView(definition.withMaxStalenessMillis(maxStalenessMillis));
+        return schema.withTables(schema.tables().stream()
+                .map(table -> table.id() == view.id() ? newView : table)
+                .toList());
+    }
+
+    private static Table getBaseTable(Schema schema, SchemaStatement.CreateView statement) {
+        if (!statement.baseTable().keyspace().equals(statement.keyspace())) {
+            throw createInvalid("view " + statement.table() + " must be in the keyspace of " + statement.baseTable());
+        }
+        Table baseTable = SchemaLookup.getTable(schema, statement.baseTable());
+        if (baseTable.isView()) {
+            throw createInvalid("a materialized view cannot select from the view " + statement.baseTable());
+        }
+        int viewCount = schema.getViewsOf(baseTable.id()).size() + 1;
+        QueryLimits.checkLimit("the number of views of a table", viewCount, QueryLimits.MAX_VIEWS_PER_TABLE);
+        return baseTable;
+    }
+
+    /** The view's key columns are selected implicitly. */
+    private static List<Column> getSelectedColumns(SchemaStatement.CreateView statement, TermCompiler compiler) {
+        if (statement.columnNames().isEmpty()) {
+            return compiler.getTable().getColumns();
+        }
+        Set<String> names = new LinkedHashSet<>(statement.columnNames());
+        names.addAll(statement.primaryKey().partitionKey());
+        names.addAll(statement.primaryKey().clusteringKey());
+        return names.stream().map(compiler::getColumn).toList();
+    }
+
+    private static void checkPrimaryKey(Table view, Table baseTable, List<ColumnFilter> filters) {
+        List<Integer> baseKeyIds =
+                baseTable.getPrimaryKey().stream().map(Column::id).toList();
+        for (Column baseColumn : baseTable.getPrimaryKey()) {
+            Column viewColumn = view.findColumn(baseColumn.id());
+            if (viewColumn == null || !viewColumn.isPrimaryKey()) {
+                throw createInvalid("the view's PRIMARY KEY must include base key column " + baseColumn.name());
+            }
+        }
+        for (Column column : view.getPrimaryKey()) {
+            boolean isRestricted = filters.stream().anyMatch(filter -> filter.columnId() == column.id());
+            if (!isRestricted && !baseKeyIds.contains(column.id())) {
+                throw createInvalid("view key column " + column.name() + " must be restricted, as by IS NOT NULL");
+            }
+        }
+    }
+
+    private static ColumnFilter compileFilter(Relation relation, TermCompiler compiler) {
+        if (relation.kind() != Relation.Kind.COLUMN) {
+            throw createUnsupported("token() and multi-column restrictions in a materialized view");
+        }
+        Column column = compiler.getColumn(relation.columnNames().getFirst());
+        Operator operator = relation.operator();
+        if (operator.isSlice() && column.type() == ScalarType.DURATION) {
+            throw createInvalid("column " + column.name() + " has type duration, which has no order");
+        }
+        List<Expression> expressions = List.of(relation.operand());
+        if (operator == Operator.IN || operator == Operator.IS_NOT_NULL) {
+            if (!(relation.operand() instanceof Expression.Tuple tuple)) {
+                throw createInvalid("IN on " + column.name() + " needs values in parentheses");
+            }
+            expressions = tuple.elements();
+        }
+        List<byte[]> operands = new ArrayList<>();
+        for (Expression expression : expressions) {
+            Term term = compiler.compileTerm(expression, column.type(), column.name());
+            byte[] value = term instanceof Term.Constant constant ? constant.value() : null;
+            if (value == null) {
+                throw createInvalid("a view can compare column " + column.name() + " only with non-null literals");
+            }
+            operands.add(value);
+        }
+        return new ColumnFilter(column.id(), column.type(), operator, operands);
+    }
+}

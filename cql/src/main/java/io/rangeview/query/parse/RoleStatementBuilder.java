@@ -1,0 +1,123 @@
+package io.rangeview.query.parse;
+
+import static io.rangeview.query.api.QueryException.createInvalid;
+import static io.rangeview.query.api.QueryException.createUnsupported;
+import static io.rangeview.query.parse.ExpressionBuilder.buildIdentifier;
+
+import io.rangeview.cluster.Grant;
+import io.rangeview.cluster.Permission;
+import io.rangeview.query.api.QueryLimits;
+import io.rangeview.query.parse.Expression.Literal;
+import io.rangeview.query.parse.Expression.LiteralKind;
+import io.rangeview.query.parse.RoleStatement.Password;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a {@link RoleStatement} from a parse tree. No error quotes an option, because it may be a password. */
+final class RoleStatementBuilder {
+    private static final int MAX_PASSWORD_LENGTH = 1024;
+    private static final Literal TRUE = new Literal(LiteralKind.BOOLEAN, "true");
+    private static final Map<String, LiteralKind> OPTION_KINDS =
+            Map.of("password", LiteralKind.STRING, "login", LiteralKind.BOOLEAN, "superuser", LiteralKind.BOOLEAN);
+
+    private RoleStatementBuilder() {}
+
+    static RoleStatement buildCreateRole(CqlParser.CreateRoleContext context) {
+        Map<String, Literal> options = buildOptions(context.properties());
+        return new RoleStatement.CreateRole(
+                buildRoleName(context.roleName()),
+                context.ifNotExists() != null,
+                getPassword(options),
+                TRUE.equals(options.get("superuser")));
+    }
+
+    static RoleStatement buildAlterRole(CqlParser.AlterRoleContext context) {
+        Map<String, Literal> options = buildOptions(context.properties());
+        if (options.containsKey("superuser")) {
+            throw createUnsupported("ALTER ROLE with SUPERUSER; grant or revoke ADMIN ON ALL KEYSPACES");
+        }
+        return new RoleStatement.AlterRole(
+                buildRoleName(context.roleName()), context.ifExists() != null, getPassword(options));
+    }
+
+    static RoleStatement buildDropRole(CqlParser.DropRoleContext context) {
+        return new RoleStatement.DropRole(buildRoleName(context.roleName()), context.ifExists() != null);
+    }
+
+    static RoleStatement buildChangeGrants(CqlParser.ChangeGrantContext context) {
+        boolean isRevocation = context.REVOKE() != null;
+        if (isRevocation != (context.FROM() != null)) {
+            throw createInvalid("expected GRANT with TO, or REVOKE with FROM");
+        }
+        CqlParser.ResourceContext resource = context.resource();
+        if (resource == null) {
+            throw createUnsupported("granting roles to roles; grant permissions ON KEYSPACE");
+        }
+        if (resource.tableName() != null) {
+            throw createUnsupported("permissions on tables; grant them ON KEYSPACE or ON ALL KEYSPACES");
+        }
+        String keyspace = resource.keyspace == null ? null : buildIdentifier(resource.keyspace);
+        Set<Permission> permissions = EnumSet.noneOf(Permission.class);
+        for (CqlParser.PermissionContext permission : context.permission()) {
+            permissions.addAll(buildPermissions(permission, isRevocation));
+        }
+        List<Grant> grants = permissions.stream()
+                .map(permission -> new Grant(permission, keyspace))
+                .toList();
+        return new RoleStatement.ChangeGrants(buildRoleName(context.roleName()), grants, isRevocation);
+    }
+
+    private static Set<Permission> buildPermissions(CqlParser.PermissionContext context, boolean isRevocation) {
+        String name = context.getStart().getText().toUpperCase(Locale.ROOT);
+        return switch (name) {
+            case "READ", "SELECT" -> EnumSet.of(Permission.READ);
+            case "WRITE", "MODIFY" -> EnumSet.of(Permission.WRITE);
+            case "ADMIN" -> EnumSet.of(Permission.ADMIN);
+            case "ALL" -> isRevocation ? EnumSet.allOf(Permission.class) : EnumSet.of(Permission.ADMIN);
+            default -> throw createUnsupported("permission " + name + "; use SELECT, MODIFY or ALL");
+        };
+    }
+
+    private static String buildRoleName(CqlParser.RoleNameContext context) {
+        if (context.STRING() == null) {
+            return buildIdentifier(context.identifier());
+        }
+        String name = ExpressionBuilder.unquoteString(context.getText());
+        QueryLimits.checkLimit("the length of a role name", name.length(), QueryLimits.MAX_IDENTIFIER_LENGTH);
+        if (name.isEmpty() || name.indexOf('\0') >= 0) {
+            throw createInvalid("a role name must not be empty or contain U+0000");
+        }
+        return name;
+    }
+
+    private static Map<String, Literal> buildOptions(CqlParser.@Nullable PropertiesContext context) {
+        Map<String, Literal> options = new HashMap<>();
+        List<CqlParser.PropertyContext> properties = context == null ? List.of() : context.property();
+        for (CqlParser.PropertyContext property : properties) {
+            String name = buildIdentifier(property.name);
+            Literal value = property.constant() == null ? null : ExpressionBuilder.buildLiteral(property.constant());
+            if (value == null || value.kind() != OPTION_KINDS.get(name) || options.put(name, value) != null) {
+                throw createInvalid(
+                        "the options of a role are PASSWORD = 'string', LOGIN = true and SUPERUSER = boolean, once each");
+            }
+        }
+        if (!TRUE.equals(options.getOrDefault("login", TRUE))) {
+            throw createUnsupported("roles with LOGIN = false");
+        }
+        return options;
+    }
+
+    private static Password getPassword(Map<String, Literal> options) {
+        Literal password = options.get("password");
+        String text = password == null ? "" : password.text();
+        if (text.isEmpty() || text.length() > MAX_PASSWORD_LENGTH || text.indexOf('\0') >= 0) {
+            throw createInvalid("a role needs a PASSWORD of 1 to " + MAX_PASSWORD_LENGTH + " characters except U+0000");
+        }
+        return new Password(text);
+    }
+}

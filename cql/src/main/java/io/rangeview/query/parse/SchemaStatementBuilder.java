@@ -1,0 +1,180 @@
+package io.rangeview.query.parse;
+
+import static io.rangeview.query.api.QueryException.createInvalid;
+import static io.rangeview.query.api.QueryException.createUnsupported;
+import static io.rangeview.query.parse.ExpressionBuilder.buildIdentifier;
+import static io.rangeview.query.parse.ExpressionBuilder.buildIdentifiers;
+import static io.rangeview.query.parse.ExpressionBuilder.buildLiteral;
+
+import io.rangeview.query.parse.Expression.Literal;
+import io.rangeview.query.parse.SchemaStatement.ColumnDefinition;
+import io.rangeview.query.parse.SchemaStatement.PrimaryKey;
+import io.rangeview.query.parse.SchemaStatement.TableOptions;
+import io.rangeview.schema.CqlType;
+import io.rangeview.schema.ScalarType;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.antlr.v4.runtime.tree.ParseTree;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a {@link SchemaStatement} from a parse tree. */
+final class SchemaStatementBuilder {
+    private final ExpressionBuilder expressions;
+
+    SchemaStatementBuilder(ExpressionBuilder expressions) {
+        this.expressions = expressions;
+    }
+
+    SchemaStatement buildStatement(ParseTree tree) {
+        return switch (tree) {
+            case CqlParser.CreateKeyspaceContext context ->
+                new SchemaStatement.CreateKeyspace(
+                        buildIdentifier(context.identifier()),
+                        context.ifNotExists() != null,
+                        buildProperties(context.properties().property()));
+            case CqlParser.DropKeyspaceContext context ->
+                new SchemaStatement.DropKeyspace(buildIdentifier(context.identifier()), context.ifExists() != null);
+            case CqlParser.CreateTableContext context -> buildCreateTable(context);
+            case CqlParser.CreateViewContext context -> buildCreateView(context);
+            case CqlParser.AlterViewContext context ->
+                new SchemaStatement.AlterView(
+                        expressions.buildTableName(context.tableName()),
+                        context.ifExists() != null,
+                        buildProperties(context.properties().property()));
+            case CqlParser.DropTableContext context ->
+                new SchemaStatement.DropTable(
+                        expressions.buildTableName(context.tableName()),
+                        context.ifExists() != null,
+                        context.VIEW() != null);
+            case CqlParser.TruncateContext context ->
+                new SchemaStatement.Truncate(expressions.buildTableName(context.tableName()));
+            default -> throw new IllegalArgumentException("no builder for " + tree.getClass());
+        };
+    }
+
+    private SchemaStatement buildCreateTable(CqlParser.CreateTableContext context) {
+        List<ColumnDefinition> columns = new ArrayList<>();
+        List<PrimaryKey> primaryKeys = new ArrayList<>();
+        for (CqlParser.TableElementContext element : context.tableElement()) {
+            if (element.primaryKey() != null) {
+                primaryKeys.add(buildPrimaryKey(element.primaryKey()));
+                continue;
+            }
+            if (element.STATIC() != null) {
+                throw createUnsupported("static columns");
+            }
+            String name = buildIdentifier(element.identifier());
+            columns.add(new ColumnDefinition(name, buildType(element.type())));
+            if (element.PRIMARY() != null) {
+                primaryKeys.add(new PrimaryKey(List.of(name), List.of()));
+            }
+        }
+        if (primaryKeys.size() != 1) {
+            throw createInvalid("a table must have exactly one PRIMARY KEY, got " + primaryKeys.size());
+        }
+        return new SchemaStatement.CreateTable(
+                expressions.buildTableName(context.tableName()),
+                context.ifNotExists() != null,
+                columns,
+                primaryKeys.getFirst(),
+                buildTableOptions(context.tableOptions()));
+    }
+
+    private SchemaStatement buildCreateView(CqlParser.CreateViewContext context) {
+        List<String> columnNames = new ArrayList<>();
+        for (CqlParser.SelectorContext selector : context.selector()) {
+            Expression expression = expressions.buildExpression(selector.expression());
+            if (selector.AS() != null || !(expression instanceof Expression.ColumnName column)) {
+                throw createInvalid("a materialized view can select only columns, without aliases");
+            }
+            columnNames.add(column.name());
+        }
+        List<Relation> relations = expressions.buildRelations(context.where());
+        if (expressions.getMarkerCount() > 0) {
+            throw createInvalid("a materialized view cannot have bind markers");
+        }
+        TableName view = expressions.buildTableName(context.view);
+        TableName baseTable = context.base.keyspace == null
+                ? new TableName(view.keyspace(), buildIdentifier(context.base.name))
+                : expressions.buildTableName(context.base);
+        return new SchemaStatement.CreateView(
+                view,
+                context.ifNotExists() != null,
+                baseTable,
+                columnNames,
+                relations,
+                buildPrimaryKey(context.primaryKey()),
+                buildTableOptions(context.tableOptions()));
+    }
+
+    private static PrimaryKey buildPrimaryKey(CqlParser.PrimaryKeyContext context) {
+        List<String> partitionKey = context.single != null
+                ? List.of(buildIdentifier(context.single))
+                : buildIdentifiers(context.identifiers().identifier());
+        return new PrimaryKey(partitionKey, buildIdentifiers(context.clustering));
+    }
+
+    private static CqlType buildType(CqlParser.TypeContext context) {
+        if (context.STRING() != null) {
+            throw createUnsupported("custom types");
+        }
+        String name = context.SET() != null ? "set" : buildIdentifier(context.identifier(0));
+        ScalarType type = ScalarType.findByName(name);
+        if (type != null && context.getChildCount() == 1) {
+            return type;
+        }
+        throw switch (name) {
+            case "counter" -> createUnsupported("counters; insert one row for each event and use COUNT");
+            case "list", "set", "map" -> createUnsupported("collections (" + name + ")");
+            case "frozen" -> createUnsupported("frozen collections, tuples and user types");
+            case "tuple", "vector" -> createUnsupported(name + "s");
+            default -> createInvalid("unknown type " + context.getText() + "; user types are unsupported");
+        };
+    }
+
+    private static TableOptions buildTableOptions(CqlParser.@Nullable TableOptionsContext context) {
+        List<Ordering> clusteringOrder = new ArrayList<>();
+        List<CqlParser.PropertyContext> properties = new ArrayList<>();
+        if (context != null) {
+            for (CqlParser.TableOptionContext option : context.tableOption()) {
+                if (option.COMPACT() != null) {
+                    throw createUnsupported("COMPACT STORAGE");
+                }
+                if (option.property() != null) {
+                    properties.add(option.property());
+                }
+                clusteringOrder.addAll(ExpressionBuilder.buildOrderings(option.ordering()));
+            }
+        }
+        return new TableOptions(clusteringOrder, buildProperties(properties));
+    }
+
+    private static List<Property> buildProperties(List<CqlParser.PropertyContext> contexts) {
+        Map<String, Property> properties = new LinkedHashMap<>();
+        for (CqlParser.PropertyContext context : contexts) {
+            Property property = buildProperty(context);
+            if (properties.put(property.name(), property) != null) {
+                throw createInvalid("option " + property.name() + " is given twice");
+            }
+        }
+        return List.copyOf(properties.values());
+    }
+
+    private static Property buildProperty(CqlParser.PropertyContext context) {
+        Literal value = null;
+        if (context.constant() != null) {
+            value = buildLiteral(context.constant());
+        } else if (context.word != null) {
+            value = new Literal(Expression.LiteralKind.STRING, buildIdentifier(context.word));
+        }
+        Map<String, String> entries = new LinkedHashMap<>();
+        for (CqlParser.MapEntryContext entry : context.mapEntry()) {
+            entries.put(
+                    buildLiteral(entry.key).text(), buildLiteral(entry.value).text());
+        }
+        String sourceText = context.getText().substring(context.name.getText().length() + "=".length());
+        return new Property(buildIdentifier(context.name), value, entries, sourceText);
+    }
+}

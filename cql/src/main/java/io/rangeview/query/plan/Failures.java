@@ -1,0 +1,20 @@
+package io.rangeview.query.plan;
+
+import io.rangeview.table.RequestException;
+import java.util.concurrent.CompletionException;
+
+/** Inspects the failures of futures. */
+public final class Failures {
+    private Failures() {}
+
+    /** Removes the wrapper that a dependent future adds. */
+    public static Throwable getCause(Throwable failure) {
+        Throwable cause = failure.getCause();
+        return failure instanceof CompletionException && cause != null ? cause : failure;
+    }
+
+    public static boolean isStaleSchema(Throwable failure) {
+        return getCause(failure) instanceof RequestException exception
+                && exception.getKind() == RequestException.Kind.STALE_SCHEMA;
+    }
+}

@@ -1,0 +1,26 @@
+package io.rangeview.query.plan;
+
+import io.rangeview.query.api.ColumnSpecification;
+import io.rangeview.query.api.QueryResult;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A statement that was checked against one schema version. It is immutable, and executions may run concurrently. */
+@FunctionalInterface
+public interface Plan {
+    /** Starts an execution without blocking. A refusal is either thrown or fails the future. */
+    CompletableFuture<QueryResult> executeStatement(Execution execution);
+
+    default List<ColumnSpecification> getVariables() {
+        return List.of();
+    }
+
+    /** Returns the variable of each partition key column, or an empty list unless each has exactly one. */
+    default List<Integer> getPartitionKeyIndexes() {
+        return List.of();
+    }
+
+    default List<ColumnSpecification> getResultColumns() {
+        return List.of();
+    }
+}

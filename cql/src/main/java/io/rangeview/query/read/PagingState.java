@@ -1,0 +1,94 @@
+package io.rangeview.query.read;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.DecodingException;
+import io.rangeview.query.api.QueryException;
+import io.rangeview.schema.KeyRange;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * Where the next page starts. Any node can continue from it.
+ *
+ * <pre>
+ * version (1 byte), returned row count (varint), range index (varint), resume key (bytes), CRC-32C of all before (4)
+ * </pre>
+ *
+ * <p>It comes from the client, and the checksum detects only accidents. It is safe to forge because it can only narrow
+ * one of the key ranges that the statement itself selects. The resume key has no table id, so paging also continues
+ * after a {@code TRUNCATE}.
+ *
+ * @param returnedRowCount the rows of all earlier pages, which count towards {@code LIMIT}
+ * @param resumeKey the start of the unread keys of range {@code rangeIndex}, or their end in a reversed scan
+ */
+record PagingState(long returnedRowCount, int rangeIndex, byte[] resumeKey) {
+    private static final int VERSION = 1;
+    private static final int TABLE_ID_BYTES = Integer.BYTES;
+
+    static PagingState createAt(ScanPosition position, boolean isReversed, long returnedRowCount) {
+        KeyRange keys = position.remainingKeys();
+        byte[] key = isReversed ? keys.end() : keys.start();
+        byte[] resumeKey = Arrays.copyOfRange(key, TABLE_ID_BYTES, key.length);
+        return new PagingState(returnedRowCount, position.rangeIndex(), resumeKey);
+    }
+
+    static PagingState decodeState(byte[] bytes) {
+        try {
+            ByteReader reader = new ByteReader(bytes);
+            int version = reader.readByte();
+            PagingState state = new PagingState(reader.readVarLong(), reader.readVarInt(), reader.readBytes());
+            int expectedChecksum = computeChecksum(bytes, reader.getPosition());
+            boolean isIntact = reader.readInt() == expectedChecksum && !reader.hasRemaining();
+            if (!isIntact || version != VERSION || state.returnedRowCount < 0) {
+                throw createError();
+            }
+            return state;
+        } catch (DecodingException exception) {
+            throw createError();
+        }
+    }
+
+    byte[] encodeState() {
+        ByteWriter writer = new ByteWriter().writeByte(VERSION).writeVarLong(returnedRowCount);
+        writer.writeVarLong(rangeIndex).writeBytes(resumeKey);
+        return writer.writeInt(computeChecksum(writer.getArray(), writer.getLength()))
+                .toByteArray();
+    }
+
+    /** Returns a position with a non-empty part of one of {@code ranges}, or refuses the paging state. */
+    ScanPosition getPosition(List<KeyRange> ranges, boolean isReversed) {
+        if (rangeIndex >= ranges.size()) {
+            throw createError();
+        }
+        KeyRange range = ranges.get(rangeIndex);
+        byte[] key = new ByteWriter()
+                .writeRaw(range.start(), 0, TABLE_ID_BYTES)
+                .writeRaw(resumeKey)
+                .toByteArray();
+        KeyRange remainingKeys = range.intersect(isReversed ? range.withEnd(key) : range.withStart(key));
+        if (remainingKeys.isEmpty()) {
+            throw createError();
+        }
+        return new ScanPosition(rangeIndex, remainingKeys);
+    }
+
+    /** Returns how many more rows {@code limit} allows, or refuses the paging state if that is none. */
+    long getRemainingRowCount(long limit) {
+        if (returnedRowCount >= limit) {
+            throw createError();
+        }
+        return limit - returnedRowCount;
+    }
+
+    private static int computeChecksum(byte[] bytes, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, 0, length);
+        return (int) checksum.getValue();
+    }
+
+    private static QueryException createError() {
+        return QueryException.createInvalid("the paging state is damaged or belongs to another statement");
+    }
+}

@@ -1,0 +1,30 @@
+package io.rangeview.query.read;
+
+import io.rangeview.query.api.QueryException;
+import io.rangeview.query.api.QueryOptions;
+import io.rangeview.query.parse.Expression;
+import io.rangeview.query.term.Scope;
+import io.rangeview.query.term.Term;
+import io.rangeview.query.term.TermCompiler;
+import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.Values;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code LIMIT} of a {@code SELECT}; {@code term} is null if it has none. */
+record RowLimit(@Nullable Term term) {
+    static RowLimit compileLimit(@Nullable Expression limit, TermCompiler compiler) {
+        return new RowLimit(limit == null ? null : compiler.compileTerm(limit, ScalarType.INT, "[limit]"));
+    }
+
+    /** Returns a positive row count, which is {@link RangeScanner#NO_ROW_LIMIT} if the limit is absent or not set. */
+    long evaluateLimit(Scope scope) {
+        byte[] value = term == null ? QueryOptions.UNSET : term.evaluate(scope);
+        if (QueryOptions.isUnset(value)) {
+            return RangeScanner.NO_ROW_LIMIT;
+        }
+        if (value == null || Values.decodeInteger(value) <= 0) {
+            throw QueryException.createInvalid("LIMIT must be a positive number");
+        }
+        return Values.decodeInteger(value);
+    }
+}

@@ -1,0 +1,5 @@
+/** Plans and executes SELECT. */
+@NullMarked
+package io.rangeview.query.read;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,125 @@
+package io.rangeview.query.restriction;
+
+import io.rangeview.query.api.QueryLimits;
+import io.rangeview.query.term.Scope;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Table;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The key ranges that clustering restrictions select, for one execution.
+ *
+ * <p>A multi-column bound compares values in ascending order, while each column has its own storage order, so the rows
+ * that satisfy it need not be contiguous. {@code (a, b) > (1, 2)} is therefore split into {@code a > 1} and
+ * {@code a = 1 AND b > 2}, which are one key range each. A slice is the intersection of its two bounds' ranges.
+ */
+final class ClusteringRanges {
+    private static final byte[] NO_PARTITION_PREFIX = {};
+    private static final Comparator<KeyRange> START_ORDER =
+            Comparator.comparing(KeyRange::start, Arrays::compareUnsigned);
+
+    private final Table table;
+
+    /** Ascending and disjoint; the keys lack their partition prefix. */
+    private final List<KeyRange> relativeRanges;
+
+    private long encodedByteCount;
+
+    ClusteringRanges(Table table, List<List<byte[]>> prefixes, Slice slice, Scope scope) {
+        this.table = table;
+        List<byte[]> lowerValues = evaluateBound(slice.lowerBound(), scope);
+        List<byte[]> upperValues = evaluateBound(slice.upperBound(), scope);
+        List<KeyRange> ranges = new ArrayList<>();
+        for (List<byte[]> prefix : prefixes) {
+            List<KeyRange> lowerRanges = getBoundRanges(prefix, slice.lowerBound(), lowerValues, true);
+            List<KeyRange> upperRanges =
+                    slice.isBounded() ? getBoundRanges(prefix, slice.upperBound(), upperValues, false) : lowerRanges;
+            addIntersections(lowerRanges, upperRanges, ranges);
+        }
+        this.relativeRanges = mergeAdjacent(ranges);
+    }
+
+    /** Returns the ranges within the partition that has {@code partitionPrefix}. */
+    List<KeyRange> createRowRanges(byte[] partitionPrefix) {
+        addEncodedBytes(partitionPrefix.length);
+        List<KeyRange> ranges = new ArrayList<>(relativeRanges.size());
+        for (KeyRange range : relativeRanges) {
+            ranges.add(new KeyRange(joinKey(partitionPrefix, range.start()), joinKey(partitionPrefix, range.end())));
+        }
+        return ranges;
+    }
+
+    private static List<byte[]> evaluateBound(@Nullable Bound bound, Scope scope) {
+        return bound == null ? List.of() : KeyTerms.evaluateTuple(bound.terms(), bound.columns(), scope);
+    }
+
+    private List<KeyRange> getBoundRanges(
+            List<byte[]> prefix, @Nullable Bound bound, List<byte[]> values, boolean isLowerBound) {
+        KeyRange parentKeys = getPrefixKeys(prefix);
+        if (bound == null) {
+            return List.of(parentKeys);
+        }
+        List<KeyRange> ranges = new ArrayList<>(values.size());
+        List<byte[]> clustering = new ArrayList<>(prefix);
+        for (int index = 0; index < values.size(); index++) {
+            clustering.add(values.get(index));
+            KeyRange equalKeys = getPrefixKeys(clustering);
+            boolean isInclusive = bound.isInclusive() && index == values.size() - 1;
+            if (isLowerBound != bound.columns().get(index).isDescending()) {
+                ranges.add(parentKeys.withStart(isInclusive ? equalKeys.start() : equalKeys.end()));
+            } else {
+                ranges.add(parentKeys.withEnd(isInclusive ? equalKeys.end() : equalKeys.start()));
+            }
+            parentKeys = equalKeys;
+        }
+        return ranges;
+    }
+
+    private KeyRange getPrefixKeys(List<byte[]> clustering) {
+        byte[] prefix = RowKeys.encodeRowKey(table, NO_PARTITION_PREFIX, clustering);
+        addEncodedBytes(prefix.length);
+        return KeyRange.ofPrefix(prefix);
+    }
+
+    private static void addIntersections(List<KeyRange> leftRanges, List<KeyRange> rightRanges, List<KeyRange> result) {
+        for (KeyRange left : leftRanges) {
+            for (KeyRange right : rightRanges) {
+                KeyRange intersection = left.intersect(right);
+                if (!intersection.isEmpty()) {
+                    result.add(intersection);
+                }
+            }
+        }
+    }
+
+    private static List<KeyRange> mergeAdjacent(List<KeyRange> disjointRanges) {
+        disjointRanges.sort(START_ORDER);
+        List<KeyRange> mergedRanges = new ArrayList<>(disjointRanges.size());
+        for (KeyRange range : disjointRanges) {
+            if (!mergedRanges.isEmpty() && Arrays.equals(mergedRanges.getLast().end(), range.start())) {
+                mergedRanges.add(mergedRanges.removeLast().withEnd(range.end()));
+            } else {
+                mergedRanges.add(range);
+            }
+        }
+        return mergedRanges;
+    }
+
+    private byte[] joinKey(byte[] partitionPrefix, byte[] relativeKey) {
+        addEncodedBytes(partitionPrefix.length + relativeKey.length);
+        byte[] key = Arrays.copyOf(partitionPrefix, partitionPrefix.length + relativeKey.length);
+        System.arraycopy(relativeKey, 0, key, partitionPrefix.length, relativeKey.length);
+        return key;
+    }
+
+    private void addEncodedBytes(int byteCount) {
+        encodedByteCount += byteCount;
+        QueryLimits.checkLimit(
+                "the size of the selected keys in bytes", encodedByteCount, QueryLimits.MAX_TOTAL_KEY_BYTES);
+    }
+}

@@ -1,0 +1,166 @@
+package io.rangeview.query.restriction;
+
+import io.rangeview.query.api.QueryLimits;
+import io.rangeview.query.term.Scope;
+import io.rangeview.query.term.Term;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A compiled {@code WHERE} clause, which yields keys and key ranges once values are bound. */
+public final class KeyRestrictions {
+    private static final String KEY_COUNT_NAME = "the number of keys that the IN restrictions select";
+
+    private final Table table;
+    private final List<Equality> partitionKey;
+    private final List<Equality> clusteringPrefix;
+    private final Slice clusteringSlice;
+    private final Slice tokenSlice;
+
+    KeyRestrictions(
+            Table table,
+            List<Equality> partitionKey,
+            List<Equality> clusteringPrefix,
+            Slice clusteringSlice,
+            Slice tokenSlice) {
+        this.table = table;
+        this.partitionKey = partitionKey;
+        this.clusteringPrefix = clusteringPrefix;
+        this.clusteringSlice = clusteringSlice;
+        this.tokenSlice = tokenSlice;
+    }
+
+    public boolean hasPartitionKey() {
+        return !partitionKey.isEmpty();
+    }
+
+    /** Returns the number of clustering columns that {@code =} or {@code IN} restricts. */
+    public int getClusteringPrefixLength() {
+        int length = 0;
+        for (Equality equality : clusteringPrefix) {
+            length += equality.columns().size();
+        }
+        return length;
+    }
+
+    /** Returns whether all selected rows have the same value in {@code clusteringColumn}. */
+    public boolean isSingleValued(Column clusteringColumn) {
+        return clusteringPrefix.stream()
+                .anyMatch(equality ->
+                        equality.isSingleValued() && equality.columns().contains(clusteringColumn));
+    }
+
+    /** Returns the variable of each partition key column, or an empty list unless each has exactly one. */
+    public List<Integer> getPartitionKeyIndexes() {
+        List<Integer> indexes = new ArrayList<>();
+        for (Equality equality : partitionKey) {
+            if (!equality.isSingleValued()
+                    || !(equality.tuples().getFirst().getFirst() instanceof Term.Variable variable)) {
+                return List.of();
+            }
+            indexes.add(variable.index());
+        }
+        return indexes;
+    }
+
+    /** Returns the distinct partition keys, in ascending order of their values. */
+    public List<List<byte[]>> evaluatePartitionKeys(Scope scope) {
+        List<List<byte[]>> keys = evaluateProduct(partitionKey, scope, 1);
+        if (partitionKey.size() > 1) {
+            for (List<byte[]> key : keys) {
+                // Each component of a compound key is serialized with a 2-byte length and a terminator.
+                long byteCount = getByteCount(key) + 3L * key.size();
+                QueryLimits.checkLimit("the partition key's size in bytes", byteCount, QueryLimits.MAX_KEY_BYTES);
+            }
+        }
+        return keys;
+    }
+
+    /** Returns the distinct clustering prefixes, each of which applies to {@code partitionCount} partitions. */
+    public List<List<byte[]>> evaluateClusteringPrefixes(Scope scope, int partitionCount) {
+        return evaluateProduct(clusteringPrefix, scope, partitionCount);
+    }
+
+    /** Returns, for each of {@code partitionKeys}, its selected rows as ascending, disjoint, non-empty key ranges. */
+    public List<List<KeyRange>> evaluateRowRanges(Scope scope, List<List<byte[]>> partitionKeys) {
+        List<List<byte[]>> prefixes = evaluateClusteringPrefixes(scope, partitionKeys.size());
+        ClusteringRanges clusteringRanges = new ClusteringRanges(table, prefixes, clusteringSlice, scope);
+        List<List<KeyRange>> rowRanges = new ArrayList<>(partitionKeys.size());
+        for (List<byte[]> key : partitionKeys) {
+            rowRanges.add(clusteringRanges.createRowRanges(RowKeys.encodePartitionPrefix(table, key)));
+        }
+        return rowRanges;
+    }
+
+    /** Returns the keys of the table whose tokens satisfy the restrictions of the token. The result may be empty. */
+    public KeyRange evaluateTokenRange(Scope scope) {
+        KeyRange keys = getTokenKeys(Long.MIN_VALUE, Long.MAX_VALUE);
+        Bound lowerBound = tokenSlice.lowerBound();
+        if (lowerBound != null) {
+            long token = evaluateToken(lowerBound, scope);
+            KeyRange tokenKeys = getTokenKeys(token, token);
+            keys = keys.withStart(lowerBound.isInclusive() ? tokenKeys.start() : tokenKeys.end());
+        }
+        Bound upperBound = tokenSlice.upperBound();
+        if (upperBound != null) {
+            long token = evaluateToken(upperBound, scope);
+            // No key has the minimum token. Drivers use it as the end of the ring, as in (x, minimum].
+            if (token != Long.MIN_VALUE || upperBound.equals(lowerBound)) {
+                KeyRange tokenKeys = getTokenKeys(token, token);
+                keys = keys.withEnd(upperBound.isInclusive() ? tokenKeys.end() : tokenKeys.start());
+            }
+        }
+        return keys;
+    }
+
+    public boolean hasTokenBounds() {
+        return tokenSlice.isBounded();
+    }
+
+    private KeyRange getTokenKeys(long firstToken, long lastToken) {
+        return RowKeys.getTokenKeyRange(table.id(), firstToken, lastToken);
+    }
+
+    private static long evaluateToken(Bound bound, Scope scope) {
+        return Values.decodeInteger(bound.terms().getFirst().evaluateRequired(scope, "the token"));
+    }
+
+    private static List<List<byte[]>> evaluateProduct(List<Equality> equalities, Scope scope, int repetitionCount) {
+        List<List<byte[]>> keys = List.of(new ArrayList<>(equalities.size()));
+        for (Equality equality : equalities) {
+            if (equality.isSingleValued() && keys.size() == 1) {
+                KeyTerms.appendValues(equality.tuples().getFirst(), equality.columns(), scope, keys.getFirst());
+                continue;
+            }
+            List<List<byte[]>> suffixes = equality.evaluateTuples(scope);
+            long keyCount = (long) Math.max(repetitionCount, 1) * keys.size() * suffixes.size();
+            QueryLimits.checkLimit(KEY_COUNT_NAME, keyCount, QueryLimits.MAX_KEY_COMBINATIONS);
+            keys = appendSuffixes(keys, suffixes);
+        }
+        return keys;
+    }
+
+    private static List<List<byte[]>> appendSuffixes(List<List<byte[]>> prefixes, List<List<byte[]>> suffixes) {
+        List<List<byte[]>> keys = new ArrayList<>(prefixes.size() * suffixes.size());
+        for (List<byte[]> prefix : prefixes) {
+            for (List<byte[]> suffix : suffixes) {
+                List<byte[]> key = new ArrayList<>(prefix);
+                key.addAll(suffix);
+                keys.add(key);
+            }
+        }
+        return keys;
+    }
+
+    private static long getByteCount(List<byte[]> values) {
+        long byteCount = 0;
+        for (byte[] value : values) {
+            byteCount += value.length;
+        }
+        return byteCount;
+    }
+}

@@ -1,0 +1,172 @@
+package io.rangeview.query.restriction;
+
+import static io.rangeview.query.api.QueryException.createInvalid;
+
+import io.rangeview.query.api.QueryException;
+import io.rangeview.query.parse.Relation;
+import io.rangeview.query.term.Term;
+import io.rangeview.query.term.TermCompiler;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.Operator;
+import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.Table;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Compiles a {@code WHERE} clause that selects rows by key alone: the whole partition key or none of it, then a prefix
+ * of the clustering columns, then a slice of the next ones. Any other clause would need filtering and is refused.
+ */
+public final class RestrictionCompiler {
+    private final TermCompiler compiler;
+    private final Table table;
+    private final boolean isRead;
+    private final Map<Column, Equality> equalitiesByColumn = new HashMap<>();
+    private Slice clusteringSlice = Slice.UNBOUNDED;
+    private Slice tokenSlice = Slice.UNBOUNDED;
+
+    private RestrictionCompiler(TermCompiler compiler, boolean isRead) {
+        this.compiler = compiler;
+        this.table = compiler.getTable();
+        this.isRead = isRead;
+    }
+
+    public static KeyRestrictions compileForRead(List<Relation> relations, TermCompiler compiler) {
+        return new RestrictionCompiler(compiler, true).compileRelations(relations);
+    }
+
+    /** Also requires the partition key, and refuses restrictions of the token. */
+    public static KeyRestrictions compileForWrite(List<Relation> relations, TermCompiler compiler) {
+        return new RestrictionCompiler(compiler, false).compileRelations(relations);
+    }
+
+    private KeyRestrictions compileRelations(List<Relation> relations) {
+        for (Relation relation : relations) {
+            addRelation(relation);
+        }
+        boolean isScan = isRead && equalitiesByColumn.isEmpty() && !clusteringSlice.isBounded();
+        List<Equality> partitionKey = removePrefix(table.partitionKey());
+        if (!isScan && partitionKey.size() < table.partitionKey().size()) {
+            Column column = table.partitionKey().get(partitionKey.size());
+            throw createFilteringError("partition key column " + column.name() + " is not restricted by = or IN");
+        }
+        List<Equality> clusteringPrefix = removePrefix(table.clusteringKey());
+        KeyRestrictions restrictions =
+                new KeyRestrictions(table, partitionKey, clusteringPrefix, clusteringSlice, tokenSlice);
+        int prefixLength = restrictions.getClusteringPrefixLength();
+        if (!equalitiesByColumn.isEmpty()) {
+            throw createGapError(prefixLength);
+        }
+        for (Bound bound : new Bound[] {clusteringSlice.lowerBound(), clusteringSlice.upperBound()}) {
+            if (bound != null) {
+                checkSliceStart(bound.columns().getFirst(), prefixLength);
+            }
+        }
+        return restrictions;
+    }
+
+    private void addRelation(Relation relation) {
+        List<Column> columns = new ArrayList<>(relation.columnNames().size());
+        for (String name : relation.columnNames()) {
+            columns.add(compiler.getColumn(name));
+        }
+        Operator operator = relation.operator();
+        Column firstColumn = columns.getFirst();
+        if (operator == Operator.NOT_EQUAL || operator == Operator.IS_NOT_NULL) {
+            throw QueryException.createUnsupported(operator.getSymbol() + " outside CREATE MATERIALIZED VIEW");
+        }
+        if (relation.kind() == Relation.Kind.TOKEN) {
+            addTokenRelation(relation, columns);
+            return;
+        }
+        if (!firstColumn.isPrimaryKey()) {
+            throw createFilteringError("column " + firstColumn.name() + " is not in the primary key");
+        }
+        if (relation.kind() == Relation.Kind.COLUMN_TUPLE) {
+            checkConsecutiveClustering(columns, relation);
+        }
+        if (!operator.isSlice()) {
+            addEquality(Equality.compileRelation(relation, columns, compiler));
+        } else if (table.partitionKey().contains(firstColumn)) {
+            throw createFilteringError("partition key column " + firstColumn.name() + " allows only = and IN");
+        } else {
+            List<Term> terms = KeyTerms.compileTuple(relation, relation.operand(), columns, compiler);
+            Bound bound = new Bound(columns, terms, operator.isInclusive());
+            clusteringSlice = clusteringSlice.withBound(operator, bound, "the clustering key");
+        }
+    }
+
+    private void addEquality(Equality equality) {
+        for (Column column : equality.columns()) {
+            if (equalitiesByColumn.put(column, equality) != null) {
+                throw createConflictError(column);
+            }
+        }
+    }
+
+    private void addTokenRelation(Relation relation, List<Column> columns) {
+        if (!isRead) {
+            throw createInvalid("token() cannot restrict an UPDATE or DELETE");
+        }
+        if (!columns.equals(table.partitionKey()) || relation.operator() == Operator.IN) {
+            throw createInvalid("token() takes the partition key columns in order, and one of =, <, <=, > and >=");
+        }
+        Term term = compiler.compileTerm(relation.operand(), ScalarType.BIGINT, "partition key token");
+        Bound bound = new Bound(List.of(), List.of(term), relation.operator().isInclusive());
+        tokenSlice = tokenSlice.withBound(relation.operator(), bound, "the token");
+    }
+
+    /** Removes and returns the equalities on the longest fully restricted prefix of {@code keyColumns}. */
+    private List<Equality> removePrefix(List<Column> keyColumns) {
+        List<Equality> prefix = new ArrayList<>();
+        for (Column column : keyColumns) {
+            Equality equality = equalitiesByColumn.remove(column);
+            if (equality == null) {
+                break;
+            }
+            if (equality.columns().getFirst().equals(column)) {
+                prefix.add(equality);
+            }
+        }
+        return prefix;
+    }
+
+    private void checkConsecutiveClustering(List<Column> columns, Relation relation) {
+        List<Column> clusteringKey = table.clusteringKey();
+        int start = clusteringKey.indexOf(columns.getFirst());
+        int end = start + columns.size();
+        if (start < 0
+                || end > clusteringKey.size()
+                || !clusteringKey.subList(start, end).equals(columns)) {
+            throw createInvalid(relation.columnNames() + " must be consecutive clustering columns, in key order");
+        }
+    }
+
+    private void checkSliceStart(Column column, int prefixLength) {
+        int index = table.clusteringKey().indexOf(column);
+        if (index < prefixLength) {
+            throw createConflictError(column);
+        }
+        if (index > prefixLength) {
+            throw createGapError(prefixLength);
+        }
+    }
+
+    private QueryException createGapError(int prefixLength) {
+        String name = table.clusteringKey().get(prefixLength).name();
+        return createFilteringError("clustering column " + name + " is not restricted by = or IN, but a later one is");
+    }
+
+    private static QueryException createConflictError(Column column) {
+        return createInvalid("column " + column.name() + " has another restriction besides = or IN");
+    }
+
+    private QueryException createFilteringError(String cause) {
+        return isRead
+                ? QueryException.createUnsupported("filtering, even with ALLOW FILTERING: " + cause
+                        + "; query a materialized view that has the restricted columns as its key")
+                : createInvalid(cause);
+    }
+}

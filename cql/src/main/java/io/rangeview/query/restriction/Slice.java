@@ -1,0 +1,24 @@
+package io.rangeview.query.restriction;
+
+import io.rangeview.query.api.QueryException;
+import io.rangeview.schema.Operator;
+import org.jspecify.annotations.Nullable;
+
+/** An optional lower and upper bound, in the ascending order of the values. */
+record Slice(@Nullable Bound lowerBound, @Nullable Bound upperBound) {
+    static final Slice UNBOUNDED = new Slice(null, null);
+
+    boolean isBounded() {
+        return lowerBound != null || upperBound != null;
+    }
+
+    /** Adds {@code bound} at the end that {@code operator} limits, or at both ends for {@code =}. */
+    Slice withBound(Operator operator, Bound bound, String subject) {
+        boolean setsLowerBound = !operator.isUpperBound();
+        boolean setsUpperBound = !operator.isLowerBound();
+        if ((setsLowerBound && lowerBound != null) || (setsUpperBound && upperBound != null)) {
+            throw QueryException.createInvalid(subject + " has more than one lower or upper bound");
+        }
+        return new Slice(setsLowerBound ? bound : lowerBound, setsUpperBound ? bound : upperBound);
+    }
+}

@@ -1,0 +1,60 @@
+package io.rangeview.query.role;
+
+import io.rangeview.cluster.Grant;
+import io.rangeview.cluster.Permission;
+import io.rangeview.cluster.Role;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.query.api.ColumnSpecification;
+import io.rangeview.query.api.QueryResult;
+import io.rangeview.schema.CollectionType;
+import io.rangeview.schema.CqlType;
+import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.Values;
+import java.util.Comparator;
+import java.util.List;
+
+/** The result of {@code LIST ROLES}: Cassandra's first three columns, and the grants. */
+final class RoleListing {
+    static final List<ColumnSpecification> COLUMNS = List.of(
+            createColumn("role", ScalarType.TEXT),
+            createColumn("super", ScalarType.BOOLEAN),
+            createColumn("login", ScalarType.BOOLEAN),
+            createColumn("grants", CollectionType.ofList(ScalarType.TEXT)));
+
+    private RoleListing() {}
+
+    static QueryResult buildResult(List<Role> roles) {
+        List<byte[]> rows = roles.stream()
+                .sorted(Comparator.comparing(Role::name))
+                .map(RoleListing::encodeRow)
+                .toList();
+        return new QueryResult.Rows(COLUMNS, rows.size(), rows, null, List.of());
+    }
+
+    private static byte[] encodeRow(Role role) {
+        List<byte[]> grants = role.grants().stream()
+                .map(RoleListing::formatGrant)
+                .sorted()
+                .map(Values::encodeText)
+                .toList();
+        List<byte[]> values = List.of(
+                Values.encodeText(role.name()),
+                Values.encodeBoolean(role.hasPermission(Permission.ADMIN, null)),
+                Values.encodeBoolean(true),
+                Values.encodeElements(grants));
+        ByteWriter writer = new ByteWriter();
+        for (byte[] value : values) {
+            writer.writeInt(value.length).writeRaw(value);
+        }
+        return writer.toByteArray();
+    }
+
+    private static String formatGrant(Grant grant) {
+        return grant.permission()
+                + (grant.keyspace() == null ? " ON ALL KEYSPACES" : " ON KEYSPACE " + grant.keyspace());
+    }
+
+    private static ColumnSpecification createColumn(String name, CqlType type) {
+        return new ColumnSpecification("system_auth", "roles", name, type);
+    }
+}

@@ -1,0 +1,88 @@
+package io.rangeview.query.role;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.Grant;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.Role;
+import io.rangeview.coordinator.Database;
+import io.rangeview.query.api.ColumnSpecification;
+import io.rangeview.query.api.QueryException;
+import io.rangeview.query.api.QueryResult;
+import io.rangeview.query.parse.RoleStatement;
+import io.rangeview.query.plan.Execution;
+import io.rangeview.query.plan.Plan;
+import io.rangeview.query.plan.SchemaLookup;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** A role statement. All but {@code LIST ROLES} become commands of the metadata group, which hold only hashes. */
+public record RolePlan(RoleStatement statement, PasswordHasher hasher) implements Plan {
+    @Override
+    public List<ColumnSpecification> getResultColumns() {
+        return statement instanceof RoleStatement.ListRoles ? RoleListing.COLUMNS : List.of();
+    }
+
+    @Override
+    public CompletableFuture<QueryResult> executeStatement(Execution execution) {
+        Database database = execution.database();
+        return switch (statement) {
+            case RoleStatement.CreateRole create -> createRole(database, create);
+            case RoleStatement.AlterRole alter ->
+                hasher.hashPassword(alter.password())
+                        .thenCompose(hash -> submitCommand(
+                                database,
+                                new MetadataCommand.AlterRole(alter.roleName(), hash),
+                                metadata -> alter.isConditional() && metadata.findRole(alter.roleName()) == null));
+            case RoleStatement.DropRole drop ->
+                submitCommand(
+                        database,
+                        new MetadataCommand.DropRole(drop.roleName()),
+                        metadata -> drop.isConditional() && metadata.findRole(drop.roleName()) == null);
+            case RoleStatement.ChangeGrants change -> changeGrants(database, change);
+            case RoleStatement.ListRoles _ ->
+                database.refreshMetadata().thenApply(metadata -> RoleListing.buildResult(metadata.roles()));
+        };
+    }
+
+    private CompletableFuture<QueryResult> createRole(Database database, RoleStatement.CreateRole create) {
+        List<Grant> grants = create.isSuperuser() ? List.of(Grant.CLUSTER_ADMIN) : List.of();
+        return hasher.hashPassword(create.password())
+                .thenCompose(hash -> submitCommand(
+                        database,
+                        new MetadataCommand.CreateRole(new Role(create.roleName(), hash, grants)),
+                        metadata -> create.isConditional() && metadata.findRole(create.roleName()) != null));
+    }
+
+    private static CompletableFuture<QueryResult> changeGrants(Database database, RoleStatement.ChangeGrants change) {
+        String keyspace = change.grants().getFirst().keyspace();
+        if (keyspace != null && !change.isRevocation()) {
+            SchemaLookup.checkKeyspaceExists(database.getMetadata().schema(), keyspace);
+        }
+        CompletableFuture<QueryResult> result = CompletableFuture.completedFuture(QueryResult.Empty.INSTANCE);
+        // ADMIN comes first, so that the refusal to revoke it from the last administrator precedes any change.
+        for (Grant grant : change.grants().reversed()) {
+            MetadataCommand command = change.isRevocation()
+                    ? new MetadataCommand.RevokePermission(change.roleName(), grant)
+                    : new MetadataCommand.GrantPermission(change.roleName(), grant);
+            result = result.thenCompose(_ -> submitCommand(database, command, _ -> false));
+        }
+        return result;
+    }
+
+    /** Submits {@code command}. Its refusal is an error unless the latest metadata satisfies {@code isRefusalExpected}. */
+    private static CompletableFuture<QueryResult> submitCommand(
+            Database database, MetadataCommand command, Predicate<ClusterMetadata> isRefusalExpected) {
+        return database.submitRoleCommand(command).thenCompose(result -> {
+            if (result.isAccepted()) {
+                return CompletableFuture.completedFuture(QueryResult.Empty.INSTANCE);
+            }
+            return database.refreshMetadata().thenApply(metadata -> {
+                if (!isRefusalExpected.test(metadata)) {
+                    throw QueryException.createInvalid(result.message());
+                }
+                return QueryResult.Empty.INSTANCE;
+            });
+        });
+    }
+}

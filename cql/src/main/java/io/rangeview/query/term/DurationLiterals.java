@@ -1,0 +1,54 @@
+package io.rangeview.query.term;
+
+import io.rangeview.schema.DurationValue;
+import io.rangeview.schema.InvalidValueException;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Parses durations such as {@code 1h30m} and {@code P1DT12H}. Invalid text throws a {@link RuntimeException}. */
+final class DurationLiterals {
+    /** One capturing group for each of {@link #UNITS}. */
+    private static final Pattern UNIT_FORMAT = Pattern.compile("(?=\\d)(?:(\\d+)y)?(?:(\\d+)mo)?(?:(\\d+)w)?"
+            + "(?:(\\d+)d)?(?:(\\d+)h)?(?:(\\d+)m)?(?:(\\d+)s)?(?:(\\d+)ms)?(?:(\\d+)[uµ]s)?(?:(\\d+)ns)?");
+
+    /** One capturing group for each of {@link #UNITS} down to seconds. */
+    private static final Pattern ISO_FORMAT = Pattern.compile("p(?=t?\\d)(?:(\\d+)y)?(?:(\\d+)m)?(?:(\\d+)w)?"
+            + "(?:(\\d+)d)?(?:t(?=\\d)(?:(\\d+)h)?(?:(\\d+)m)?(?:(\\d+)s)?)?");
+
+    private static final List<DurationValue> UNITS = List.of(
+            new DurationValue(12, 0, 0),
+            new DurationValue(1, 0, 0),
+            new DurationValue(0, 7, 0),
+            new DurationValue(0, 1, 0),
+            new DurationValue(0, 0, 3_600_000_000_000L),
+            new DurationValue(0, 0, 60_000_000_000L),
+            new DurationValue(0, 0, 1_000_000_000),
+            new DurationValue(0, 0, 1_000_000),
+            new DurationValue(0, 0, 1000),
+            new DurationValue(0, 0, 1));
+
+    private DurationLiterals() {}
+
+    static DurationValue parseDuration(String text) {
+        int sign = text.startsWith("-") ? -1 : 1;
+        String magnitude = text.substring(sign < 0 ? 1 : 0).toLowerCase(Locale.ROOT);
+        Matcher matcher = (magnitude.startsWith("p") ? ISO_FORMAT : UNIT_FORMAT).matcher(magnitude);
+        if (!matcher.matches()) {
+            throw new InvalidValueException("expected units from y, mo, w, d, h, m, s, ms, us, ns, in that order");
+        }
+        long months = 0;
+        long days = 0;
+        long nanos = 0;
+        for (int index = 0; index < matcher.groupCount(); index++) {
+            String digits = matcher.group(index + 1);
+            long count = digits == null ? 0 : sign * Long.parseLong(digits);
+            DurationValue unit = UNITS.get(index);
+            months = Math.addExact(months, Math.multiplyExact(count, unit.months()));
+            days = Math.addExact(days, Math.multiplyExact(count, unit.days()));
+            nanos = Math.addExact(nanos, Math.multiplyExact(count, unit.nanos()));
+        }
+        return new DurationValue(Math.toIntExact(months), Math.toIntExact(days), nanos);
+    }
+}

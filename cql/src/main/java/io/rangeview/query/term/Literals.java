@@ -1,0 +1,92 @@
+package io.rangeview.query.term;
+
+import io.rangeview.query.api.QueryException;
+import io.rangeview.query.api.QueryLimits;
+import io.rangeview.query.parse.Expression.Literal;
+import io.rangeview.query.parse.Expression.LiteralKind;
+import io.rangeview.schema.CqlType;
+import io.rangeview.schema.InvalidValueException;
+import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.Values;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.net.InetAddress;
+import java.time.DateTimeException;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Converts literals to values of a given type. */
+public final class Literals {
+    private Literals() {}
+
+    /** Returns a valid value of {@code type}, or null for {@code NULL}. {@code subject} names it in an error. */
+    public static byte @Nullable [] encodeLiteral(Literal literal, CqlType type, String subject) {
+        if (literal.kind() == LiteralKind.NULL) {
+            return null;
+        }
+        if (!(type instanceof ScalarType scalarType) || !canHaveType(literal.kind(), type)) {
+            String kindName = literal.kind().name().toLowerCase(Locale.ROOT);
+            throw createError(type, subject, "got a literal of kind " + kindName);
+        }
+        try {
+            byte[] value = parseValue(scalarType, literal.text());
+            type.validate(value);
+            return value;
+        } catch (InvalidValueException | DateTimeException exception) {
+            throw createError(type, subject, String.valueOf(exception.getMessage()));
+        } catch (IllegalArgumentException | ArithmeticException exception) {
+            throw createError(type, subject, "'" + literal.text() + "' is malformed or out of range");
+        }
+    }
+
+    static boolean canHaveType(LiteralKind kind, CqlType type) {
+        if (kind == LiteralKind.NULL || !(type instanceof ScalarType scalarType)) {
+            return kind == LiteralKind.NULL;
+        }
+        return switch (scalarType) {
+            case ASCII, INET, TEXT -> kind == LiteralKind.STRING;
+            case BIGINT, INT, SMALLINT, TINYINT, VARINT -> kind == LiteralKind.INTEGER;
+            case DECIMAL, DOUBLE, FLOAT -> kind == LiteralKind.INTEGER || kind == LiteralKind.FLOAT;
+            case DATE, TIME, TIMESTAMP -> kind == LiteralKind.INTEGER || kind == LiteralKind.STRING;
+            case DURATION -> kind == LiteralKind.DURATION || kind == LiteralKind.STRING;
+            case TIMEUUID, UUID -> kind == LiteralKind.UUID;
+            case BLOB -> kind == LiteralKind.HEX;
+            case BOOLEAN -> kind == LiteralKind.BOOLEAN;
+        };
+    }
+
+    private static byte[] parseValue(ScalarType type, String text) {
+        if (type != ScalarType.ASCII && type != ScalarType.TEXT && type != ScalarType.BLOB) {
+            QueryLimits.checkLimit("the length of a literal", text.length(), QueryLimits.MAX_NUMBER_LENGTH);
+        }
+        return switch (type) {
+            case ASCII, TEXT -> Values.encodeText(text);
+            case BLOB -> HexFormat.of().parseHex(text, "0x".length(), text.length());
+            case BOOLEAN -> Values.encodeBoolean(text.equals("true"));
+            case TINYINT -> Values.encodeInteger(Byte.parseByte(text), Byte.BYTES);
+            case SMALLINT -> Values.encodeInteger(Short.parseShort(text), Short.BYTES);
+            case INT -> Values.encodeInt(Integer.parseInt(text));
+            case BIGINT -> Values.encodeBigint(Long.parseLong(text));
+            case VARINT -> new BigInteger(text).toByteArray();
+            case DECIMAL -> Values.encodeDecimal(new BigDecimal(text));
+            case FLOAT -> Values.encodeFloat(Float.parseFloat(restoreCase(text)));
+            case DOUBLE -> Values.encodeDouble(Double.parseDouble(restoreCase(text)));
+            case TIMEUUID, UUID -> Values.encodeUuid(UUID.fromString(text));
+            case INET -> InetAddress.ofLiteral(text).getAddress();
+            case TIMESTAMP -> TemporalLiterals.parseTimestamp(text);
+            case DATE -> TemporalLiterals.parseDate(text);
+            case TIME -> TemporalLiterals.parseTime(text);
+            case DURATION -> DurationLiterals.parseDuration(text).encodeValue();
+        };
+    }
+
+    private static String restoreCase(String floatText) {
+        return floatText.replace("nan", "NaN").replace("infinity", "Infinity");
+    }
+
+    private static QueryException createError(CqlType type, String subject, String cause) {
+        return QueryException.createInvalid("invalid " + type.getCqlName() + " literal for " + subject + ": " + cause);
+    }
+}

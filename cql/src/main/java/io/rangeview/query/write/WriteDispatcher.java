@@ -1,0 +1,72 @@
+package io.rangeview.query.write;
+
+import io.rangeview.coordinator.Database;
+import io.rangeview.query.api.QueryException;
+import io.rangeview.query.api.QueryResult;
+import io.rangeview.query.plan.Failures;
+import io.rangeview.table.PartitionWrite;
+import io.rangeview.table.RequestException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends the writes of one statement, a window at a time.
+ *
+ * <p>Drivers retry a refused statement on the assumption that it changed nothing. So once any of its writes may have
+ * been applied, a failure is reported as a write timeout, whatever its cause.
+ */
+final class WriteDispatcher {
+    private static final int WINDOW_SIZE = 128;
+
+    private WriteDispatcher() {}
+
+    static CompletableFuture<QueryResult> sendWrites(Database database, List<PartitionWrite> writes) {
+        if (writes.size() == 1) {
+            return database.write(writes.getFirst()).thenApply(_ -> QueryResult.Empty.INSTANCE);
+        }
+        return sendWindow(database, writes, 0);
+    }
+
+    private static CompletableFuture<QueryResult> sendWindow(
+            Database database, List<PartitionWrite> writes, int startIndex) {
+        if (startIndex == writes.size()) {
+            return CompletableFuture.completedFuture(QueryResult.Empty.INSTANCE);
+        }
+        int endIndex = Math.min(startIndex + WINDOW_SIZE, writes.size());
+        List<CompletableFuture<Void>> futures = writes.subList(startIndex, endIndex).stream()
+                .map(database::write)
+                .toList();
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+                .exceptionallyCompose(
+                        _ -> CompletableFuture.failedFuture(combineFailures(futures, startIndex, writes.size())))
+                .thenCompose(_ -> sendWindow(database, writes, endIndex));
+    }
+
+    private static Throwable combineFailures(List<CompletableFuture<Void>> futures, int earlierCount, int totalCount) {
+        int appliedCount = earlierCount;
+        boolean areAllRefusals = true;
+        Throwable lastFailure = null;
+        for (CompletableFuture<Void> future : futures) {
+            if (!future.isCompletedExceptionally()) {
+                appliedCount++;
+                continue;
+            }
+            lastFailure = future.exceptionNow();
+            if (Failures.isStaleSchema(lastFailure)) {
+                // The other writes went to a table that no longer exists, so the statement can start again.
+                return lastFailure;
+            }
+            areAllRefusals &= lastFailure instanceof RequestException exception
+                    && exception.getKind() != RequestException.Kind.TIMEOUT;
+        }
+        Throwable failure = Objects.requireNonNull(lastFailure);
+        if (appliedCount == 0 && areAllRefusals) {
+            return failure;
+        }
+        return new QueryException(
+                QueryException.Kind.WRITE_TIMEOUT,
+                "the write is confirmed in " + appliedCount + " of " + totalCount + " partitions: "
+                        + failure.getMessage());
+    }
+}
