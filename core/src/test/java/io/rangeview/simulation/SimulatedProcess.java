@@ -3,6 +3,7 @@ package io.rangeview.simulation;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.WorkerPool;
+import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.log.RaftLog;
 import io.rangeview.storage.log.RaftLogOptions;
 import io.rangeview.storage.log.SegmentedRaftLog;
@@ -38,6 +39,9 @@ public final class SimulatedProcess {
     private final List<SimulatedTransport> transports = new ArrayList<>();
     private final List<Runnable> pausedTasks = new ArrayList<>();
     private final SegmentedRaftLog raftLog;
+    private Consumer<CorruptionException> corruptionHandler = exception -> {
+        throw exception;
+    };
     private boolean isAlive = true;
     private boolean isPaused;
 
@@ -104,11 +108,16 @@ public final class SimulatedProcess {
     public void schedule(long delayNanos, Runnable task) {
         simulator.schedule(delayNanos, () -> {
             if (isRunning()) {
-                task.run();
+                runTask(task);
             } else if (isAlive) {
                 pausedTasks.add(task);
             }
         });
+    }
+
+    /** Passes a {@link CorruptionException} from a task to {@code handler}, instead of ending the simulation. */
+    public void setCorruptionHandler(Consumer<CorruptionException> handler) {
+        corruptionHandler = handler;
     }
 
     public boolean isAlive() {
@@ -154,6 +163,16 @@ public final class SimulatedProcess {
 
     public SimulatedTransport getTransport(int shardIndex) {
         return transports.get(shardIndex);
+    }
+
+    private void runTask(Runnable task) {
+        simulator.setCurrentAddress(address);
+        try {
+            task.run();
+        } catch (CorruptionException exception) {
+            corruptionHandler.accept(exception);
+        }
+        simulator.setCurrentAddress(null);
     }
 
     private void stop() {

@@ -7,6 +7,7 @@ import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A store in memory. It flushes by itself after random writes, and {@link #crash} rewinds it to the last flush. */
@@ -15,6 +16,7 @@ public final class SimulatedStore implements Store {
     private @Nullable PersistentTree[] trees = new PersistentTree[Family.values().length];
     private @Nullable PersistentTree[] durableTrees = trees;
     private double automaticFlushProbability = 0.01;
+    private Consumer<WriteSet> writeListener = _ -> {};
     private boolean isNearWriteStall;
     private long flushCount;
     private int openHandleCount;
@@ -42,6 +44,7 @@ public final class SimulatedStore implements Store {
         if (random.nextDouble() < automaticFlushProbability) {
             durableTrees = trees;
         }
+        writeListener.accept(writes);
     }
 
     @Override
@@ -93,6 +96,11 @@ public final class SimulatedStore implements Store {
     /** Sets the probability that a write is followed by a flush. The default is 0.01. */
     public void setAutomaticFlushProbability(double probability) {
         automaticFlushProbability = probability;
+    }
+
+    /** Passes every write to {@code listener} once it is visible. */
+    public void setWriteListener(Consumer<WriteSet> listener) {
+        writeListener = listener;
     }
 
     public void setNearWriteStall(boolean isNearWriteStall) {

@@ -1,9 +1,11 @@
 package io.rangeview.simulation;
 
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The event queue, time and randomness of one simulation. Everything runs on the thread that calls {@link #runFor} or
@@ -28,6 +30,7 @@ public final class Simulator {
     private long nextSequence;
     private long eventCount;
     private long traceHash;
+    private @Nullable InetSocketAddress currentAddress;
 
     public Simulator(long seed) {
         this.seed = seed;
@@ -85,6 +88,15 @@ public final class Simulator {
     /** Mixes {@code value} into the hash that identifies this run. */
     public void addToTrace(long value) {
         traceHash = Long.rotateLeft(traceHash ^ value, 23) * 0x9E3779B97F4A7C15L;
+    }
+
+    /** Returns the address of the process whose task is running or has just thrown, if any. */
+    public @Nullable InetSocketAddress getCurrentAddress() {
+        return currentAddress;
+    }
+
+    void setCurrentAddress(@Nullable InetSocketAddress address) {
+        currentAddress = address;
     }
 
     public long getTraceHash() {

@@ -1,0 +1,111 @@
+package io.rangeview.simulation.model;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
+import io.rangeview.simulation.model.ModelWrite.Outcome;
+import io.rangeview.table.RowOperation.Assignment;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Shows that the model accepts legal histories and rejects each kind of wrong answer. Times are in seconds. */
+final class HistoryTest {
+    private static final long SECOND = 1_000_000_000;
+    private static final Table VIEW = Shipments.createDriverView(2);
+
+    private final History history = new History();
+
+    @Test
+    void acceptsEitherOrderOfConcurrentWrites() {
+        addWrite(1, Outcome.APPLIED, 0, 3);
+        addWrite(2, Outcome.APPLIED, 1, 2);
+        addRead(Shipments.TABLE, 1, true, 4);
+
+        history.check();
+    }
+
+    @Test
+    void acceptsUnknownWriteThatTakesEffectLate() {
+        addWrite(1, Outcome.UNKNOWN, 0, 1);
+        addWrite(2, Outcome.APPLIED, 2, 3);
+        addRead(Shipments.TABLE, 2, true, 4);
+        addRead(Shipments.TABLE, 1, true, 6);
+
+        history.check();
+    }
+
+    @Test
+    void rejectsLostWrite() {
+        addWrite(1, Outcome.APPLIED, 0, 1);
+        addRead(Shipments.TABLE, null, true, 2);
+
+        assertThatThrownBy(history::check).hasMessageContaining("not linearizable");
+    }
+
+    @Test
+    void rejectsRefusedWriteThatTookEffect() {
+        addWrite(1, Outcome.NOT_APPLIED, 0, 1);
+        addRead(Shipments.TABLE, 1, true, 2);
+
+        assertThatThrownBy(history::check).hasMessageContaining("not linearizable");
+    }
+
+    @Test
+    void rejectsWriteThatIsAppliedTwice() {
+        addWrite(1, Outcome.UNKNOWN, 0, 1);
+        addRead(Shipments.TABLE, 1, true, 2);
+        addWrite(2, Outcome.APPLIED, 4, 5);
+        addRead(Shipments.TABLE, 1, true, 6);
+
+        assertThatThrownBy(history::check).hasMessageContaining("not linearizable");
+    }
+
+    @Test
+    void acceptsOldViewRowForTenSecondsOnly() {
+        addWrite(1, Outcome.APPLIED, 0, 1);
+        addWrite(2, Outcome.APPLIED, 2, 3);
+        addRead(VIEW, 1, false, 12);
+        history.check();
+
+        addRead(VIEW, 1, false, 14);
+
+        assertThatThrownBy(history::check).hasMessageContaining("no state of the last 10 s");
+    }
+
+    @Test
+    void rejectsOldViewRowInSerialRead() {
+        addWrite(1, Outcome.APPLIED, 0, 1);
+        addWrite(2, Outcome.APPLIED, 2, 3);
+        addRead(VIEW, 1, true, 4);
+
+        assertThatThrownBy(history::check).hasMessageContaining("not linearizable");
+    }
+
+    @Test
+    void rejectsIncompleteView() {
+        addWrite(1, Outcome.APPLIED, 0, 1);
+        addRead(VIEW, null, false, 20);
+
+        assertThatThrownBy(history::check).hasMessageContaining("no state of the last 10 s");
+    }
+
+    private void addWrite(int driver, Outcome outcome, long start, long end) {
+        List<Assignment> assignments = List.of(new Assignment(Shipments.DRIVER, Values.encodeInt(driver)));
+        var write = new ModelWrite(
+                history.getNextWriteId(), ModelWrite.Kind.UPDATE, List.of(0), assignments, false, start * SECOND);
+        write.complete(outcome, end * SECOND);
+        history.addWrite(write);
+    }
+
+    private void addRead(Table table, @Nullable Integer driver, boolean isCurrent, long start) {
+        Map<Integer, ModelRow> rows = driver == null
+                ? Map.of()
+                : Map.of(0, new ModelRow(Map.of(Shipments.ID, 0, Shipments.STOP, 0, Shipments.DRIVER, driver)));
+        var keys = RowKeys.getTokenKeyRange(table.id(), Long.MIN_VALUE, Long.MAX_VALUE);
+        history.addRead(new ModelRead(table, keys, rows, isCurrent, start * SECOND, (start + 1) * SECOND, "test"));
+    }
+}

@@ -1,0 +1,100 @@
+package io.rangeview.simulation.model;
+
+import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnFilter;
+import io.rangeview.schema.ColumnKind;
+import io.rangeview.schema.Operator;
+import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
+import io.rangeview.schema.ViewDefinition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The simulated table {@code (id, stop, driver, depot, version, manifest)} with primary key {@code (id, stop)}, and its
+ * views. Every upsert sets {@code version} to its own id. Rows are numbered {@code id * STOP_COUNT + stop}.
+ */
+public final class Shipments {
+    public static final String KEYSPACE = "freight";
+    public static final int PARTITION_COUNT = 32;
+    public static final int STOP_COUNT = 2;
+    public static final int ROW_COUNT = PARTITION_COUNT * STOP_COUNT;
+
+    /** The number of distinct drivers and of distinct depots. */
+    public static final int KEY_VALUE_COUNT = 6;
+
+    public static final int ID = 0;
+    public static final int STOP = 1;
+    public static final int DRIVER = 2;
+    public static final int DEPOT = 3;
+    public static final int VERSION = 4;
+    public static final int MANIFEST = 5;
+
+    private static final List<String> COLUMN_NAMES = List.of("id", "stop", "driver", "depot", "version", "manifest");
+    private static final long MAX_STALENESS_MILLIS = 8_000;
+
+    public static final Table TABLE = new Table(
+            1,
+            KEYSPACE,
+            "shipments",
+            createColumns(ColumnKind.PARTITION_KEY, ID),
+            createColumns(ColumnKind.CLUSTERING, STOP),
+            createColumns(ColumnKind.REGULAR, DEPOT, DRIVER, MANIFEST, VERSION),
+            Map.of(),
+            null);
+
+    private Shipments() {}
+
+    /** Returns a view of all columns. */
+    public static Table createDriverView(int tableId) {
+        return createView(
+                tableId,
+                createColumns(ColumnKind.PARTITION_KEY, DRIVER),
+                createColumns(ColumnKind.CLUSTERING, ID, STOP),
+                createColumns(ColumnKind.REGULAR, DEPOT, MANIFEST, VERSION),
+                List.of());
+    }
+
+    /** Returns a projected view with a filter and two regular columns in its key, one of them descending. */
+    public static Table createDepotView(int tableId) {
+        List<Column> clustering = new ArrayList<>(createColumns(ColumnKind.CLUSTERING, ID, STOP));
+        clustering.addFirst(new Column(DRIVER, "driver", ScalarType.INT, ColumnKind.CLUSTERING, true));
+        return createView(
+                tableId,
+                createColumns(ColumnKind.PARTITION_KEY, DEPOT),
+                clustering,
+                createColumns(ColumnKind.REGULAR, VERSION),
+                List.of(new ColumnFilter(DRIVER, ScalarType.INT, Operator.GREATER, List.of(Values.encodeInt(0)))));
+    }
+
+    /** Returns a view whose key changes with every write. */
+    public static Table createVersionView(int tableId) {
+        return createView(
+                tableId,
+                createColumns(ColumnKind.PARTITION_KEY, VERSION),
+                createColumns(ColumnKind.CLUSTERING, ID, STOP),
+                createColumns(ColumnKind.REGULAR, MANIFEST),
+                List.of());
+    }
+
+    private static Table createView(
+            int tableId,
+            List<Column> partitionKey,
+            List<Column> clustering,
+            List<Column> regular,
+            List<ColumnFilter> filters) {
+        ViewDefinition view = new ViewDefinition(TABLE.id(), filters, "", false, MAX_STALENESS_MILLIS);
+        String name = "by_" + partitionKey.getFirst().name() + "_" + tableId;
+        return new Table(tableId, KEYSPACE, name, partitionKey, clustering, regular, Map.of(), view);
+    }
+
+    private static List<Column> createColumns(ColumnKind kind, int... columnIds) {
+        return Arrays.stream(columnIds)
+                .mapToObj(id -> new Column(
+                        id, COLUMN_NAMES.get(id), id == MANIFEST ? ScalarType.BLOB : ScalarType.INT, kind, false))
+                .toList();
+    }
+}
