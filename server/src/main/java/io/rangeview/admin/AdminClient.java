@@ -9,7 +9,6 @@ import io.rangeview.transport.Channel;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.net.HttpRetryException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.Proxy;
@@ -132,9 +131,6 @@ public final class AdminClient {
             try (InputStream input = connection.getInputStream()) {
                 return Json.decode(input.readAllBytes(), responseType);
             }
-        } catch (HttpRetryException exception) {
-            // In streaming mode, HttpURLConnection reports status 401 this way and discards the body.
-            throw new AdminException(exception.responseCode(), host + ":" + port + " refused the credentials");
         } catch (IOException | URISyntaxException | DecodingException exception) {
             throw new AdminException(
                     "no valid response from the admin API at " + host + ":" + port + ": " + exception.getMessage(),
@@ -174,6 +170,10 @@ public final class AdminClient {
     }
 
     private String readErrorMessage(HttpURLConnection connection) throws IOException {
+        if (connection.getResponseCode() == HttpURLConnection.HTTP_UNAUTHORIZED) {
+            // In streaming mode, HttpURLConnection discards the body of this status.
+            return host + ":" + port + " refused the credentials";
+        }
         try (InputStream input = connection.getErrorStream()) {
             if (input == null) {
                 return host + ":" + port + " answered HTTP " + connection.getResponseCode() + " "

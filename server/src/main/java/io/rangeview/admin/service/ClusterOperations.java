@@ -10,7 +10,6 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.node.NodeStatus;
-import io.rangeview.runtime.ShardRuntime;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +28,8 @@ final class ClusterOperations {
     ClusterStatus getStatus() {
         ClusterMetadata metadata = metadataAccess.readLatestOrLocal();
         Map<Long, NodeStatus> statuses = MetadataAccess.awaitResult(node.collectStatuses(), "the node is stalled");
-        return ClusterStatusBuilder.buildStatus(metadata, statuses, ShardRuntime.NO_NODE);
+        return ClusterStatusBuilder.buildStatus(
+                metadata, statuses, node.getMetadataService().getLeaderId());
     }
 
     MessageResponse removeNode(String address) {

@@ -44,8 +44,16 @@ final class SettingReader {
         return parseInt(key, readString(key, String.valueOf(defaultValue)), minValue, maxValue);
     }
 
-    Duration readPositiveDuration(String key, String defaultValue) {
-        String text = readString(key, defaultValue);
+    long readByteCount(String key, long defaultValue) {
+        String text = readString(key, "");
+        return text.isEmpty() ? defaultValue : Units.parseByteCount(key, text);
+    }
+
+    Duration readPositiveDuration(String key, Duration defaultValue) {
+        String text = readString(key, "");
+        if (text.isEmpty()) {
+            return defaultValue;
+        }
         Duration duration = Units.parseDuration(key, text);
         if (duration.isZero()) {
             throw new ConfigurationException(key + " must be positive, got '" + text + "'");

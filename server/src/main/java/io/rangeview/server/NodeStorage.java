@@ -1,0 +1,58 @@
+package io.rangeview.server;
+
+import io.rangeview.server.config.MemoryBudget;
+import io.rangeview.server.directory.DataDirectory;
+import io.rangeview.storage.RocksStores;
+import io.rangeview.storage.log.RaftLogOptions;
+import io.rangeview.storage.log.SegmentedRaftLog;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** A node's log and stores. Each opens on its own thread, while the caller starts the rest of the node. */
+final class NodeStorage implements AutoCloseable {
+    private final CompletableFuture<SegmentedRaftLog> log;
+    private final CompletableFuture<RocksStores> stores;
+
+    private NodeStorage(CompletableFuture<SegmentedRaftLog> log, CompletableFuture<RocksStores> stores) {
+        this.log = log;
+        this.stores = stores;
+    }
+
+    static NodeStorage startOpening(DataDirectory directory, MemoryBudget memory) {
+        long storeBytes = memory.getStoreBytes();
+        RaftLogOptions logOptions = RaftLogOptions.forStoreMemory(storeBytes);
+        return new NodeStorage(
+                CompletableFuture.supplyAsync(
+                        () -> SegmentedRaftLog.open(directory.getLogDirectory(), logOptions),
+                        createExecutor("open-log")),
+                CompletableFuture.supplyAsync(
+                        () -> RocksStores.open(directory.getPath(), storeBytes), createExecutor("open-stores")));
+    }
+
+    SegmentedRaftLog awaitLog() {
+        return log.join();
+    }
+
+    RocksStores awaitStores() {
+        return stores.join();
+    }
+
+    /** Waits for both to open or fail, and closes what has opened. */
+    @Override
+    public void close() {
+        CompletableFuture.allOf(log, stores).exceptionally(_ -> null).join();
+        try {
+            if (!log.isCompletedExceptionally()) {
+                log.join().close();
+            }
+        } finally {
+            if (!stores.isCompletedExceptionally()) {
+                stores.join().close();
+            }
+        }
+    }
+
+    private static Executor createExecutor(String threadName) {
+        return task -> Thread.ofPlatform().name(threadName).daemon().start(task);
+    }
+}

@@ -1,0 +1,49 @@
+package io.rangeview.server;
+
+import io.rangeview.server.config.ConfigurationException;
+import io.rangeview.storage.CorruptionException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Why a node stops serving. The supervisor decides what follows. */
+public sealed interface StopReason {
+    /** A signal asked for it. */
+    record Requested() implements StopReason {}
+
+    /** An operator removed the running node from the cluster. */
+    record Removed() implements StopReason {}
+
+    /** The data is damaged or old, or its node id is no longer a member. Peers must replace it. */
+    record UntrustedData(String detail) implements StopReason {}
+
+    /** The data is intact, and the node can continue when the disk has free space. */
+    record FullDisk(String detail) implements StopReason {}
+
+    record InvalidConfiguration(String detail) implements StopReason {}
+
+    record Failure(Throwable cause) implements StopReason {}
+
+    /** Sorts {@code failure} by its chain of causes. A full disk comes first, since it can also truncate a file. */
+    static StopReason classifyFailure(Throwable failure) {
+        List<Throwable> causes = new ArrayList<>();
+        for (Throwable cause = failure; cause != null && !causes.contains(cause); cause = cause.getCause()) {
+            causes.add(cause);
+        }
+        for (Throwable cause : causes) {
+            // Java reports ENOSPC and EDQUOT only through the text of strerror.
+            String message = String.valueOf(cause.getMessage());
+            if (message.contains("No space left on device") || message.contains("Disk quota exceeded")) {
+                return new FullDisk(message);
+            }
+        }
+        for (Throwable cause : causes) {
+            if (cause instanceof CorruptionException) {
+                return new UntrustedData(String.valueOf(cause.getMessage()));
+            }
+            if (cause instanceof ConfigurationException) {
+                return new InvalidConfiguration(String.valueOf(cause.getMessage()));
+            }
+        }
+        return new Failure(failure);
+    }
+}

@@ -1,0 +1,173 @@
+package io.rangeview.admin.service;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.rangeview.admin.AdminClient;
+import io.rangeview.admin.AdminException;
+import io.rangeview.admin.BlockedPeers;
+import io.rangeview.admin.ClientCredentials;
+import io.rangeview.admin.JobRequest;
+import io.rangeview.admin.JobStatus;
+import io.rangeview.cluster.Grant;
+import io.rangeview.cluster.JobKind;
+import io.rangeview.cluster.JobSpecification;
+import io.rangeview.cluster.JobState;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.PasswordHash;
+import io.rangeview.cluster.Permission;
+import io.rangeview.cluster.Role;
+import io.rangeview.server.directory.ClusterDirectory;
+import io.rangeview.server.directory.ClusterSettings;
+import io.rangeview.transport.Channel;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AdminServerTest {
+    private static final InetAddress ADDRESS = InetAddress.getLoopbackAddress();
+
+    private final FakeNode node = new FakeNode();
+    private AdminServer server;
+
+    @AfterEach
+    void closeServer() {
+        server.close();
+    }
+
+    @Test
+    void startsAndControlsJobs() throws IOException {
+        AdminClient client = startServer(null, false);
+
+        JobStatus job = client.startRebuild(new JobRequest("ks.by_driver", 1, null, false));
+        client.pauseJob(job.id());
+
+        assertThat(job.hasEnded()).isFalse();
+        assertThat(client.listJobs()).containsExactly(job);
+        assertThat(node.commands)
+                .containsExactly(
+                        new MetadataCommand.StartJob(
+                                new JobSpecification(JobKind.REBUILD, FakeNode.VIEW_ID, 1, 1, false)),
+                        new MetadataCommand.SetJobState(job.id(), JobState.PAUSED));
+    }
+
+    @Test
+    void namesTheCauseOfARefusal() throws IOException {
+        AdminClient client = startServer(null, false);
+        assertFailure(() -> client.startRepair(new JobRequest("ks.other", null, null, false)), 404, "ks.by_driver");
+        assertFailure(() -> client.startRepair(new JobRequest(null, 0, 2, false)), 400, "within 0-1");
+        assertFailure(() -> client.startRebuild(new JobRequest(null, null, null, false)), 400, "needs a view");
+        assertFailure(() -> client.getJob(7), 404, "job 7 does not exist");
+        assertFailure(() -> client.removeNode("127.0.0.9"), 404, "127.0.0.9");
+        node.refusal = "too few nodes would remain";
+        assertFailure(() -> client.removeNode("127.0.0.2"), 409, node.refusal);
+    }
+
+    @Test
+    void removesTheNewestMemberAtAnAddress() throws IOException {
+        node.addMember(4, "127.0.0.2");
+        startServer(null, false).removeNode("127.0.0.2");
+        assertThat(node.commands).containsExactly(new MetadataCommand.RemoveNode(4));
+    }
+
+    @Test
+    void reportsStatusButChangesNothingWhileTheMetadataGroupIsDown() throws IOException {
+        AdminClient client = startServer(null, false);
+        node.hasMetadataLeader = false;
+        assertThat(client.getStatus().nodes()).hasSize(3);
+        assertFailure(() -> client.removeNode("127.0.0.2"), 503, "no reachable leader");
+    }
+
+    @Test
+    void hasNoFaultEndpointsByDefault() throws IOException {
+        AdminClient client = startServer(null, false);
+        assertFailure(() -> client.skipWrites(1), 404, "fault_injection");
+        assertThat(node.getFaultInjector().consumeSkippedWrite()).isFalse();
+    }
+
+    @Test
+    void injectsFaultsWhenEnabled() throws IOException {
+        AdminClient client = startServer(null, true);
+        client.skipWrites(1);
+        client.dropMessages(Channel.RAFT, 1);
+        client.setBlockedPeers(new BlockedPeers(List.of("127.0.0.2"), List.of()));
+        assertThat(node.getFaultInjector().consumeSkippedWrite()).isTrue();
+        assertThat(node.getFaultInjector().consumeDroppedMessage(Channel.RAFT)).isTrue();
+        assertThat(node.filter.blockedSenders()).containsExactly(InetAddress.ofLiteral("127.0.0.2"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            127.0.0.1:7180  | Accept: */*                | application/json | {}     | 200
+            localhost       | Sec-Fetch-Site: none       | application/json | {}     | 200
+            example.test    | Accept: */*                | application/json | {}     | 403
+            127.0.0.1.test  | Accept: */*                | application/json | {}     | 403
+            127.0.0.1       | Origin: http://example.test| application/json | {}     | 403
+            127.0.0.1       | Sec-Fetch-Site: cross-site | application/json | {}     | 403
+            127.0.0.1       | Accept: */*                | text/plain       | {}     | 415
+            127.0.0.1       | Accept: */*                | application/json | {"x":1 | 400
+            """)
+    void refusesRequestsThatAWebPageCouldSend(String host, String header, String contentType, String body, int code)
+            throws IOException {
+        startServer(null, false);
+        String request = "POST /v1/repair HTTP/1.1\r\nHost: " + host + "\r\n" + header + "\r\nContent-Type: "
+                + contentType + "\r\nContent-Length: " + body.length() + "\r\nConnection: close\r\n\r\n" + body;
+        try (Socket socket = new Socket(ADDRESS, server.getAddress().getPort())) {
+            socket.getOutputStream().write(request.getBytes(US_ASCII));
+            assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII))
+                    .startsWith("HTTP/1.1 " + code);
+        }
+        assertThat(node.commands).hasSize(code == 200 ? 1 : 0);
+    }
+
+    @Test
+    void requiresTlsAndAnAdministratorsPassword(@TempDir Path root) throws IOException {
+        ClusterDirectory cluster = new ClusterDirectory(root.resolve("cluster"));
+        cluster.initializeCluster(new ClusterSettings("test", 2, 1, 3), root.resolve("data"));
+        ClientCredentials superuser = cluster.readClientCredentials();
+        PasswordHash hash = PasswordHash.create("role password", new Random(1));
+        node.roles.add(new Role("operator", hash, List.of(Grant.CLUSTER_ADMIN)));
+        node.roles.add(new Role("dispatcher", hash, List.of(new Grant(Permission.READ, null))));
+        AdminClient plainClient =
+                startServer(cluster.createNodeSecurity(ADDRESS).admin(), false);
+
+        assertThat(createClient(superuser).getStatus().healthy()).isTrue();
+        assertThat(logInAs(superuser, "operator", "role password").listJobs()).isEmpty();
+        assertFailure(() -> logInAs(superuser, "dispatcher", "role password").listJobs(), 403, "needs ADMIN");
+        assertFailure(() -> logInAs(superuser, "operator", "wrong").listJobs(), 401, "credentials");
+        assertFailure(() -> logInAs(superuser, "admin", "").removeNode("127.0.0.2"), 401, "credentials");
+        assertFailure(plainClient::getStatus, AdminException.NO_RESPONSE, "no valid response");
+        assertThat(node.commands).isEmpty();
+    }
+
+    private AdminClient startServer(AdminServer.Security security, boolean isFaultInjectionEnabled) throws IOException {
+        server = new AdminServer(new InetSocketAddress(ADDRESS, 0), node, security, isFaultInjectionEnabled);
+        return createClient(null);
+    }
+
+    private AdminClient logInAs(ClientCredentials trustSource, String userName, String password) {
+        return createClient(new ClientCredentials(trustSource.sslContext(), userName, password));
+    }
+
+    private AdminClient createClient(ClientCredentials credentials) {
+        return new AdminClient(ADDRESS.getHostAddress(), server.getAddress().getPort(), credentials);
+    }
+
+    private static void assertFailure(ThrowingCallable call, int expectedStatusCode, String expectedText) {
+        assertThatExceptionOfType(AdminException.class)
+                .isThrownBy(call)
+                .withMessageContaining(expectedText)
+                .returns(expectedStatusCode, AdminException::getStatusCode);
+    }
+}

@@ -1,0 +1,84 @@
+package io.rangeview.admin.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.admin.ClusterStatus;
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.node.NodeStatus;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ClusterStatusBuilderTest {
+    private final FakeNode node = new FakeNode();
+
+    @Test
+    void isHealthyWhenAllReplicasAreLiveCompleteAndFresh() {
+        ClusterStatus status = buildStatus();
+        assertThat(status.healthy()).isTrue();
+        assertThat(status.views()).containsExactly(new ClusterStatus.ViewSummary("ks.by_driver", 6, 6, 6, 30));
+        assertThat(status.nodes())
+                .extracting(ClusterStatus.NodeSummary::leaderCount)
+                .containsExactly(2, 0, 0);
+    }
+
+    @Test
+    void staysHealthyWhileANodeWithoutReplicasIsDown() {
+        node.addMember(4, "127.0.0.4");
+        assertThat(buildStatus().healthy()).isTrue();
+    }
+
+    @Test
+    void isUnhealthyWhileAReplicaIsOnADeadNode() {
+        node.statuses.remove(3L);
+        assertProblem("node 127.0.0.3 (id 3) is down and holds 2 replicas");
+    }
+
+    @Test
+    void isUnhealthyWhileAReplicaDoesNotServe() {
+        node.setStatus(2, false, 1, List.of(0, 1));
+        assertProblem("1 of 2 ranges lack a serving replica: 1");
+    }
+
+    @Test
+    void isUnhealthyWhileARangeHasNoLeader() {
+        node.setStatus(1, true, 0, List.of(0, 1));
+        assertProblem("1 of 2 ranges have no leader: 1");
+    }
+
+    @Test
+    void isUnhealthyWhileRangesHaveFewerReplicasThanTheNodesAllow() {
+        node.replicas = List.of(1L, 2L);
+        assertProblem("2 of 2 ranges lack a serving replica: 0, 1");
+        node.members.removeLast();
+        assertThat(buildStatus().healthy()).isTrue();
+    }
+
+    @Test
+    void isUnhealthyWhileAViewReplicaIsNotReadable() {
+        node.setStatus(2, true, 1, List.of(0));
+        assertProblem("view ks.by_driver has 5 of 6 replicas complete and fresh");
+    }
+
+    @Test
+    void isUnhealthyWhileANodeDoesNotKnowAViewYet() {
+        node.statuses.put(2L, new NodeStatus(2, 0, node.statuses.get(2L).replicas(), List.of(), Map.of(), 0));
+        assertProblem("view ks.by_driver has 4 of 6 replicas complete and fresh");
+    }
+
+    @Test
+    void isUnhealthyBeforeTheNodeHasJoined() {
+        ClusterMetadata metadata = ClusterMetadata.createEmpty(FakeNode.IDENTITY);
+        assertThat(ClusterStatusBuilder.buildStatus(metadata, Map.of(), 0).healthy())
+                .isFalse();
+    }
+
+    private ClusterStatus buildStatus() {
+        return ClusterStatusBuilder.buildStatus(node.getMetadata(), node.statuses, 1);
+    }
+
+    private void assertProblem(String expectedProblem) {
+        assertThat(buildStatus().healthy()).isFalse();
+        assertThat(buildStatus().problems()).contains(expectedProblem);
+    }
+}

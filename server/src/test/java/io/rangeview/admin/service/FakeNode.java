@@ -1,0 +1,158 @@
+package io.rangeview.admin.service;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.rangeview.admin.NodeDescription;
+import io.rangeview.cluster.ClusterIdentity;
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.CommandResult;
+import io.rangeview.cluster.Job;
+import io.rangeview.cluster.JobState;
+import io.rangeview.cluster.JobTotals;
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.MemberState;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.MetadataService;
+import io.rangeview.cluster.NodeInfo;
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.Role;
+import io.rangeview.node.NodeStatus;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnKind;
+import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.ViewDefinition;
+import io.rangeview.table.FaultInjector;
+import io.rangeview.transport.netty.TrafficFilter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+
+/** Node 1 of a healthy cluster with nodes 1 to 3, two ranges that node 1 leads, and the view {@code ks.by_driver}. */
+final class FakeNode implements AdministeredNode, MetadataService {
+    static final int VIEW_ID = 2;
+    static final ClusterIdentity IDENTITY = new ClusterIdentity(new UUID(1, 2), "test", 2, 1, 3);
+
+    final List<Member> members = new CopyOnWriteArrayList<>();
+    final List<Role> roles = new CopyOnWriteArrayList<>();
+    final List<MetadataCommand> commands = new CopyOnWriteArrayList<>();
+    final Map<Long, NodeStatus> statuses = new ConcurrentSkipListMap<>();
+    volatile List<Long> replicas = List.of(1L, 2L, 3L);
+    volatile boolean hasMetadataLeader = true;
+    volatile String refusal = "";
+    volatile TrafficFilter filter = TrafficFilter.NONE;
+
+    private final FaultInjector faultInjector = new FaultInjector();
+
+    FakeNode() {
+        for (long nodeId : replicas) {
+            addMember(nodeId, "127.0.0." + nodeId);
+            setStatus(nodeId, true, 1, List.of(0, 1));
+        }
+    }
+
+    void addMember(long nodeId, String address) {
+        NodeInfo info = new NodeInfo(nodeId, "rack" + nodeId, address, address, 7000, 9042, 7180);
+        members.add(new Member(info, (int) nodeId, MemberState.ACTIVE));
+    }
+
+    void setStatus(long nodeId, boolean isServing, long leaderId, List<Integer> readableRanges) {
+        List<NodeStatus.Replica> reportedReplicas =
+                List.of(new NodeStatus.Replica(0, true, 1, 5, 5), new NodeStatus.Replica(1, isServing, leaderId, 5, 5));
+        NodeStatus.View view = new NodeStatus.View(VIEW_ID, 2, readableRanges, 10 * nodeId, 2, readableRanges.size());
+        statuses.put(nodeId, new NodeStatus(nodeId, 1, reportedReplicas, List.of(view), Map.of(), 0));
+    }
+
+    @Override
+    public ClusterMetadata getMetadata() {
+        List<Column> key = List.of(new Column(1, "id", ScalarType.INT, ColumnKind.PARTITION_KEY, false));
+        ViewDefinition definition = new ViewDefinition(1, List.of(), "id IS NOT NULL", true, 8_000);
+        Schema schema = Schema.EMPTY
+                .withTable(new Table(1, "ks", "shipments", key, List.of(), List.of(), Map.of(), null))
+                .withTable(new Table(VIEW_ID, "ks", "by_driver", key, List.of(), List.of(), Map.of(), definition));
+        RangePlacement placement = new RangePlacement(1, 1, replicas, replicas, null);
+        List<Job> jobs = new ArrayList<>();
+        for (MetadataCommand command : commands) {
+            if (command instanceof MetadataCommand.StartJob(var specification)) {
+                jobs.add(new Job(
+                        jobs.size() + 1,
+                        specification,
+                        false,
+                        JobState.QUEUED,
+                        0,
+                        Map.of(),
+                        1,
+                        0,
+                        JobTotals.ZERO,
+                        null));
+            }
+        }
+        return new ClusterMetadata(
+                1, IDENTITY, members, List.of(placement, placement), schema, jobs, roles, List.of(), JobTotals.ZERO);
+    }
+
+    @Override
+    public void addListener(Executor executor, Consumer<ClusterMetadata> listener) {
+        executor.execute(() -> listener.accept(getMetadata()));
+    }
+
+    @Override
+    public CompletableFuture<CommandResult> submit(MetadataCommand command) {
+        if (!refusal.isEmpty()) {
+            return completedFuture(CommandResult.createRefusal(refusal));
+        }
+        commands.add(command);
+        return completedFuture(new CommandResult(true, "", getMetadata().jobs().size()));
+    }
+
+    @Override
+    public CompletableFuture<ClusterMetadata> readLatest() {
+        return hasMetadataLeader
+                ? completedFuture(getMetadata())
+                : CompletableFuture.failedFuture(new TimeoutException());
+    }
+
+    @Override
+    public NodeDescription describeNode() {
+        return new NodeDescription(1, IDENTITY.clusterId().toString(), "127.0.0.1", 1, true);
+    }
+
+    @Override
+    public MetadataService getMetadataService() {
+        return this;
+    }
+
+    @Override
+    public CompletableFuture<NodeStatus> getLocalStatus() {
+        return completedFuture(statuses.get(1L));
+    }
+
+    @Override
+    public CompletableFuture<Map<Long, NodeStatus>> collectStatuses() {
+        return completedFuture(statuses);
+    }
+
+    @Override
+    public FaultInjector getFaultInjector() {
+        return faultInjector;
+    }
+
+    @Override
+    public CompletableFuture<Void> setTrafficFilter(TrafficFilter newFilter) {
+        filter = newFilter;
+        return completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Void> flushStores() {
+        return completedFuture(null);
+    }
+}

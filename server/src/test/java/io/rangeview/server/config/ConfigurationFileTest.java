@@ -1,0 +1,105 @@
+package io.rangeview.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ConfigurationFileTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void defaultsToLoopbackWithoutFaultInjection() throws IOException {
+        NodeConfiguration configuration = readConfiguration("");
+        assertThat(configuration.address().isLoopbackAddress()).isTrue();
+        assertThat(configuration.requiresCredentials()).isFalse();
+        assertThat(configuration.isFaultInjectionEnabled()).isFalse();
+        assertThat(configuration.dataDirectory()).isEqualTo(directory.resolve("data"));
+        assertThat(configuration.nodeOptions().nodeDownTimeout()).isEqualTo(Duration.ofMinutes(5));
+    }
+
+    @Test
+    void requiresCredentialsBeyondLoopback() throws IOException {
+        assertThat(readConfiguration("address: 192.0.2.1").requiresCredentials())
+                .isTrue();
+    }
+
+    @Test
+    void readsWhatItWrote() {
+        Path file = directory.resolve("node1/node.yaml");
+        ConfigurationFile.writeSettings(
+                file,
+                Map.of(
+                        "cluster_directory", "../cluster",
+                        "internode_port", 7001,
+                        "seeds", List.of("127.0.0.2", "127.0.0.3:7100", "::1", "[::1]:7200"),
+                        "memory", "2GiB",
+                        "request_timeout", "500ms"));
+
+        NodeConfiguration configuration = ConfigurationFile.readConfiguration(file);
+
+        assertThat(configuration.clusterDirectory()).isEqualTo(directory.resolve("cluster"));
+        assertThat(configuration.memory().totalBytes()).isEqualTo(2L << 30);
+        assertThat(configuration.nodeOptions().requestTimeout()).isEqualTo(Duration.ofMillis(500));
+        assertThat(configuration.seeds())
+                .containsExactly(
+                        new InetSocketAddress("127.0.0.2", 7001),
+                        new InetSocketAddress("127.0.0.3", 7100),
+                        new InetSocketAddress("::1", 7001),
+                        new InetSocketAddress("::1", 7200));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            adress: 127.0.0.1                                | unknown key 'adress'
+            {rack: a, rack: b}                               | line 1: found duplicate key rack
+            address: 0.0.0.0                                 | address must name one network interface
+            {address: 192.0.2.1, require_credentials: false} | require_credentials cannot be false
+            cql_port: 70000                                  | cql_port must be an integer from 1 to 65535
+            cql_port: 7000                                   | must differ
+            memory: 1024                                     | memory must be a size
+            memory: 100m                                     | memory must be at least 384m
+            node_down_timeout: 300                           | node_down_timeout must be a duration
+            request_timeout: 0s                              | request_timeout must be positive
+            seeds: 127.0.0.1                                 | seeds must be a list
+            seeds: ['127.0.0.1:x']                           | the port of seed
+            rack:                                            | rack must be a single non-empty value
+            fault_injection: 1                               | fault_injection must be true or false
+            log_level: verbose                               | log_level must be one of
+            data_directory: .                                | must be outside data_directory
+            - rack                                           | expected lines of the form
+            """)
+    void namesTheCauseOfAnInvalidFileInOneLine(String content, String expectedMessage) {
+        assertThatThrownBy(() -> readConfiguration(content))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContainingAll("node.yaml", expectedMessage)
+                .hasMessageNotContaining("\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"384m", "1g", "64g"})
+    void leavesRoomForTheJvmInEveryMemoryBudget(String size) {
+        MemoryBudget budget = MemoryBudget.parseSize(size);
+        assertThat(List.of(budget.getHeapBytes(), budget.getDirectBytes(), budget.getStoreBytes()))
+                .allMatch(byteCount -> byteCount >= 32 << 20);
+        assertThat(budget.getHeapBytes() + budget.getDirectBytes() + budget.getStoreBytes())
+                .isLessThan(budget.totalBytes() - (128 << 20));
+        assertThat(budget.getJvmOptions()).contains("-Xmx" + (budget.getHeapBytes() >> 20) + "m");
+    }
+
+    private NodeConfiguration readConfiguration(String content) throws IOException {
+        return ConfigurationFile.readConfiguration(Files.writeString(directory.resolve("node.yaml"), content));
+    }
+}

@@ -1,0 +1,109 @@
+package io.rangeview.server.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangeview.server.config.ConfigurationException;
+import io.rangeview.storage.CorruptionException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DataDirectoryTest {
+    private static final UUID CLUSTER_ID = new UUID(1, 2);
+
+    @TempDir
+    Path path;
+
+    private DataDirectory directory;
+    private NodeIdentity founder;
+
+    @BeforeEach
+    void createStartedFounder() throws IOException {
+        directory = DataDirectory.lockDirectory(path);
+        founder = directory.createIdentity(CLUSTER_ID, true);
+        for (String name : List.of("log", "base", "view")) {
+            Files.createDirectory(path.resolve(name));
+        }
+        Files.writeString(directory.getMetadataFile(), "metadata");
+        directory.markStarted(founder);
+    }
+
+    @AfterEach
+    void unlockDirectory() {
+        directory.close();
+    }
+
+    @Test
+    void keepsItsIdentityAndAdmitsOneUserAtATime() {
+        assertThatThrownBy(() -> DataDirectory.lockDirectory(path)).hasMessageContaining("in use");
+        directory.close();
+        directory = DataDirectory.lockDirectory(path);
+        assertThat(directory.loadIdentity(CLUSTER_ID))
+                .isEqualTo(new NodeIdentity(CLUSTER_ID, founder.nodeId(), true, true));
+    }
+
+    @Test
+    void refusesAnotherClusterWithoutDistrustingTheData() {
+        assertThatThrownBy(() -> directory.loadIdentity(new UUID(3, 4)))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining("belongs to cluster " + CLUSTER_ID);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"identity", "log", "base", "view"})
+    void distrustsADirectoryWithAMissingEntry(String name) throws IOException {
+        Files.delete(path.resolve(name));
+        assertThatThrownBy(() -> directory.loadIdentity(CLUSTER_ID)).isInstanceOf(CorruptionException.class);
+    }
+
+    @Test
+    void distrustsAnIdentityFileWithAnyByteChanged() throws IOException {
+        byte[] original = Files.readAllBytes(path.resolve("identity"));
+        for (int index = 0; index < original.length; index++) {
+            byte[] damaged = original.clone();
+            damaged[index] ^= 1;
+            Files.write(path.resolve("identity"), damaged);
+            assertThatThrownBy(() -> directory.loadIdentity(CLUSTER_ID)).isInstanceOf(CorruptionException.class);
+        }
+    }
+
+    @Test
+    void keepsSetAsideDataAndContinuesAsANewNodeThatIsNoFounder() throws IOException {
+        Files.writeString(path.resolve("notes.txt"), "not the node's file");
+
+        Path firstTarget = directory.setDataAside("first reason");
+        NodeIdentity successor = directory.loadIdentity(CLUSTER_ID);
+        Path secondTarget = directory.setDataAside("second reason");
+
+        assertThat(successor.nodeId()).isNotEqualTo(founder.nodeId());
+        assertThat(successor.isFounder()).isFalse();
+        assertThat(firstTarget.resolve("metadata")).hasContent("metadata");
+        assertThat(firstTarget.resolve("untrusted")).hasContent("first reason");
+        assertThat(secondTarget.resolve("untrusted")).hasContent("second reason");
+        assertThat(path.resolve("notes.txt")).exists();
+    }
+
+    @Test
+    void completesAMoveThatACrashInterrupted() throws IOException {
+        directory.markUntrusted("old disk");
+        assertThatThrownBy(() -> directory.loadIdentity(CLUSTER_ID)).hasMessage("old disk");
+        Path partialTarget = Files.createDirectory(path.resolve("set-aside-1"));
+        Files.move(path.resolve("identity"), partialTarget.resolve("identity"));
+        assertThatThrownBy(() -> directory.loadIdentity(CLUSTER_ID)).hasMessage("old disk");
+
+        assertThat(directory.setDataAside("old disk")).isEqualTo(partialTarget);
+
+        assertThat(partialTarget.toFile().list())
+                .containsExactlyInAnyOrder("identity", "metadata", "log", "base", "view", "untrusted");
+        assertThat(directory.isEmpty()).isTrue();
+    }
+}
