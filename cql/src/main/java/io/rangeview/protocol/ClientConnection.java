@@ -1,0 +1,205 @@
+package io.rangeview.protocol;
+
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
+import com.datastax.oss.protocol.internal.response.Event;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.rangeview.codec.DecodingException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One client's socket: admits frames within the {@link CqlLimits}, and closes it on a timeout. */
+final class ClientConnection extends ChannelInboundHandlerAdapter implements FrameSplitter.Listener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
+    private static final int MAX_HANDSHAKE_FRAME_BYTES = 16 * 1024;
+
+    private final ServerContext server;
+    private final CqlLimits limits;
+    private final Channel channel;
+    private final boolean isOverConnectionLimit;
+    private final InFlightUsage usage;
+    private final ResponseQueue queue;
+    private final ResponseWriter responses;
+    private final ClientSession session;
+    private final FrameSplitter splitter;
+    private final List<Future<?>> timers = new ArrayList<>();
+    private long previousIncompleteFrameNumber;
+    private long previousUnsentSliceNumber;
+
+    /** @param isOverConnectionLimit whether to refuse the first request and close */
+    ClientConnection(ServerContext server, Channel channel, boolean isOverConnectionLimit) {
+        this.server = server;
+        this.limits = server.options().limits();
+        this.channel = channel;
+        this.isOverConnectionLimit = isOverConnectionLimit;
+        this.usage = server.nodeUsage().createForConnection(limits);
+        this.queue = new ResponseQueue(channel, usage);
+        this.responses = new ResponseWriter(server, queue, usage);
+        this.session = new ClientSession(server, channel.eventLoop(), responses, usage);
+        this.splitter = new FrameSplitter(channel.alloc(), this);
+    }
+
+    /** Sends the events that the client registered for, or closes if its role is dropped. Thread-safe. */
+    void handleClusterChange(List<Event> events) {
+        channel.eventLoop().execute(() -> {
+            if (session.isRoleDropped()) {
+                closeChannel("its role was dropped");
+                return;
+            }
+            for (Event event : events) {
+                if (session.isRegisteredFor(event.type)) {
+                    responses.writeMessage(FrameHeader.EVENT_STREAM_ID, event);
+                }
+            }
+        });
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        server.connections().addConnection(this);
+        long handshakeNanos = limits.handshakeTimeout().toNanos();
+        long stallNanos = limits.stallTimeout().toNanos();
+        timers.add(context.executor().schedule(this::closeUnlessReady, handshakeNanos, TimeUnit.NANOSECONDS));
+        timers.add(context.executor()
+                .scheduleWithFixedDelay(this::closeIfStalled, stallNanos, stallNanos, TimeUnit.NANOSECONDS));
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        server.connections().removeConnection(this);
+        timers.forEach(timer -> timer.cancel(false));
+        stopReading();
+        queue.handleChannelChange();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf input = (ByteBuf) message;
+        try {
+            splitter.handleInput(input);
+        } finally {
+            input.release();
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        queue.handleChannelChange();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+            LOGGER.error("The CQL connection from {} failed with an internal error", channel.remoteAddress(), cause);
+        }
+        closeChannel(cause.getClass().getName());
+    }
+
+    @Override
+    public boolean admitFrame(FrameHeader header) {
+        Message fatalError = findFatalError(header);
+        if (fatalError != null) {
+            stopReading();
+            responses.writeMessageAndClose(header.streamId(), fatalError);
+            return false;
+        }
+        Message refusal = tryAddRequest(header.bodyLength());
+        if (refusal != null) {
+            responses.writeMessage(header.streamId(), refusal);
+        }
+        return refusal == null;
+    }
+
+    @Override
+    public void handleFrame(FrameHeader header, ByteBuf body) {
+        Message request;
+        try {
+            request = server.decoder().decode(header, body);
+        } catch (DecodingException exception) {
+            usage.removeRequest(header.bodyLength());
+            String cause = "malformed request: " + exception.getMessage();
+            responses.writeMessage(header.streamId(), ErrorResponses.createProtocolError(cause));
+            return;
+        }
+        session.handleRequest(header, request);
+    }
+
+    /** Returns the error after which the connection cannot continue, if there is one. */
+    private @Nullable Message findFatalError(FrameHeader header) {
+        if (header.version() != FrameHeader.SUPPORTED_VERSION) {
+            return ErrorResponses.createUnsupportedVersion(header.version());
+        }
+        if (header.bodyLength() < 0 || header.streamId() < 0) {
+            return ErrorResponses.createProtocolError("body length and stream id must not be negative, got "
+                    + header.bodyLength() + " and " + header.streamId());
+        }
+        if (isOverConnectionLimit) {
+            return ErrorResponses.createOverloaded(
+                    "the node has reached its limit of " + limits.maxConnections() + " connections");
+        }
+        if (!session.isReady() && header.bodyLength() > MAX_HANDSHAKE_FRAME_BYTES) {
+            return ErrorResponses.createProtocolError(
+                    describeOversizedFrame(header.bodyLength(), MAX_HANDSHAKE_FRAME_BYTES) + " during the handshake");
+        }
+        return null;
+    }
+
+    /** Counts the request and returns null, or returns its refusal. */
+    private @Nullable Message tryAddRequest(int bodyLength) {
+        if (bodyLength > limits.maxFrameBytes()) {
+            return ErrorResponses.createError(
+                    ErrorCode.INVALID, describeOversizedFrame(bodyLength, limits.maxFrameBytes()));
+        }
+        if (server.connections().isShuttingDown()) {
+            return ErrorResponses.createShuttingDown();
+        }
+        String reachedLimit = usage.tryAddRequest(bodyLength);
+        return reachedLimit == null ? null : ErrorResponses.createOverloaded(reachedLimit);
+    }
+
+    private static String describeOversizedFrame(int bodyLength, int limit) {
+        return "the request has " + bodyLength + " bytes, above the limit of " + limit;
+    }
+
+    private void stopReading() {
+        FrameHeader undeliveredFrame = splitter.close();
+        if (undeliveredFrame != null) {
+            usage.removeRequest(undeliveredFrame.bodyLength());
+        }
+    }
+
+    private void closeUnlessReady() {
+        if (!session.isReady()) {
+            closeChannel("its handshake timed out");
+        }
+    }
+
+    private void closeIfStalled() {
+        long unsentSliceNumber = queue.getUnsentSliceNumber();
+        // A frame is not late while this node is the one that has stopped reading.
+        long incompleteFrameNumber = channel.config().isAutoRead() ? splitter.getIncompleteFrameNumber() : 0;
+        if (unsentSliceNumber != 0 && unsentSliceNumber == previousUnsentSliceNumber) {
+            closeChannel("it does not read its responses");
+        } else if (incompleteFrameNumber != 0 && incompleteFrameNumber == previousIncompleteFrameNumber) {
+            closeChannel("it left a frame unfinished");
+        }
+        previousUnsentSliceNumber = unsentSliceNumber;
+        previousIncompleteFrameNumber = incompleteFrameNumber;
+    }
+
+    private void closeChannel(String cause) {
+        LOGGER.debug("Closing the CQL connection from {}: {}", channel.remoteAddress(), cause);
+        stopReading();
+        channel.close();
+    }
+}

@@ -1,0 +1,217 @@
+package io.rangeview.protocol;
+
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
+import com.datastax.oss.protocol.internal.ProtocolConstants.EventType;
+import com.datastax.oss.protocol.internal.request.AuthResponse;
+import com.datastax.oss.protocol.internal.request.Options;
+import com.datastax.oss.protocol.internal.request.Register;
+import com.datastax.oss.protocol.internal.request.Startup;
+import com.datastax.oss.protocol.internal.response.AuthSuccess;
+import com.datastax.oss.protocol.internal.response.Authenticate;
+import com.datastax.oss.protocol.internal.response.Ready;
+import com.datastax.oss.protocol.internal.response.Supported;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.netty.util.concurrent.EventExecutor;
+import io.rangeview.query.api.ClientState;
+import io.rangeview.query.api.PreparedStatement;
+import io.rangeview.query.api.QueryResult;
+import io.rangeview.query.system.SystemTables;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers one connection's requests. Confined to the connection's event loop.
+ *
+ * <pre>
+ * NEW            -> READY           STARTUP, if no login is required
+ * NEW            -> AWAITING_LOGIN  STARTUP
+ * AWAITING_LOGIN -> CHECKING_LOGIN  AUTH_RESPONSE
+ * CHECKING_LOGIN -> READY           the password is correct; otherwise the connection is closed
+ * </pre>
+ *
+ * <p>OPTIONS is valid in every state, and all other requests only in READY.
+ */
+final class ClientSession {
+    private static final List<String> EVENT_TYPES =
+            List.of(EventType.SCHEMA_CHANGE, EventType.STATUS_CHANGE, EventType.TOPOLOGY_CHANGE);
+
+    private enum State {
+        NEW("STARTUP"),
+        AWAITING_LOGIN("AUTH_RESPONSE"),
+        CHECKING_LOGIN("no request during the login"),
+        READY("QUERY, PREPARE, EXECUTE, BATCH or REGISTER");
+
+        private final String expectedRequests;
+
+        State(String expectedRequests) {
+            this.expectedRequests = expectedRequests;
+        }
+    }
+
+    private final ServerContext server;
+    private final EventExecutor loop;
+    private final ResponseWriter responses;
+    private final InFlightUsage usage;
+    private final Set<String> registeredEventTypes = new HashSet<>();
+    private State state = State.NEW;
+    private ClientState client =
+            new ClientState(null, toWriterId(ThreadLocalRandom.current().nextLong()), null);
+
+    ClientSession(ServerContext server, EventExecutor loop, ResponseWriter responses, InFlightUsage usage) {
+        this.server = server;
+        this.loop = loop;
+        this.responses = responses;
+        this.usage = usage;
+    }
+
+    boolean isReady() {
+        return state == State.READY;
+    }
+
+    boolean isRegisteredFor(String eventType) {
+        return registeredEventTypes.contains(eventType);
+    }
+
+    /** Returns whether the role that logged in no longer exists. */
+    boolean isRoleDropped() {
+        String roleName = client.roleName();
+        return roleName != null
+                && !client.isSuperuser()
+                && server.database().getMetadata().findRole(roleName) == null;
+    }
+
+    /** Answers {@code request}, now or later, and then removes it from the connection's usage. */
+    void handleRequest(FrameHeader header, Message request) {
+        int streamId = header.streamId();
+        switch (request) {
+            case Options _ -> responses.writeMessage(streamId, createSupported());
+            case Startup startup when state == State.NEW -> responses.writeMessage(streamId, startUp(startup.options));
+            case AuthResponse login when state == State.AWAITING_LOGIN -> startLogin(streamId, login);
+            case Startup _, AuthResponse _ -> refuseUnexpectedRequest(header);
+            case Register register
+            when isReady() -> responses.writeMessage(streamId, registerForEvents(register.eventTypes));
+            case Message _
+            when isReady() -> {
+                executeStatement(header, request);
+                return;
+            }
+            default -> refuseUnexpectedRequest(header);
+        }
+        usage.removeRequest(header.bodyLength());
+    }
+
+    private void executeStatement(FrameHeader header, Message request) {
+        server.statements().dispatchRequest(request, client).whenComplete((result, failure) -> {
+            if (loop.inEventLoop()) {
+                finishStatement(header, request, result, failure);
+            } else {
+                loop.execute(() -> finishStatement(header, request, result, failure));
+            }
+        });
+    }
+
+    private void finishStatement(
+            FrameHeader header, Message request, @Nullable Object result, @Nullable Throwable failure) {
+        int streamId = header.streamId();
+        try {
+            if (failure != null) {
+                responses.writeMessage(streamId, server.statements().describeFailure(request, failure));
+            } else if (result instanceof PreparedStatement statement) {
+                responses.writePrepared(streamId, request, statement);
+            } else {
+                if (result instanceof QueryResult.SetKeyspace use) {
+                    client = client.withKeyspace(use.keyspace());
+                }
+                responses.writeResult(streamId, request, (QueryResult) Objects.requireNonNull(result));
+            }
+        } catch (RuntimeException exception) {
+            responses.writeMessage(streamId, server.statements().describeFailure(request, exception));
+        } finally {
+            usage.removeRequest(header.bodyLength());
+        }
+    }
+
+    private static Message createSupported() {
+        return new Supported(Map.of(
+                Startup.CQL_VERSION_KEY,
+                List.of(SystemTables.CQL_VERSION),
+                Startup.COMPRESSION_KEY,
+                List.of(),
+                "PROTOCOL_VERSIONS",
+                List.of("4/v4")));
+    }
+
+    private Message startUp(Map<String, String> options) {
+        String compression = options.getOrDefault(Startup.COMPRESSION_KEY, "");
+        if (!compression.isEmpty()) {
+            return ErrorResponses.createProtocolError("compression is not supported, got " + compression);
+        }
+        String clientId = options.get("CLIENT_ID");
+        if (clientId != null) {
+            client = new ClientState(null, toWriterId(Hashing.komihash5_0().hashCharsToLong(clientId)), null);
+        }
+        state = server.options().isLoginRequired() ? State.AWAITING_LOGIN : State.READY;
+        return isReady() ? new Ready() : new Authenticate(Authenticator.CLASS_NAME);
+    }
+
+    private void startLogin(int streamId, AuthResponse login) {
+        state = State.CHECKING_LOGIN;
+        Credentials credentials = Credentials.parseSaslPlain(login.token);
+        if (credentials == null) {
+            refuseLogin(streamId, "the token must be SASL PLAIN");
+            return;
+        }
+        CompletableFuture<Authenticator.Outcome> check = server.authenticator().checkCredentials(credentials);
+        check.exceptionally(_ -> Authenticator.Outcome.REFUSED)
+                .thenAcceptAsync(outcome -> finishLogin(streamId, credentials.name(), outcome), loop);
+    }
+
+    private void finishLogin(int streamId, String name, Authenticator.Outcome outcome) {
+        if (outcome == Authenticator.Outcome.ROLE) {
+            client = client.withRoleName(name);
+        } else if (outcome == Authenticator.Outcome.SUPERUSER) {
+            client = client.withSuperuser(name);
+        }
+        if (outcome == Authenticator.Outcome.OVERLOADED) {
+            String cause = "the node has reached its limit of " + Authenticator.MAX_QUEUED_LOGINS + " queued logins";
+            responses.writeMessageAndClose(streamId, ErrorResponses.createOverloaded(cause));
+        } else if (outcome == Authenticator.Outcome.REFUSED || isRoleDropped()) {
+            refuseLogin(streamId, "the user name or the password is incorrect");
+        } else {
+            state = State.READY;
+            responses.writeMessage(streamId, new AuthSuccess(null));
+        }
+    }
+
+    private void refuseLogin(int streamId, String cause) {
+        responses.writeMessageAndClose(streamId, ErrorResponses.createError(ErrorCode.AUTH_ERROR, cause));
+    }
+
+    private Message registerForEvents(List<String> eventTypes) {
+        for (String eventType : eventTypes) {
+            if (!EVENT_TYPES.contains(eventType)) {
+                return ErrorResponses.createProtocolError(
+                        "event type must be in " + EVENT_TYPES + ", got " + eventType);
+            }
+        }
+        registeredEventTypes.addAll(eventTypes);
+        return new Ready();
+    }
+
+    private void refuseUnexpectedRequest(FrameHeader header) {
+        String cause = "expected " + state.expectedRequests + ", got opcode " + header.opcode();
+        responses.writeMessage(header.streamId(), ErrorResponses.createProtocolError(cause));
+    }
+
+    /** Writer id 0 means no writer. */
+    private static long toWriterId(long hash) {
+        return hash == 0 ? 1 : hash;
+    }
+}

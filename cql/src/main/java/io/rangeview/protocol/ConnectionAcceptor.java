@@ -1,0 +1,70 @@
+package io.rangeview.protocol;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.handler.ssl.SslContext;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Assigns accepted sockets to the shards' event loops in turn, up to the connection limit. */
+final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionAcceptor.class);
+
+    /** This many connections above the limit are told why they are refused. Further ones are closed at once. */
+    private static final int MAX_REFUSED_CONNECTIONS = 64;
+
+    private final ServerContext server;
+    private final List<EventLoop> loops;
+    private final ChannelGroup clientChannels;
+    private int nextLoopIndex;
+
+    ConnectionAcceptor(ServerContext server, List<EventLoop> loops, ChannelGroup clientChannels) {
+        this.server = server;
+        this.loops = loops;
+        this.clientChannels = clientChannels;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        Channel channel = (Channel) message;
+        int excessCount = clientChannels.size() + 1 - server.options().limits().maxConnections();
+        if (excessCount > MAX_REFUSED_CONNECTIONS) {
+            channel.unsafe().closeForcibly();
+            return;
+        }
+        channel.pipeline().addLast(new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel registeredChannel) {
+                addHandlers(registeredChannel, excessCount > 0);
+            }
+        });
+        nextLoopIndex = (nextLoopIndex + 1) % loops.size();
+        loops.get(nextLoopIndex).register(channel);
+        clientChannels.add(channel);
+    }
+
+    /** Pauses accepting, because the usual cause, a lack of file descriptors, would otherwise spin the loop. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOGGER.warn("Could not accept a CQL connection: {}", cause.toString());
+        context.channel().config().setAutoRead(false);
+        context.executor().schedule(() -> context.channel().config().setAutoRead(true), 1, TimeUnit.SECONDS);
+    }
+
+    private void addHandlers(Channel channel, boolean isOverConnectionLimit) {
+        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        SslContext sslContext = server.options().sslContext();
+        if (sslContext != null) {
+            channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+        }
+        channel.pipeline().addLast(new ClientConnection(server, channel, isOverConnectionLimit));
+    }
+}

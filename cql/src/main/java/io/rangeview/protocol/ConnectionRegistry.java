@@ -1,0 +1,36 @@
+package io.rangeview.protocol;
+
+import com.datastax.oss.protocol.internal.response.Event;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The open connections of one server. Thread-safe. */
+final class ConnectionRegistry {
+    private final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
+    private volatile boolean isShuttingDown;
+
+    void addConnection(ClientConnection connection) {
+        connections.add(connection);
+    }
+
+    void removeConnection(ClientConnection connection) {
+        connections.remove(connection);
+    }
+
+    /** Passes {@code events} to every connection, and makes each check that its role still exists. */
+    void publishClusterChange(List<Event> events) {
+        for (ClientConnection connection : connections) {
+            connection.handleClusterChange(events);
+        }
+    }
+
+    /** Makes every connection refuse further requests. */
+    void startShutdown() {
+        isShuttingDown = true;
+    }
+
+    boolean isShuttingDown() {
+        return isShuttingDown;
+    }
+}

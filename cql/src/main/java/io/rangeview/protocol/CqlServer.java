@@ -1,0 +1,148 @@
+package io.rangeview.protocol;
+
+import com.datastax.oss.protocol.internal.response.Event;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.coordinator.Database;
+import io.rangeview.query.QueryProcessor;
+import io.rangeview.query.system.SystemTables;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves a {@link Database} to Cassandra drivers over native protocol version 4.
+ *
+ * <p>Connections run on the node's shard loops, so a request for a range of the same shard changes no thread. A frame
+ * passes through {@link FrameSplitter}, {@link ClientConnection} (limits), {@link ClientSession} (handshake) and {@link
+ * StatementDispatcher}; its response through {@link ResponseWriter} and {@link ResponseQueue}.
+ */
+public final class CqlServer implements AutoCloseable {
+    private static final long STATUS_POLL_INTERVAL_MILLIS = 500;
+    private static final long DRAIN_TIMEOUT_MILLIS = 2000;
+    private static final long DRAIN_POLL_INTERVAL_MILLIS = 10;
+
+    private final ServerContext context;
+    private final List<EventLoop> shardLoops;
+    private final ChannelFactory<? extends ServerChannel> channelFactory;
+    private final ChannelGroup clientChannels;
+    private @Nullable ServerChannel serverChannel;
+    private @Nullable Future<?> statusTimer;
+    /** Confined to the first loop. */
+    private @Nullable ClusterMetadata publishedMetadata;
+
+    /** @param channelFactory creates a server channel of the transport that {@code shardLoops} use */
+    public CqlServer(
+            Database database,
+            List<? extends EventLoop> shardLoops,
+            ChannelFactory<? extends ServerChannel> channelFactory,
+            CqlServerOptions options) {
+        QueryProcessor processor = new QueryProcessor(
+                database, SystemTables.createTables(database, options.bindAddress()), options.isLoginRequired());
+        this.context = new ServerContext(
+                options,
+                database,
+                new StatementDispatcher(processor),
+                new Authenticator(database, options.superuser()),
+                new ConnectionRegistry(),
+                InFlightUsage.createForNode(options.limits()),
+                new RequestDecoder(),
+                new ResponseEncoder());
+        this.shardLoops = List.copyOf(shardLoops);
+        this.channelFactory = channelFactory;
+        this.clientChannels = new DefaultChannelGroup(shardLoops.getFirst(), true);
+    }
+
+    /** Opens the port and returns its address. It blocks, so do not call it on a shard loop. */
+    public synchronized InetSocketAddress start() throws IOException {
+        EventLoop firstLoop = shardLoops.getFirst();
+        ServerChannel channel = channelFactory.newChannel();
+        channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
+        channel.pipeline().addLast(new ConnectionAcceptor(context, shardLoops, clientChannels));
+        firstLoop.register(channel).syncUninterruptibly();
+        context.database().addMetadataListener(firstLoop, this::publishMetadata);
+
+        InetSocketAddress address = context.options().bindAddress();
+        ChannelFuture binding = channel.bind(address).awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            channel.close();
+            throw new IOException(
+                    "cannot listen for CQL on " + address.getHostString() + ":" + address.getPort() + ": "
+                            + binding.cause().getMessage(),
+                    binding.cause());
+        }
+        serverChannel = channel;
+        NodeStatusMonitor monitor = new NodeStatusMonitor(context.database());
+        statusTimer = firstLoop.scheduleWithFixedDelay(
+                () -> publishEvents(monitor.pollEvents()), 0, STATUS_POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        return (InetSocketAddress) channel.localAddress();
+    }
+
+    public int getConnectionCount() {
+        return clientChannels.size();
+    }
+
+    public int getInFlightRequestCount() {
+        return context.nodeUsage().getRequestCount();
+    }
+
+    /** Returns the bytes of the requests in flight and of the unsent responses. */
+    public long getInFlightBytes() {
+        return context.nodeUsage().getRequestBytes() + context.nodeUsage().getResponseBytes();
+    }
+
+    /**
+     * Refuses new requests, waits up to two seconds for those in flight, and closes all connections. It blocks, so do not
+     * call it on a shard loop.
+     */
+    @Override
+    public synchronized void close() {
+        context.connections().startShutdown();
+        if (statusTimer != null) {
+            statusTimer.cancel(false);
+        }
+        if (serverChannel != null) {
+            serverChannel.close().awaitUninterruptibly(DRAIN_TIMEOUT_MILLIS);
+        }
+        waitUntilDrained();
+        clientChannels.close().awaitUninterruptibly(DRAIN_TIMEOUT_MILLIS);
+        context.authenticator().close();
+    }
+
+    private void waitUntilDrained() {
+        for (long elapsed = 0; elapsed < DRAIN_TIMEOUT_MILLIS; elapsed += DRAIN_POLL_INTERVAL_MILLIS) {
+            if (getInFlightRequestCount() == 0 && getInFlightBytes() == 0) {
+                return;
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(DRAIN_POLL_INTERVAL_MILLIS));
+        }
+    }
+
+    private void publishMetadata(ClusterMetadata metadata) {
+        ClusterMetadata previous = publishedMetadata;
+        publishedMetadata = metadata;
+        if (previous == null) {
+            return;
+        }
+        List<Event> events = MetadataEvents.computeEvents(previous, metadata);
+        if (!events.isEmpty() || !previous.roles().equals(metadata.roles())) {
+            context.connections().publishClusterChange(events);
+        }
+    }
+
+    private void publishEvents(List<Event> events) {
+        if (!events.isEmpty()) {
+            context.connections().publishClusterChange(events);
+        }
+    }
+}

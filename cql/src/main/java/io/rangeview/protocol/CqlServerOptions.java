@@ -1,0 +1,43 @@
+package io.rangeview.protocol;
+
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configuration of a {@link CqlServer}.
+ *
+ * @param bindAddress port 0 selects a free port
+ * @param sslContext if not null, every connection must use TLS
+ * @param isLoginRequired whether clients must log in as the superuser or as a role
+ * @param superuser a login that may do everything and is not stored in the metadata; it hides a role of the same name
+ */
+public record CqlServerOptions(
+        InetSocketAddress bindAddress,
+        @Nullable SslContext sslContext,
+        boolean isLoginRequired,
+        @Nullable Credentials superuser,
+        CqlLimits limits) {
+
+    /** Returns options without TLS or login, with the default limits for this JVM's heap. */
+    public static CqlServerOptions createDefault(InetSocketAddress bindAddress) {
+        CqlLimits limits = CqlLimits.createForHeap(Runtime.getRuntime().maxMemory());
+        return new CqlServerOptions(bindAddress, null, false, null, limits);
+    }
+
+    public CqlServerOptions withSslContext(@Nullable SslContext newSslContext) {
+        return new CqlServerOptions(bindAddress, newSslContext, isLoginRequired, superuser, limits);
+    }
+
+    public CqlServerOptions withLoginRequired(boolean isRequired) {
+        return new CqlServerOptions(bindAddress, sslContext, isRequired, superuser, limits);
+    }
+
+    public CqlServerOptions withSuperuser(String name, String password) {
+        return new CqlServerOptions(bindAddress, sslContext, isLoginRequired, new Credentials(name, password), limits);
+    }
+
+    public CqlServerOptions withLimits(CqlLimits newLimits) {
+        return new CqlServerOptions(bindAddress, sslContext, isLoginRequired, superuser, newLimits);
+    }
+}

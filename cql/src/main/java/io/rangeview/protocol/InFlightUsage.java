@@ -1,0 +1,89 @@
+package io.rangeview.protocol;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Counts what a connection or a node has in flight. A connection's counts are added to its node's. Thread-safe. */
+final class InFlightUsage {
+    private final String scopeName;
+    private final CqlLimits.InFlight limits;
+    private final @Nullable InFlightUsage parent;
+    private final AtomicInteger requestCount = new AtomicInteger();
+    private final AtomicLong requestBytes = new AtomicLong();
+    private final AtomicLong responseBytes = new AtomicLong();
+
+    private InFlightUsage(String scopeName, CqlLimits.InFlight limits, @Nullable InFlightUsage parent) {
+        this.scopeName = scopeName;
+        this.limits = limits;
+        this.parent = parent;
+    }
+
+    static InFlightUsage createForNode(CqlLimits limits) {
+        return new InFlightUsage("node", limits.perNode(), null);
+    }
+
+    InFlightUsage createForConnection(CqlLimits allLimits) {
+        return new InFlightUsage("connection", allLimits.perConnection(), this);
+    }
+
+    /** Counts a request and returns null, or returns the limit that it would exceed. */
+    @Nullable
+    String tryAddRequest(int byteCount) {
+        int newCount = requestCount.incrementAndGet();
+        long newBytes = requestBytes.addAndGet(byteCount);
+        String refusal;
+        if (newCount > limits.maxRequests()) {
+            refusal = describeLimit(limits.maxRequests(), "requests in flight");
+        } else if (newBytes > limits.maxRequestBytes()) {
+            refusal = describeLimit(limits.maxRequestBytes(), "request bytes in flight");
+        } else {
+            refusal = parent == null ? null : parent.tryAddRequest(byteCount);
+        }
+        if (refusal != null) {
+            requestCount.decrementAndGet();
+            requestBytes.addAndGet(-byteCount);
+        }
+        return refusal;
+    }
+
+    void removeRequest(int byteCount) {
+        requestCount.decrementAndGet();
+        requestBytes.addAndGet(-byteCount);
+        if (parent != null) {
+            parent.removeRequest(byteCount);
+        }
+    }
+
+    /** Returns the limit that the unsent responses have reached, or null. */
+    @Nullable
+    String findReachedResponseLimit() {
+        if (responseBytes.get() >= limits.maxResponseBytes()) {
+            return describeLimit(limits.maxResponseBytes(), "unsent response bytes");
+        }
+        return parent == null ? null : parent.findReachedResponseLimit();
+    }
+
+    void addResponseBytes(long byteCount) {
+        responseBytes.addAndGet(byteCount);
+        if (parent != null) {
+            parent.addResponseBytes(byteCount);
+        }
+    }
+
+    int getRequestCount() {
+        return requestCount.get();
+    }
+
+    long getRequestBytes() {
+        return requestBytes.get();
+    }
+
+    long getResponseBytes() {
+        return responseBytes.get();
+    }
+
+    private String describeLimit(long limit, String unit) {
+        return "the " + scopeName + " has reached its limit of " + limit + " " + unit;
+    }
+}

@@ -1,0 +1,63 @@
+package io.rangeview.protocol;
+
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants.FrameFlag;
+import com.datastax.oss.protocol.internal.request.AuthResponse;
+import com.datastax.oss.protocol.internal.request.Batch;
+import com.datastax.oss.protocol.internal.request.Execute;
+import com.datastax.oss.protocol.internal.request.Options;
+import com.datastax.oss.protocol.internal.request.Prepare;
+import com.datastax.oss.protocol.internal.request.Query;
+import com.datastax.oss.protocol.internal.request.Register;
+import com.datastax.oss.protocol.internal.request.Startup;
+import io.netty.buffer.ByteBuf;
+import io.rangeview.codec.DecodingException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the bodies of request frames. Thread-safe. */
+final class RequestDecoder {
+    private static final int OPCODE_COUNT = 256;
+
+    private final ByteBufCodec primitives = new ByteBufCodec();
+    private final Message.@Nullable Codec[] codecsByOpcode = new Message.Codec[OPCODE_COUNT];
+
+    RequestDecoder() {
+        int version = FrameHeader.SUPPORTED_VERSION;
+        List<Message.Codec> codecs = List.of(
+                new Options.Codec(version),
+                new Startup.Codec(version),
+                new AuthResponse.Codec(version),
+                new Register.Codec(version),
+                new Query.Codec(version),
+                new Prepare.Codec(version),
+                new Execute.Codec(version),
+                new Batch.Codec(version));
+        for (Message.Codec codec : codecs) {
+            codecsByOpcode[codec.opcode] = codec;
+        }
+    }
+
+    /**
+     * Returns the request in {@code body}. A custom payload and the tracing flag are ignored.
+     *
+     * @throws DecodingException if the frame is malformed
+     */
+    Message decode(FrameHeader header, ByteBuf body) {
+        Message.Codec codec = codecsByOpcode[header.opcode()];
+        if (codec == null) {
+            throw new DecodingException("opcode " + header.opcode() + " is not a request");
+        }
+        if ((header.flags() & FrameFlag.COMPRESSED) != 0) {
+            throw new DecodingException("the frame is compressed, but no compression was negotiated");
+        }
+        try {
+            if ((header.flags() & FrameFlag.CUSTOM_PAYLOAD) != 0) {
+                primitives.readBytesMap(body);
+            }
+            return codec.decode(body, primitives);
+        } catch (IllegalArgumentException exception) { // How the library reports a duplicate map key.
+            throw new DecodingException(String.valueOf(exception.getMessage()), exception);
+        }
+    }
+}

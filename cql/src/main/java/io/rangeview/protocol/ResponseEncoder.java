@@ -1,0 +1,86 @@
+package io.rangeview.protocol;
+
+import com.datastax.oss.protocol.internal.Compressor;
+import com.datastax.oss.protocol.internal.Frame;
+import com.datastax.oss.protocol.internal.FrameCodec;
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants.FrameFlag;
+import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
+import com.datastax.oss.protocol.internal.ProtocolConstants.ResultKind;
+import com.datastax.oss.protocol.internal.ProtocolConstants.RowsFlag;
+import com.datastax.oss.protocol.internal.ProtocolV4ServerCodecs;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.rangeview.query.api.QueryResult;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Encodes response frames. VOID and ROWS, the hot path, go straight into the connection's buffer; the rest use the
+ * library's codecs. Thread-safe.
+ *
+ * <p>ROWS always has its column metadata, even if the request says to skip it. A table that is created again keeps its
+ * prepared ids, and version 4 cannot tell a client that the columns it remembers are obsolete.
+ */
+final class ResponseEncoder {
+    private final ByteBufCodec primitives = new ByteBufCodec();
+    private final FrameCodec<ByteBuf> frameCodec =
+            new FrameCodec<>(primitives, Compressor.none(), new ProtocolV4ServerCodecs());
+    private final ResultMetadata resultMetadata = new ResultMetadata();
+
+    byte[] encodeFrame(int streamId, Message message, List<String> warnings) {
+        Frame frame = Frame.forResponse(FrameHeader.SUPPORTED_VERSION, streamId, null, Map.of(), warnings, message);
+        ByteBuf buffer = frameCodec.encode(frame);
+        return ByteBufUtil.getBytes(buffer, 0, buffer.readableBytes(), false);
+    }
+
+    void writeVoid(int streamId, ResponseQueue queue) {
+        writeResultHeader(streamId, 0, Integer.BYTES, queue.getOpenBuffer()).writeInt(ResultKind.VOID);
+    }
+
+    /** Leaves {@code queue} without a partial frame if it throws. */
+    void writeRows(int streamId, QueryResult.Rows rows, ResponseQueue queue) {
+        byte[] columns = resultMetadata.getEncodedColumns(rows.columns());
+        byte[] pagingState = rows.pagingState();
+        boolean hasWarnings = !rows.warnings().isEmpty();
+        ByteBuf buffer = queue.getOpenBuffer();
+        int frameOffset = buffer.writerIndex();
+        try {
+            writeResultHeader(streamId, hasWarnings ? FrameFlag.WARNING : 0, 0, buffer);
+            if (hasWarnings) {
+                primitives.writeStringList(rows.warnings(), buffer);
+            }
+            buffer.writeInt(ResultKind.ROWS);
+            buffer.writeInt(RowsFlag.GLOBAL_TABLES_SPEC | (pagingState == null ? 0 : RowsFlag.HAS_MORE_PAGES));
+            buffer.writeInt(rows.columns().size());
+            if (pagingState != null) {
+                primitives.writeBytes(pagingState, buffer);
+            }
+            buffer.writeBytes(columns).writeInt(rows.rowCount());
+        } catch (RuntimeException exception) {
+            buffer.writerIndex(frameOffset);
+            throw exception;
+        }
+        int bodyOffset = frameOffset + FrameHeader.BYTES;
+        buffer.setInt(bodyOffset - Integer.BYTES, buffer.writerIndex() - bodyOffset + countRowBytes(rows));
+        for (byte[] chunk : rows.chunks()) {
+            queue.appendBytes(chunk);
+        }
+    }
+
+    static int countRowBytes(QueryResult.Rows rows) {
+        int byteCount = 0;
+        for (byte[] chunk : rows.chunks()) {
+            byteCount += chunk.length;
+        }
+        return byteCount;
+    }
+
+    private static ByteBuf writeResultHeader(int streamId, int flags, int bodyLength, ByteBuf buffer) {
+        return buffer.writeByte(FrameHeader.RESPONSE_BIT | FrameHeader.SUPPORTED_VERSION)
+                .writeByte(flags)
+                .writeShort(streamId)
+                .writeByte(Opcode.RESULT)
+                .writeInt(bodyLength);
+    }
+}

@@ -1,0 +1,149 @@
+package io.rangeview.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's outgoing bytes. Confined to the connection's event loop.
+ *
+ * <p>The responses of one loop turn share a buffer and a flush. Large arrays stay on the heap and pass to the socket in
+ * slices, as it accepts them, so a slow client holds little direct memory. While the socket is full, the connection
+ * reads no further requests.
+ */
+final class ResponseQueue {
+    private static final int INITIAL_BUFFER_BYTES = 512;
+    private static final int MAX_COPIED_BYTES = 8 * 1024;
+    private static final int MAX_SLICE_BYTES = 128 * 1024;
+
+    private final Channel channel;
+    private final InFlightUsage usage;
+    private final Runnable flushTask = this::flush;
+    private final Queue<ByteBuf> backlog = new ArrayDeque<>();
+    private @Nullable ByteBuf openBuffer;
+    private boolean isFlushQueued;
+    private boolean isCloseRequested;
+    private long submittedSliceCount;
+    private long completedSliceCount;
+
+    ResponseQueue(Channel channel, InFlightUsage usage) {
+        this.channel = channel;
+        this.usage = usage;
+    }
+
+    /** Returns the buffer at the end of the queue. It is valid until the next call of any method. */
+    ByteBuf getOpenBuffer() {
+        requestFlush();
+        if (openBuffer != null && openBuffer.readableBytes() >= MAX_COPIED_BYTES) {
+            sealOpenBuffer();
+        }
+        if (openBuffer == null) {
+            // A backlog means that these bytes may wait long, which is what direct memory is too small for.
+            openBuffer = isSocketFull()
+                    ? Unpooled.buffer(INITIAL_BUFFER_BYTES)
+                    : channel.alloc().ioBuffer(INITIAL_BUFFER_BYTES);
+        }
+        return openBuffer;
+    }
+
+    /** Appends {@code bytes}, which must not change afterwards. */
+    void appendBytes(byte[] bytes) {
+        if (bytes.length <= MAX_COPIED_BYTES) {
+            getOpenBuffer().writeBytes(bytes);
+        } else {
+            sealOpenBuffer();
+            addToBacklog(Unpooled.wrappedBuffer(bytes));
+            requestFlush();
+        }
+    }
+
+    /** Returns a number that identifies the oldest slice that the socket has not accepted, or 0 if there is none. */
+    long getUnsentSliceNumber() {
+        return completedSliceCount < submittedSliceCount ? completedSliceCount + 1 : 0;
+    }
+
+    /** Closes the channel once the socket has accepted everything. */
+    void requestClose() {
+        isCloseRequested = true;
+        requestFlush();
+    }
+
+    /** Continues after the channel has become writable, or releases the buffers after it has closed. */
+    void handleChannelChange() {
+        if (!channel.isActive() || (channel.isWritable() && !channel.config().isAutoRead())) {
+            requestFlush();
+        }
+    }
+
+    private boolean isSocketFull() {
+        return !channel.config().isAutoRead();
+    }
+
+    private void requestFlush() {
+        if (!isFlushQueued) {
+            isFlushQueued = true;
+            channel.eventLoop().execute(flushTask);
+        }
+    }
+
+    private void flush() {
+        isFlushQueued = false;
+        sealOpenBuffer();
+        while (!backlog.isEmpty() && channel.isWritable()) {
+            submitSlice();
+            if (backlog.isEmpty() || !channel.isWritable()) {
+                channel.flush();
+            }
+        }
+        if (!channel.isActive()) {
+            discardBacklog();
+            return;
+        }
+        channel.config().setAutoRead(channel.isWritable());
+        closeIfRequestedAndSent();
+    }
+
+    private void submitSlice() {
+        ByteBuf head = backlog.element();
+        int byteCount = Math.min(head.readableBytes(), MAX_SLICE_BYTES);
+        ByteBuf slice = byteCount == head.readableBytes() ? backlog.remove() : head.readRetainedSlice(byteCount);
+        submittedSliceCount++;
+        channel.write(slice).addListener(result -> {
+            usage.addResponseBytes(-byteCount);
+            completedSliceCount++;
+            if (result.isSuccess()) {
+                closeIfRequestedAndSent();
+            } else {
+                channel.close();
+            }
+        });
+    }
+
+    private void closeIfRequestedAndSent() {
+        if (isCloseRequested && openBuffer == null && backlog.isEmpty() && getUnsentSliceNumber() == 0) {
+            channel.close();
+        }
+    }
+
+    private void sealOpenBuffer() {
+        if (openBuffer != null) {
+            addToBacklog(openBuffer);
+            openBuffer = null;
+        }
+    }
+
+    private void addToBacklog(ByteBuf buffer) {
+        usage.addResponseBytes(buffer.readableBytes());
+        backlog.add(buffer);
+    }
+
+    private void discardBacklog() {
+        for (ByteBuf buffer = backlog.poll(); buffer != null; buffer = backlog.poll()) {
+            usage.addResponseBytes(-buffer.readableBytes());
+            buffer.release();
+        }
+    }
+}

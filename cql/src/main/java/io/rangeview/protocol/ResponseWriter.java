@@ -1,0 +1,94 @@
+package io.rangeview.protocol;
+
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants.SchemaChangeTarget;
+import com.datastax.oss.protocol.internal.response.error.ReadTimeout;
+import com.datastax.oss.protocol.internal.response.error.Unavailable;
+import com.datastax.oss.protocol.internal.response.error.WriteTimeout;
+import com.datastax.oss.protocol.internal.response.result.SchemaChange;
+import com.datastax.oss.protocol.internal.response.result.SetKeyspace;
+import io.rangeview.query.api.PreparedStatement;
+import io.rangeview.query.api.QueryResult;
+import java.util.List;
+
+/**
+ * Writes one connection's responses. Confined to the connection's event loop.
+ *
+ * <p>While too many bytes are unsent, the large result of a request that changed nothing is replaced with {@code
+ * Overloaded}. That bounds what a client that does not read can make the node hold.
+ */
+final class ResponseWriter {
+    /** Every connection may have this much unsent, however much the others have. */
+    private static final int GUARANTEED_RESPONSE_BYTES = 64 * 1024;
+
+    private final ResponseEncoder encoder;
+    private final StatementDispatcher statements;
+    private final ResponseQueue queue;
+    private final InFlightUsage usage;
+
+    ResponseWriter(ServerContext server, ResponseQueue queue, InFlightUsage usage) {
+        this.encoder = server.encoder();
+        this.statements = server.statements();
+        this.queue = queue;
+        this.usage = usage;
+    }
+
+    void writeMessage(int streamId, Message message) {
+        queue.appendBytes(encoder.encodeFrame(streamId, message, getCauseAsWarning(message)));
+    }
+
+    /** Writes {@code message} as the connection's last response. */
+    void writeMessageAndClose(int streamId, Message message) {
+        writeMessage(streamId, message);
+        queue.requestClose();
+    }
+
+    void writePrepared(int streamId, Message request, PreparedStatement statement) {
+        byte[] frame = encoder.encodeFrame(streamId, ResultMetadata.describeStatement(statement), List.of());
+        if (admitResponse(streamId, request, frame.length)) {
+            queue.appendBytes(frame);
+        }
+    }
+
+    void writeResult(int streamId, Message request, QueryResult result) {
+        switch (result) {
+            case QueryResult.Empty _ -> encoder.writeVoid(streamId, queue);
+            case QueryResult.Rows rows -> {
+                if (admitResponse(streamId, request, ResponseEncoder.countRowBytes(rows))) {
+                    encoder.writeRows(streamId, rows, queue);
+                }
+            }
+            case QueryResult.SetKeyspace use -> writeMessage(streamId, new SetKeyspace(use.keyspace()));
+            case QueryResult.SchemaChange change ->
+                queue.appendBytes(encoder.encodeFrame(streamId, convertSchemaChange(change), change.warnings()));
+        }
+    }
+
+    /** Returns true, or writes the refusal. */
+    private boolean admitResponse(int streamId, Message request, int byteCount) {
+        if (usage.getResponseBytes() + byteCount <= GUARANTEED_RESPONSE_BYTES) {
+            return true;
+        }
+        String reachedLimit = usage.findReachedResponseLimit();
+        if (reachedLimit == null || !statements.isReadOnly(request)) {
+            return true;
+        }
+        writeMessage(streamId, ErrorResponses.createOverloaded(reachedLimit));
+        return false;
+    }
+
+    /** The Java and Node drivers replace the text of these errors with their own. */
+    private static List<String> getCauseAsWarning(Message message) {
+        return switch (message) {
+            case Unavailable error -> List.of(error.message);
+            case ReadTimeout error -> List.of(error.message);
+            case WriteTimeout error -> List.of(error.message);
+            default -> List.of();
+        };
+    }
+
+    private static Message convertSchemaChange(QueryResult.SchemaChange change) {
+        String target = change.table() == null ? SchemaChangeTarget.KEYSPACE : SchemaChangeTarget.TABLE;
+        return new SchemaChange(change.kind().name(), target, change.keyspace(), change.table(), List.of());
+    }
+}

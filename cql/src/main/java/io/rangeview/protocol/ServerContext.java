@@ -1,0 +1,14 @@
+package io.rangeview.protocol;
+
+import io.rangeview.coordinator.Database;
+
+/** What all connections of one server share. Every component is thread-safe. */
+record ServerContext(
+        CqlServerOptions options,
+        Database database,
+        StatementDispatcher statements,
+        Authenticator authenticator,
+        ConnectionRegistry connections,
+        InFlightUsage nodeUsage,
+        RequestDecoder decoder,
+        ResponseEncoder encoder) {}

@@ -1,0 +1,136 @@
+package io.rangeview.protocol;
+
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants;
+import com.datastax.oss.protocol.internal.ProtocolConstants.ConsistencyLevel;
+import com.datastax.oss.protocol.internal.request.Batch;
+import com.datastax.oss.protocol.internal.request.Execute;
+import com.datastax.oss.protocol.internal.request.Prepare;
+import com.datastax.oss.protocol.internal.request.Query;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.rangeview.query.QueryProcessor;
+import io.rangeview.query.api.ClientState;
+import io.rangeview.query.api.PreparedStatement;
+import io.rangeview.query.api.QueryException;
+import io.rangeview.query.api.QueryOptions;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Passes QUERY, PREPARE, EXECUTE and BATCH requests to the query layer, and describes their failures. Thread-safe. */
+final class StatementDispatcher {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StatementDispatcher.class);
+    private static final String SELECT_KEYWORD = "SELECT";
+    private static final int MAX_REMEMBERED_SELECT_IDS = 10_000;
+
+    private final QueryProcessor processor;
+    /** The prepared ids known to be read-only. Any other id is treated as a write. */
+    private final Cache<ByteBuffer, Boolean> selectIds = Caffeine.newBuilder()
+            .maximumSize(MAX_REMEMBERED_SELECT_IDS)
+            .executor(Runnable::run)
+            .build();
+
+    StatementDispatcher(QueryProcessor processor) {
+        this.processor = processor;
+    }
+
+    /** Returns a future of a {@code QueryResult}, or of a {@link PreparedStatement} for PREPARE. It never throws. */
+    CompletableFuture<?> dispatchRequest(Message request, ClientState client) {
+        try {
+            return switch (request) {
+                case Execute execute ->
+                    processor.executePrepared(execute.queryId, convertOptions(execute.options), client);
+                case Query query -> processor.executeQuery(query.query, convertOptions(query.options), client);
+                case Prepare prepare -> prepareStatement(prepare.cqlQuery, client);
+                case Batch _ -> processor.executeBatch();
+                default -> throw new IllegalArgumentException("opcode " + request.opcode + " is not a statement");
+            };
+        } catch (RuntimeException exception) {
+            return CompletableFuture.failedFuture(exception);
+        }
+    }
+
+    /** Returns true only if {@code request} certainly changes nothing. */
+    boolean isReadOnly(Message request) {
+        return switch (request) {
+            case Execute execute -> selectIds.getIfPresent(ByteBuffer.wrap(execute.queryId)) != null;
+            case Query query -> isSelect(query.query);
+            default -> request instanceof Prepare;
+        };
+    }
+
+    Message describeFailure(Message request, Throwable failure) {
+        Throwable cause =
+                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        if (cause instanceof QueryException exception) {
+            byte[] preparedId = request instanceof Execute execute ? execute.queryId : new byte[0];
+            return ErrorResponses.convertException(exception, getConsistency(request), preparedId);
+        }
+        // The statement's text is not logged, because it may contain a password.
+        LOGGER.error("A CQL request with opcode {} failed with an internal error", request.opcode, cause);
+        return ErrorResponses.createInternalError(cause, isReadOnly(request), getConsistency(request));
+    }
+
+    private CompletableFuture<PreparedStatement> prepareStatement(String text, ClientState client) {
+        return processor.prepareStatement(text, client).thenApply(statement -> {
+            if (isSelect(text)) {
+                selectIds.put(ByteBuffer.wrap(statement.id()), true);
+            }
+            return statement;
+        });
+    }
+
+    private static boolean isSelect(String text) {
+        return text.stripLeading().regionMatches(true, 0, SELECT_KEYWORD, 0, SELECT_KEYWORD.length());
+    }
+
+    private static int getConsistency(Message request) {
+        return switch (request) {
+            case Execute execute -> execute.options.consistency;
+            case Query query -> query.options.consistency;
+            case Batch batch -> batch.consistency;
+            default -> ConsistencyLevel.ONE;
+        };
+    }
+
+    private static QueryOptions convertOptions(com.datastax.oss.protocol.internal.request.query.QueryOptions options) {
+        int consistency = options.consistency;
+        if (consistency > ConsistencyLevel.LOCAL_ONE) {
+            throw QueryException.createInvalid("consistency level must be from 0 to 10, got " + consistency);
+        }
+        boolean isSerial = consistency == ConsistencyLevel.SERIAL
+                || consistency == ConsistencyLevel.LOCAL_SERIAL
+                || consistency == ConsistencyLevel.ALL;
+        boolean hasNames = !options.namedValues.isEmpty();
+        return new QueryOptions(
+                convertValues(hasNames ? options.namedValues.values() : options.positionalValues),
+                hasNames ? new ArrayList<>(options.namedValues.keySet()) : null,
+                isSerial,
+                options.pageSize,
+                convertValue(options.pagingState),
+                options.defaultTimestamp);
+    }
+
+    private static List<byte @Nullable []> convertValues(Collection<ByteBuffer> buffers) {
+        List<byte @Nullable []> values = new ArrayList<>(buffers.size());
+        for (ByteBuffer buffer : buffers) {
+            values.add(convertValue(buffer));
+        }
+        return values;
+    }
+
+    @SuppressWarnings({"ReferenceEquality", "ByteBufferBackingArray"}) // See ByteBufCodec.readBytes.
+    private static byte @Nullable [] convertValue(@Nullable ByteBuffer buffer) {
+        if (buffer == null) {
+            return null;
+        }
+        return buffer == ProtocolConstants.UNSET_VALUE ? QueryOptions.UNSET : buffer.array();
+    }
+}

@@ -1,0 +1,172 @@
+package io.rangeview.query.system;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.coordinator.Database;
+import io.rangeview.query.api.VirtualTable;
+import io.rangeview.schema.Keyspace;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.ViewDefinition;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+
+/**
+ * The keyspace {@code system_schema}.
+ *
+ * <p>Every keyspace reports the replication that is in effect, not the one that it declared: drivers compute a key's
+ * replicas from it. See {@link AdvertisedTokens}.
+ */
+final class SchemaTables {
+    static final Comparator<Table> NAME_ORDER =
+            Comparator.comparing(Table::keyspace).thenComparing(Table::name);
+
+    private static final String KEYSPACE = "system_schema";
+    private static final String TEXT_LIST = "frozen<list<text>>";
+    private static final String TEXT_MAP = "frozen<map<text, text>>";
+    private static final Map<String, String> REPLICATION = Map.of(
+            "class",
+            "org.apache.cassandra.locator.SimpleStrategy",
+            "replication_factor",
+            String.valueOf(RangePlacement.REPLICA_COUNT));
+
+    private final Database database;
+
+    SchemaTables(Database database) {
+        this.database = database;
+    }
+
+    List<VirtualTable> createTables() {
+        List<VirtualTable> tables = new ArrayList<>(createEmptyTables());
+        tables.add(defineTable("keyspaces")
+                .addRegular("boolean", "durable_writes")
+                .addRegular(TEXT_MAP, "replication")
+                .enableRefresh(database)
+                .buildTable(this::readKeyspaceRows));
+        tables.add(defineRelationTable("tables", "table_name")
+                .addRegular("frozen<set<text>>", "flags")
+                .buildTable(this::readTableRows));
+        tables.add(defineRelationTable("views", "view_name")
+                .addRegular("uuid", "base_table_id")
+                .addRegular("text", "base_table_name", "where_clause")
+                .addRegular("boolean", "include_all_columns")
+                .buildTable(this::readViewRows));
+        tables.add(ColumnsTable.defineTable(KEYSPACE)
+                .enableRefresh(database)
+                .buildTable(() -> ColumnsTable.describeColumns(listTables(database.getMetadata()))));
+        return tables;
+    }
+
+    /** Returns the tables of features that Rangeview lacks. A driver discards the whole schema if one query fails. */
+    private static List<VirtualTable> createEmptyTables() {
+        return List.of(
+                defineTable("indexes")
+                        .addClustering("text", "table_name", "index_name")
+                        .addRegular("text", "kind")
+                        .addRegular(TEXT_MAP, "options")
+                        .buildEmptyTable(),
+                defineTable("triggers")
+                        .addClustering("text", "table_name", "trigger_name")
+                        .addRegular(TEXT_MAP, "options")
+                        .buildEmptyTable(),
+                defineTable("types")
+                        .addClustering("text", "type_name")
+                        .addRegular(TEXT_LIST, "field_names", "field_types")
+                        .buildEmptyTable(),
+                defineTable("functions")
+                        .addClustering("text", "function_name")
+                        .addClustering(TEXT_LIST, "argument_types")
+                        .addRegular(TEXT_LIST, "argument_names")
+                        .addRegular("text", "body", "language", "return_type")
+                        .addRegular("boolean", "called_on_null_input")
+                        .buildEmptyTable(),
+                defineTable("aggregates")
+                        .addClustering("text", "aggregate_name")
+                        .addClustering(TEXT_LIST, "argument_types")
+                        .addRegular("text", "final_func", "initcond", "return_type", "state_func", "state_type")
+                        .buildEmptyTable());
+    }
+
+    private static SystemTableBuilder defineTable(String name) {
+        return new SystemTableBuilder(KEYSPACE, name).addPartitionKey("text", "keyspace_name");
+    }
+
+    /** Defines what {@code tables} and {@code views} share. The Java driver fails without a {@code caching} column. */
+    private SystemTableBuilder defineRelationTable(String name, String nameColumn) {
+        return defineTable(name)
+                .addClustering("text", nameColumn)
+                .addRegular("uuid", "id")
+                .addRegular("text", "comment")
+                .addRegular(TEXT_MAP, "caching")
+                .addRegular("frozen<map<text, blob>>", "extensions")
+                .enableRefresh(database);
+    }
+
+    private List<SystemRow> readKeyspaceRows() {
+        return database.getMetadata().schema().keyspaces().stream()
+                .map(Keyspace::name)
+                .sorted()
+                .map(name -> new SystemRow()
+                        .putText("keyspace_name", name)
+                        .putBoolean("durable_writes", true)
+                        .putTextMap("replication", REPLICATION))
+                .toList();
+    }
+
+    private List<SystemRow> readTableRows() {
+        ClusterMetadata metadata = database.getMetadata();
+        return listTables(metadata).stream()
+                .filter(table -> !table.isView())
+                .map(table -> describeRelation(metadata, table)
+                        .putText("table_name", table.name())
+                        .putTextSet("flags", List.of("compound")))
+                .toList();
+    }
+
+    private List<SystemRow> readViewRows() {
+        ClusterMetadata metadata = database.getMetadata();
+        Schema schema = metadata.schema();
+        List<SystemRow> rows = new ArrayList<>();
+        for (Table table : listTables(metadata)) {
+            ViewDefinition view = table.view();
+            if (view != null) {
+                Table baseTable = Objects.requireNonNull(schema.findTable(view.baseTableId()));
+                rows.add(describeRelation(metadata, table)
+                        .putText("view_name", table.name())
+                        .putUuid("base_table_id", computeTableUuid(metadata, baseTable))
+                        .putText("base_table_name", baseTable.name())
+                        .putBoolean("include_all_columns", view.includesAllColumns())
+                        .putText("where_clause", view.whereClause()));
+            }
+        }
+        return rows;
+    }
+
+    private static List<Table> listTables(ClusterMetadata metadata) {
+        return metadata.schema().tables().stream().sorted(NAME_ORDER).toList();
+    }
+
+    private static SystemRow describeRelation(ClusterMetadata metadata, Table table) {
+        return new SystemRow()
+                .putText("keyspace_name", table.keyspace())
+                .putUuid("id", computeTableUuid(metadata, table))
+                .putText("comment", unquoteLiteral(table.options().getOrDefault("comment", "")))
+                .putTextMap("caching", Map.of("keys", "ALL", "rows_per_partition", "NONE"))
+                .putTextMap("extensions", Map.of());
+    }
+
+    private static UUID computeTableUuid(ClusterMetadata metadata, Table table) {
+        String name = metadata.identity().clusterId() + " table " + table.id();
+        return UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static String unquoteLiteral(String literal) {
+        boolean isQuoted = literal.length() >= 2 && literal.startsWith("'") && literal.endsWith("'");
+        return isQuoted ? literal.substring(1, literal.length() - 1).replace("''", "'") : literal;
+    }
+}

@@ -1,0 +1,95 @@
+package io.rangeview.query.system;
+
+import io.rangeview.coordinator.Database;
+import io.rangeview.query.api.VirtualTable;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnKind;
+import io.rangeview.schema.CqlType;
+import io.rangeview.schema.Table;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Defines a {@link VirtualTable}. Types are given by their CQL names. */
+final class SystemTableBuilder {
+    private final String keyspace;
+    private final String name;
+    private final List<Column> columns = new ArrayList<>();
+    private @Nullable Database refreshedDatabase;
+
+    private record SystemTable(
+            Table table,
+            Supplier<List<SystemRow>> rowSource,
+            @Nullable Database refreshedDatabase) implements VirtualTable {
+        @Override
+        public Table getTable() {
+            return table;
+        }
+
+        @Override
+        public CompletableFuture<Void> refresh() {
+            return refreshedDatabase == null
+                    ? CompletableFuture.completedFuture(null)
+                    : MetadataRefresh.tryRefresh(refreshedDatabase);
+        }
+
+        @Override
+        public List<Map<String, byte[]>> readRows() {
+            return rowSource.get().stream().map(SystemRow::getValues).toList();
+        }
+    }
+
+    SystemTableBuilder(String keyspace, String name) {
+        this.keyspace = keyspace;
+        this.name = name;
+    }
+
+    SystemTableBuilder addPartitionKey(String typeName, String columnName) {
+        return addColumns(ColumnKind.PARTITION_KEY, typeName, columnName);
+    }
+
+    SystemTableBuilder addClustering(String typeName, String... columnNames) {
+        return addColumns(ColumnKind.CLUSTERING, typeName, columnNames);
+    }
+
+    SystemTableBuilder addRegular(String typeName, String... columnNames) {
+        return addColumns(ColumnKind.REGULAR, typeName, columnNames);
+    }
+
+    /** Makes each read first catch up with changes that were committed through other nodes. */
+    SystemTableBuilder enableRefresh(Database database) {
+        refreshedDatabase = database;
+        return this;
+    }
+
+    Table buildDefinition() {
+        List<Column> regularColumns = new ArrayList<>(listColumns(ColumnKind.REGULAR));
+        regularColumns.sort(Comparator.comparing(Column::name));
+        List<Column> partitionKey = listColumns(ColumnKind.PARTITION_KEY);
+        List<Column> clusteringKey = listColumns(ColumnKind.CLUSTERING);
+        return new Table(0, keyspace, name, partitionKey, clusteringKey, regularColumns, Map.of(), null);
+    }
+
+    VirtualTable buildTable(Supplier<List<SystemRow>> rowSource) {
+        return new SystemTable(buildDefinition(), rowSource, refreshedDatabase);
+    }
+
+    VirtualTable buildEmptyTable() {
+        return buildTable(List::of);
+    }
+
+    private SystemTableBuilder addColumns(ColumnKind kind, String typeName, String... columnNames) {
+        for (String columnName : columnNames) {
+            columns.add(new Column(columns.size(), columnName, CqlType.parseName(typeName), kind, false));
+        }
+        return this;
+    }
+
+    private List<Column> listColumns(ColumnKind kind) {
+        return columns.stream().filter(column -> column.kind() == kind).toList();
+    }
+}
