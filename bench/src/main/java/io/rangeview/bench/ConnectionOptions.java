@@ -34,6 +34,10 @@ public record ConnectionOptions(
         if (contactPoints.isEmpty()) {
             throw new IllegalArgumentException("contactPoints must not be empty");
         }
+        if (!requestTimeout.isPositive()) {
+            throw new IllegalArgumentException(
+                    "requestTimeout must be positive, got " + requestTimeout.toMillis() + " ms");
+        }
         if (sessionCount < 1 || sessionCount > 64) {
             throw new IllegalArgumentException("sessionCount must be in 1..64, got " + sessionCount);
         }

@@ -40,4 +40,24 @@ public record Statistics(
     public long getErrorCount() {
         return refusedWriteCount + unknownWriteCount + refusedReadCount + failedReadCount;
     }
+
+    /** Returns these statistics with the elapsed time and the write count of {@code other}. */
+    Statistics withThroughputOf(Statistics other) {
+        return new Statistics(
+                other.elapsedSeconds,
+                other.acknowledgedWriteCount,
+                checkedReadCount,
+                checkedRowCount,
+                writeLatency,
+                readLatency,
+                serialReadLatency,
+                viewLag,
+                refusedWriteCount,
+                unknownWriteCount,
+                refusedReadCount,
+                failedReadCount,
+                buildingViewRefusalCount,
+                retriedRequestCount,
+                errorCounts);
+    }
 }

@@ -30,7 +30,8 @@ import picocli.CommandLine.TypeConversionException;
             RebuildCommand.class,
             JobsCommand.class,
             RemoveNodeCommand.class,
-            ShellCommand.class
+            ShellCommand.class,
+            BenchCommand.class
         })
 public final class RangeviewCommand {
     @Option(

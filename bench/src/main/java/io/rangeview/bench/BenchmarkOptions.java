@@ -1,0 +1,49 @@
+package io.rangeview.bench;
+
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One benchmark run: a load, a measurement for each rate, and a final check.
+ *
+ * @param warmUp unmeasured traffic before the first measurement
+ * @param maxInFlight null selects the default of the open or closed loop
+ * @param lagSampleCount the number of lag probes to aim for in each measurement
+ * @param serverPids the local processes whose CPU time is measured; may be empty
+ */
+public record BenchmarkOptions(
+        ConnectionOptions connection,
+        WorkloadOptions workload,
+        List<Rate> rates,
+        Duration warmUp,
+        Duration duration,
+        Duration progressInterval,
+        @Nullable Integer maxInFlight,
+        int lagSampleCount,
+        boolean isSerialReadEnabled,
+        List<Long> serverPids) {
+
+    public BenchmarkOptions {
+        rates = List.copyOf(rates);
+        serverPids = serverPids.stream().distinct().toList();
+        if (rates.isEmpty() || rates.getFirst() instanceof Rate.Relative) {
+            throw new IllegalArgumentException("the first rate must be max or a number of writes a second");
+        }
+        if (warmUp.isNegative()) {
+            throw new IllegalArgumentException("warmUp must not be negative, got " + warmUp.toSeconds() + " s");
+        }
+        requireAtLeast("duration in seconds", duration.toSeconds(), 1);
+        requireAtLeast("progressInterval in seconds", progressInterval.toSeconds(), 1);
+        requireAtLeast("lagSampleCount", lagSampleCount, 0);
+        if (maxInFlight != null) {
+            requireAtLeast("maxInFlight", maxInFlight, 1);
+        }
+    }
+
+    private static void requireAtLeast(String name, long value, long minValue) {
+        if (value < minValue) {
+            throw new IllegalArgumentException(name + " must be at least " + minValue + ", got " + value);
+        }
+    }
+}

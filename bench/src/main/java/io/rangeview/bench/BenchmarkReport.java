@@ -1,0 +1,43 @@
+package io.rangeview.bench;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a benchmark run. {@link ReportFormatter} prints it.
+ *
+ * @param violations those of the warm-up, all measurements and the final check
+ */
+public record BenchmarkReport(
+        WorkloadOptions workload,
+        int sessionCount,
+        double loadSeconds,
+        List<Measurement> measurements,
+        FinalCheckResult finalCheck,
+        Violations violations) {
+
+    /**
+     * One measured interval.
+     *
+     * @param targetWritesPerSecond null for a closed loop
+     * @param serverCpu null without process ids, or if a process exited
+     */
+    public record Measurement(
+            @Nullable Integer targetWritesPerSecond,
+            int maxInFlight,
+            Statistics statistics,
+            @Nullable CpuUsage serverCpu,
+            @Nullable CpuUsage clientCpu,
+            List<String> exceededLimits) {
+
+        @JsonProperty("is_within_service_limits")
+        public boolean isWithinServiceLimits() {
+            return exceededLimits.isEmpty();
+        }
+
+        Measurement withExceededLimits(List<String> limits) {
+            return new Measurement(targetWritesPerSecond, maxInFlight, statistics, serverCpu, clientCpu, limits);
+        }
+    }
+}

@@ -1,0 +1,240 @@
+package io.rangeview.cli;
+
+import io.rangeview.bench.Benchmark;
+import io.rangeview.bench.BenchmarkOptions;
+import io.rangeview.bench.BenchmarkReport;
+import io.rangeview.bench.ConnectionOptions;
+import io.rangeview.bench.Profile;
+import io.rangeview.bench.Rate;
+import io.rangeview.bench.ReportFormatter;
+import io.rangeview.bench.WorkloadOptions;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "bench",
+        sortOptions = false,
+        showDefaultValues = true,
+        description = {
+            "Run the nilo workload with its checker against any CQL server.",
+            "Drops and creates the keyspace " + WorkloadOptions.DEFAULT_KEYSPACE + ". Exits 1 on a wrong answer."
+        })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class BenchCommand implements Callable<Integer> {
+    private static final String PASSWORD_VARIABLE = "RANGEVIEW_PASSWORD";
+    private static final Pattern CONTACT_POINT = Pattern.compile("(\\[.+]|[^:]+)(?::([0-9]{1,5}))?");
+    private static final int DEFAULT_CQL_PORT = 9042;
+    private static final int CORES_PER_SESSION = 2;
+    private static final int MAX_DEFAULT_SESSION_COUNT = 4;
+
+    @Spec
+    CommandSpec specification;
+
+    @Option(
+            names = "--contact-points",
+            split = ",",
+            paramLabel = "H:P",
+            defaultValue = "127.0.0.1:9042",
+            description = "Nodes to connect to first.")
+    List<String> contactPoints;
+
+    @Option(
+            names = "--profile",
+            paramLabel = "full|projected",
+            defaultValue = "projected",
+            description = "Whether the views select the manifest.")
+    Profile profile;
+
+    @Option(names = "--rows", paramLabel = "N", defaultValue = "100000", description = "Rows to load.")
+    int rowCount;
+
+    @Option(
+            names = "--rate",
+            split = ",",
+            paramLabel = "N|max|P%",
+            defaultValue = "max",
+            description =
+                    "Writes a second, or max for a closed loop. A list gives several measurements after one load; P%% is a share of the first one's result.")
+    List<String> rates;
+
+    @Option(names = "--seconds", paramLabel = "N", defaultValue = "60", description = "Length of each measurement.")
+    int measuredSeconds;
+
+    @Option(names = "--warm-up-seconds", paramLabel = "N", defaultValue = "10", description = "Unmeasured traffic.")
+    int warmUpSeconds;
+
+    @Option(
+            names = "--in-flight",
+            paramLabel = "N",
+            description = "Limit on concurrent requests (default: 1024 for max, else 8192).")
+    @Nullable
+    Integer maxInFlight;
+
+    @Option(names = "--constant-rows", description = "Use 3%% inserts and 3%% deletes, not 5%% and 1%%.")
+    boolean isRowCountConstant;
+
+    @Option(names = "--serial-reads", description = "Also check view reads at SERIAL, which Cassandra lacks.")
+    boolean isSerialReadEnabled;
+
+    @Option(
+            names = "--lag-samples",
+            paramLabel = "N",
+            defaultValue = "10000",
+            description = "Lag probes in each measurement.")
+    int lagSampleCount;
+
+    @Option(names = "--seed", paramLabel = "N", description = "The seed of the data (default: random).")
+    @Nullable
+    Long seed;
+
+    @Option(
+            names = "--sessions",
+            paramLabel = "N",
+            description = "Driver sessions (default: one per two cores, at most 4).")
+    @Nullable
+    Integer sessionCount;
+
+    @Option(
+            names = "--request-timeout-millis",
+            paramLabel = "N",
+            defaultValue = "10000",
+            description = "The driver's request timeout.")
+    int requestTimeoutMillis;
+
+    @Option(
+            names = "--server-pids",
+            split = ",",
+            paramLabel = "PID",
+            description = "Local server processes whose CPU time is reported.")
+    @Nullable
+    List<Long> serverPids;
+
+    @Option(
+            names = "--progress-seconds",
+            paramLabel = "N",
+            defaultValue = "5",
+            description = "Interval of the progress lines on standard error.")
+    int progressSeconds;
+
+    @Option(names = "--json", description = "Print the result as JSON.")
+    boolean isJsonRequested;
+
+    @Option(names = "--json-file", paramLabel = "FILE", description = "Also write the result to FILE as JSON.")
+    @Nullable
+    Path jsonFile;
+
+    @Option(names = "--username", paramLabel = "NAME", description = "Log in as this role.")
+    @Nullable
+    String username;
+
+    @Option(
+            names = "--password-file",
+            paramLabel = "FILE",
+            description = "The role's password, on the first line (or the password itself in RANGEVIEW_PASSWORD).")
+    @Nullable
+    Path passwordFile;
+
+    @Option(
+            names = "--trusted-certificate",
+            paramLabel = "FILE",
+            description = "Use TLS, and trust the PEM certificates in FILE.")
+    @Nullable
+    Path trustedCertificateFile;
+
+    @Override
+    public Integer call() throws IOException {
+        BenchmarkOptions options;
+        try {
+            options = createOptions();
+        } catch (IllegalArgumentException exception) {
+            throw new ParameterException(specification.commandLine(), exception.getMessage(), exception);
+        }
+        if (jsonFile != null) {
+            Files.writeString(jsonFile, ""); // An unwritable file must fail before the run, not after it.
+        }
+        BenchmarkReport report =
+                Benchmark.runBenchmark(options, specification.commandLine().getErr()::println);
+        PrintWriter output = specification.commandLine().getOut();
+        output.print(isJsonRequested ? ReportFormatter.formatJson(report) : ReportFormatter.formatText(report));
+        output.flush();
+        if (jsonFile != null) {
+            Files.writeString(jsonFile, ReportFormatter.formatJson(report));
+        }
+        if (report.violations().totalCount() > 0) {
+            throw new CommandException("violations: " + report.violations().countsByKind());
+        }
+        return ExitCode.OK;
+    }
+
+    private BenchmarkOptions createOptions() throws IOException {
+        long runSeed = seed == null ? WorkloadOptions.generateSeed() : seed;
+        return new BenchmarkOptions(
+                createConnectionOptions(),
+                new WorkloadOptions(WorkloadOptions.DEFAULT_KEYSPACE, profile, rowCount, runSeed, isRowCountConstant),
+                rates.stream().map(Rate::parseRate).toList(),
+                Duration.ofSeconds(warmUpSeconds),
+                Duration.ofSeconds(measuredSeconds),
+                Duration.ofSeconds(progressSeconds),
+                maxInFlight,
+                lagSampleCount,
+                isSerialReadEnabled,
+                serverPids == null ? List.of() : serverPids);
+    }
+
+    private ConnectionOptions createConnectionOptions() throws IOException {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        return new ConnectionOptions(
+                contactPoints.stream().map(BenchCommand::resolveContactPoint).toList(),
+                readCredentials(),
+                trustedCertificateFile,
+                Duration.ofMillis(requestTimeoutMillis),
+                sessionCount == null
+                        ? Math.clamp(coreCount / CORES_PER_SESSION, 1, MAX_DEFAULT_SESSION_COUNT)
+                        : sessionCount);
+    }
+
+    private static InetSocketAddress resolveContactPoint(String text) {
+        Matcher matcher = CONTACT_POINT.matcher(text);
+        if (!matcher.matches()) {
+            throw new IllegalArgumentException("--contact-points needs HOST or HOST:PORT, got '" + text + "'");
+        }
+        int port = matcher.group(2) == null ? DEFAULT_CQL_PORT : Integer.parseInt(matcher.group(2));
+        var address = new InetSocketAddress(matcher.group(1), port);
+        if (address.isUnresolved()) {
+            throw new CommandException("unknown host '" + matcher.group(1) + "'");
+        }
+        return address;
+    }
+
+    private ConnectionOptions.@Nullable Credentials readCredentials() throws IOException {
+        if (username == null) {
+            if (passwordFile != null) {
+                throw new IllegalArgumentException("--password-file needs --username");
+            }
+            return null;
+        }
+        String password = passwordFile == null
+                ? System.getenv(PASSWORD_VARIABLE)
+                : Files.readString(passwordFile).lines().findFirst().orElse("");
+        if (password == null || password.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "--username needs a password in --password-file or " + PASSWORD_VARIABLE);
+        }
+        return new ConnectionOptions.Credentials(username, password);
+    }
+}
