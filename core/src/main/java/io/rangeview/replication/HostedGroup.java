@@ -207,9 +207,12 @@ final class HostedGroup implements RaftGroup {
         }
     }
 
+    /** Asks for a flush if that would release entries. It would not while a snapshot is being copied. */
     void requireFlush() {
-        notifier.requireFlush();
-        schedule();
+        if (appliedIndex > durableIndex) {
+            notifier.requireFlush();
+            schedule();
+        }
     }
 
     /** Releases the entries that are no longer needed, and learns which ones the log has deleted. */

@@ -173,7 +173,7 @@ public final class RaftHost {
         }
     }
 
-    /** Repeats unfinished exchanges, and tells the other members, followers included, of a new sync count. */
+    /** Repeats unfinished exchanges, and tells every voter of every group, not only the leaders, of a new sync count. */
     private void announceDiskVersion() {
         for (long peerId : transport.getReachablePeers()) {
             if (audit.isExchangePending(peerId)) {
@@ -183,9 +183,9 @@ public final class RaftHost {
         if (audit.getReportedSyncCount() != announcedSyncCount) {
             announcedSyncCount = audit.getReportedSyncCount();
             for (HostedGroup group : groups.values()) {
-                for (long memberId : group.getMembership().listMembers()) {
-                    if (memberId != runtime.nodeId()) {
-                        outbox.addHeader(memberId);
+                for (long voterId : group.getMembership().voters()) {
+                    if (voterId != runtime.nodeId()) {
+                        outbox.addHeader(voterId);
                     }
                 }
             }

@@ -17,7 +17,7 @@ final class Follower implements Role {
     private int silentTicks;
     private int electionTicks;
 
-    /** Whether an eligible voter is known to lose against this replica's log, so that it must not wait for one. */
+    /** Whether a candidate is known to lose against this replica's log, so that it must not wait for the others. */
     private boolean hasMoreRecentLog;
 
     /** The log equals the leader's up to here. */
@@ -58,7 +58,8 @@ final class Follower implements Role {
     /** Handles a candidate that cannot get this replica's vote because its log is behind. */
     void handleOutdatedCandidate() {
         hasMoreRecentLog = true;
-        shortenElectionTimeout(replica.isEligible() ? 0 : replica.options.heartbeatTicks());
+        boolean isPreferred = replica.isEligible() && replica.mayCampaign();
+        shortenElectionTimeout(isPreferred ? 0 : replica.options.heartbeatTicks());
     }
 
     @Override
@@ -122,7 +123,11 @@ final class Follower implements Role {
     }
 
     private boolean isElectionDue() {
-        int delayTicks = replica.isEligible() || hasMoreRecentLog ? 0 : replica.options.minElectionTicks();
+        if (hasMoreRecentLog) {
+            // Even as a learner: the candidate's membership has promoted it, so its refusal may block every election.
+            return silentTicks >= electionTicks && !replica.getHardState().isLogDiscarded();
+        }
+        int delayTicks = replica.isEligible() ? 0 : replica.options.minElectionTicks();
         return silentTicks >= electionTicks + delayTicks && replica.mayCampaign();
     }
 

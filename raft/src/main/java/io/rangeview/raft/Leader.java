@@ -118,15 +118,16 @@ final class Leader implements Role {
     @Override
     public void flush() {
         advanceCommitIndex();
-        if (replica.reads.isRequestDue()) {
-            confirmations.addRead(replica.id, replica.reads.startRequest(), true);
-        }
         for (ReplicationStream stream : members.getStreams()) {
             if (members.isResponsive(stream)) {
                 stream.sendUpdates();
             }
         }
         confirmations.answerConfirmedRequests();
+        if (replica.reads.isRequestDue()) { // After the answers, which end the request in flight.
+            confirmations.addRead(replica.id, replica.reads.startRequest(), true);
+            confirmations.answerConfirmedRequests(); // A single voter needs no round.
+        }
         if (isHeartbeatDue || confirmations.isRoundDue()) {
             sendHeartbeats();
         }
