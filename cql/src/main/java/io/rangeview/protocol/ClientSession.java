@@ -61,6 +61,7 @@ final class ClientSession {
     private final InFlightUsage usage;
     private final Set<String> registeredEventTypes = new HashSet<>();
     private State state = State.NEW;
+    private boolean isShell;
     private ClientState client =
             new ClientState(null, toWriterId(ThreadLocalRandom.current().nextLong()), null);
 
@@ -122,7 +123,7 @@ final class ClientSession {
         int streamId = header.streamId();
         try {
             if (failure != null) {
-                responses.writeMessage(streamId, server.statements().describeFailure(request, failure));
+                writeFailure(streamId, request, failure);
             } else if (result instanceof PreparedStatement statement) {
                 responses.writePrepared(streamId, request, statement);
             } else {
@@ -132,10 +133,15 @@ final class ClientSession {
                 responses.writeResult(streamId, request, (QueryResult) Objects.requireNonNull(result));
             }
         } catch (RuntimeException exception) {
-            responses.writeMessage(streamId, server.statements().describeFailure(request, exception));
+            writeFailure(streamId, request, exception);
         } finally {
             usage.removeRequest(header.bodyLength());
         }
+    }
+
+    private void writeFailure(int streamId, Message request, Throwable failure) {
+        Message response = server.statements().describeFailure(request, failure);
+        responses.writeMessage(streamId, isShell ? ErrorResponses.preserveText(response) : response);
     }
 
     private static Message createSupported() {
@@ -153,6 +159,7 @@ final class ClientSession {
         if (!compression.isEmpty()) {
             return ErrorResponses.createProtocolError("compression is not supported, got " + compression);
         }
+        isShell = CqlServer.SHELL_APPLICATION_NAME.equals(options.get("APPLICATION_NAME"));
         String clientId = options.get("CLIENT_ID");
         if (clientId != null) {
             client = new ClientState(null, toWriterId(Hashing.komihash5_0().hashCharsToLong(clientId)), null);

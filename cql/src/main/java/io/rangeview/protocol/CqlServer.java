@@ -28,6 +28,12 @@ import org.jspecify.annotations.Nullable;
  * StatementDispatcher}; its response through {@link ResponseWriter} and {@link ResponseQueue}.
  */
 public final class CqlServer implements AutoCloseable {
+    /**
+     * A client with this application name gets {@code Unavailable} and timeouts as {@code ServerError}, whose text the
+     * Java driver shows. It must not retry a write after one.
+     */
+    public static final String SHELL_APPLICATION_NAME = "rangeview-shell";
+
     private static final long STATUS_POLL_INTERVAL_MILLIS = 500;
     private static final long DRAIN_TIMEOUT_MILLIS = 2000;
     private static final long DRAIN_POLL_INTERVAL_MILLIS = 10;

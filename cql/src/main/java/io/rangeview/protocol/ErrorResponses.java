@@ -72,6 +72,20 @@ final class ErrorResponses {
                 : createWriteTimeout(message + ". The statement may or may not be applied", consistency);
     }
 
+    /** Returns whether the Java and Node drivers replace the text of {@code response} with their own. */
+    static boolean isTextDiscardedByDrivers(Message response) {
+        return response instanceof Unavailable || response instanceof ReadTimeout || response instanceof WriteTimeout;
+    }
+
+    /** Returns {@code response} in a form whose text drivers show, for a client that does not retry server errors. */
+    static Message preserveText(Message response) {
+        if (isTextDiscardedByDrivers(response)
+                && response instanceof com.datastax.oss.protocol.internal.response.Error error) {
+            return createError(ErrorCode.SERVER_ERROR, error.getClass().getSimpleName() + ": " + error.message);
+        }
+        return response;
+    }
+
     private static Message createWriteTimeout(String message, int consistency) {
         return new WriteTimeout(message, consistency, 0, REQUIRED_REPLICA_COUNT, WriteType.SIMPLE);
     }

@@ -2,9 +2,6 @@ package io.rangeview.protocol;
 
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.SchemaChangeTarget;
-import com.datastax.oss.protocol.internal.response.error.ReadTimeout;
-import com.datastax.oss.protocol.internal.response.error.Unavailable;
-import com.datastax.oss.protocol.internal.response.error.WriteTimeout;
 import com.datastax.oss.protocol.internal.response.result.SchemaChange;
 import com.datastax.oss.protocol.internal.response.result.SetKeyspace;
 import io.rangeview.query.api.PreparedStatement;
@@ -34,7 +31,7 @@ final class ResponseWriter {
     }
 
     void writeMessage(int streamId, Message message) {
-        queue.appendBytes(encoder.encodeFrame(streamId, message, getCauseAsWarning(message)));
+        queue.appendBytes(encoder.encodeFrame(streamId, message, List.of()));
     }
 
     /** Writes {@code message} as the connection's last response. */
@@ -75,16 +72,6 @@ final class ResponseWriter {
         }
         writeMessage(streamId, ErrorResponses.createOverloaded(reachedLimit));
         return false;
-    }
-
-    /** The Java and Node drivers replace the text of these errors with their own. */
-    private static List<String> getCauseAsWarning(Message message) {
-        return switch (message) {
-            case Unavailable error -> List.of(error.message);
-            case ReadTimeout error -> List.of(error.message);
-            case WriteTimeout error -> List.of(error.message);
-            default -> List.of();
-        };
     }
 
     private static Message convertSchemaChange(QueryResult.SchemaChange change) {

@@ -20,6 +20,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,8 +31,11 @@ final class StatementDispatcher {
     private static final Logger LOGGER = LoggerFactory.getLogger(StatementDispatcher.class);
     private static final String SELECT_KEYWORD = "SELECT";
     private static final int MAX_REMEMBERED_SELECT_IDS = 10_000;
+    private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final QueryProcessor processor;
+    private final AtomicLong nextRefusalLogNanos = new AtomicLong(System.nanoTime());
+    private final AtomicLong nextInternalErrorLogNanos = new AtomicLong(System.nanoTime());
     /** The prepared ids known to be read-only. Any other id is treated as a write. */
     private final Cache<ByteBuffer, Boolean> selectIds = Caffeine.newBuilder()
             .maximumSize(MAX_REMEMBERED_SELECT_IDS)
@@ -71,10 +76,16 @@ final class StatementDispatcher {
                 failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
         if (cause instanceof QueryException exception) {
             byte[] preparedId = request instanceof Execute execute ? execute.queryId : new byte[0];
-            return ErrorResponses.convertException(exception, getConsistency(request), preparedId);
+            Message response = ErrorResponses.convertException(exception, getConsistency(request), preparedId);
+            if (ErrorResponses.isTextDiscardedByDrivers(response) && tryAcquireLogPermit(nextRefusalLogNanos)) {
+                LOGGER.info("A CQL request failed with {}: {}", exception.getKind(), exception.getMessage());
+            }
+            return response;
         }
-        // The statement's text is not logged, because it may contain a password.
-        LOGGER.error("A CQL request with opcode {} failed with an internal error", request.opcode, cause);
+        if (tryAcquireLogPermit(nextInternalErrorLogNanos)) {
+            // The statement's text is not logged, because it may contain a password.
+            LOGGER.error("A CQL request with opcode {} failed with an internal error", request.opcode, cause);
+        }
         return ErrorResponses.createInternalError(cause, isReadOnly(request), getConsistency(request));
     }
 
@@ -85,6 +96,12 @@ final class StatementDispatcher {
             }
             return statement;
         });
+    }
+
+    private static boolean tryAcquireLogPermit(AtomicLong nextLogNanos) {
+        long nowNanos = System.nanoTime();
+        long dueNanos = nextLogNanos.get();
+        return nowNanos - dueNanos >= 0 && nextLogNanos.compareAndSet(dueNanos, nowNanos + LOG_INTERVAL_NANOS);
     }
 
     private static boolean isSelect(String text) {

@@ -1,0 +1,212 @@
+package io.rangeview.protocol;
+
+import static io.rangeview.protocol.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.DefaultProtocolVersion;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.metadata.Node;
+import com.datastax.oss.driver.api.core.metadata.NodeState;
+import com.datastax.oss.driver.api.core.metadata.TokenMap;
+import com.datastax.oss.driver.api.core.metadata.schema.ClusteringOrder;
+import com.datastax.oss.driver.api.core.metadata.schema.KeyspaceMetadata;
+import com.datastax.oss.driver.api.core.metadata.schema.TableMetadata;
+import com.datastax.oss.driver.api.core.metadata.schema.ViewMetadata;
+import com.datastax.oss.driver.api.core.type.DataTypes;
+import com.datastax.oss.protocol.internal.ProtocolConstants.EventType;
+import com.datastax.oss.protocol.internal.request.Register;
+import com.datastax.oss.protocol.internal.response.event.StatusChangeEvent;
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.LeaveCause;
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.schema.Tokens;
+import io.rangeview.schema.Values;
+import java.io.IOException;
+import java.net.SocketAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** What the stock Java driver learns about nodes, tokens and the schema. */
+class DriverMetadataTest {
+    private static final int NODE_COUNT = 5;
+    private static final int KEY_COUNT = 1000;
+
+    @AutoClose
+    private final TestCluster cluster = new TestCluster(NODE_COUNT);
+
+    @Test
+    void computesExactlyTheReplicasOfEachRangeWithThePreferredLeaderFirst() {
+        try (CqlSession session = cluster.createSessionBuilder().build()) {
+            assertThat(session.getContext().getProtocolVersion()).isEqualTo(DefaultProtocolVersion.V4);
+            assertThat(session.getMetadata().getNodes()).hasSize(NODE_COUNT);
+            assertTokenMapMatchesRangeMap(session);
+        }
+    }
+
+    @Test
+    void routesPreparedWritesToReplicas() {
+        try (CqlSession session = cluster.createSessionBuilder().build()) {
+            PreparedStatement insert = session.prepare("INSERT INTO shop.items (position, id) VALUES (?, ?)");
+            for (int key = 0; key < 100; key++) {
+                session.execute(insert.bind(0, key));
+                assertThat(getPlacement(key).replicas())
+                        .contains(cluster.database.writes.getLast().nodeId());
+            }
+        }
+    }
+
+    @Test
+    void describesTablesAndViews() {
+        try (CqlSession session = cluster.createSessionBuilder().build()) {
+            session.execute("CREATE TABLE shop.orders (region text, day date, id uuid, total decimal,"
+                    + " PRIMARY KEY ((region, day), id)) WITH CLUSTERING ORDER BY (id DESC) AND comment = 'it''s'");
+            session.execute("CREATE MATERIALIZED VIEW shop.by_name AS SELECT * FROM shop.items WHERE name IS NOT NULL"
+                    + " AND id IS NOT NULL AND position IS NOT NULL PRIMARY KEY (name, id, position)");
+
+            KeyspaceMetadata keyspace = getShopKeyspace(session);
+            TableMetadata orders = keyspace.getTable("orders").orElseThrow();
+            assertThat(orders.getPartitionKey())
+                    .extracting(column -> column.getName().asInternal())
+                    .containsExactly("region", "day");
+            assertThat(orders.getClusteringColumns().values()).containsExactly(ClusteringOrder.DESC);
+            assertThat(orders.getColumn("total").orElseThrow().getType()).isEqualTo(DataTypes.DECIMAL);
+            assertThat(orders.describe(false)).contains("comment = 'it''s'").doesNotContain("COMPACT");
+            ViewMetadata view = keyspace.getView("by_name").orElseThrow();
+            assertThat(view.getBaseTable().asInternal()).isEqualTo("items");
+            assertThat(view.includesAllColumns()).isTrue();
+            assertThat(view.getWhereClause().orElseThrow()).contains("name IS NOT NULL");
+        }
+    }
+
+    @Test
+    void learnsOfSchemaChangesByOtherClients() {
+        try (CqlSession observer = cluster.createSessionBuilder().build();
+                CqlSession author = cluster.createSessionBuilder().build()) {
+            author.execute("CREATE TABLE shop.notes (id int PRIMARY KEY)");
+            waitUntil(
+                    "the table appears",
+                    () -> getShopKeyspace(observer).getTable("notes").isPresent());
+            author.execute("DROP KEYSPACE shop");
+            waitUntil(
+                    "the keyspace disappears",
+                    () -> observer.getMetadata().getKeyspace("shop").isEmpty());
+        }
+    }
+
+    @Test
+    void connectsAndAgreesOnTheSchemaWhileANodeAndTheMetadataGroupAreDown() {
+        cluster.getServer(NODE_COUNT).close();
+        cluster.database.isMetadataGroupDown = true;
+        try (CqlSession session = cluster.createSessionBuilder().build()) {
+            assertThat(session.checkSchemaAgreement()).isTrue();
+            assertThat(getShopKeyspace(session).getTable("items")).isPresent();
+        }
+    }
+
+    @Test
+    void followsTheAdditionAndRemovalOfANodeThatHoldsNoRange() {
+        ClusterMetadata original = cluster.database.getMetadata();
+        try (CqlSession session = cluster.createSessionBuilder().build()) {
+            long newNodeId = NODE_COUNT + 1;
+            cluster.startServer(newNodeId);
+            List<Member> members = new ArrayList<>(original.members());
+            members.add(TestCluster.createMember(newNodeId, cluster.getAddress(newNodeId)));
+            cluster.setTopology(members, original.ranges());
+            waitUntil(
+                    "the node is up",
+                    () -> session.getMetadata()
+                            .findNode(cluster.getAddress(newNodeId))
+                            .filter(node -> node.getState() == NodeState.UP)
+                            .isPresent());
+            assertTokenMapMatchesRangeMap(session);
+
+            cluster.setTopology(original.members(), original.ranges());
+            waitUntil(
+                    "the node is removed",
+                    () -> session.getMetadata().getNodes().size() == NODE_COUNT);
+        }
+    }
+
+    @Test
+    void showsAReplacedMemberAndItsReplacementAsOneUnchangedHost() {
+        List<UUID> originalHostIds;
+        try (CqlSession session = cluster.createSessionBuilder().build()) {
+            originalHostIds = List.copyOf(session.getMetadata().getNodes().keySet());
+        }
+        ClusterMetadata original = cluster.database.getMetadata();
+        List<Member> members = new ArrayList<>(original.members());
+        members.set(1, members.get(1).withLeaveCause(LeaveCause.OPERATOR));
+        members.add(TestCluster.createMember(99, cluster.getAddress(2)));
+        cluster.setTopology(members, original.ranges());
+
+        try (CqlSession session = cluster.createSessionBuilder().build()) {
+            assertThat(session.execute("SELECT * FROM system.peers_v2").all()).hasSize(NODE_COUNT - 1);
+            assertThat(session.getMetadata().getNodes().keySet()).containsExactlyInAnyOrderElementsOf(originalHostIds);
+            assertTokenMapMatchesRangeMap(session);
+        }
+    }
+
+    @Test
+    void givesEveryNodeADistinctTokenBeforeTheRangeMapExists() {
+        cluster.setTopology(cluster.database.getMetadata().members(), List.of());
+        try (CqlSession session = cluster.createSessionBuilder().build()) {
+            assertThat(session.getMetadata().getTokenMap().orElseThrow().getTokenRanges())
+                    .hasSize(NODE_COUNT);
+        }
+    }
+
+    @Test
+    void describesItselfBeforeItIsAMember() {
+        cluster.setTopology(List.of(), List.of());
+        try (CqlSession session = cluster.createSessionBuilder().build()) {
+            Row row = session.execute("SELECT bootstrapped FROM system.local").one();
+            assertThat(row.getString(0)).isEqualTo("IN_PROGRESS");
+        }
+    }
+
+    @Test
+    void pushesStatusChangesOfPeers() throws IOException {
+        try (RawClient client = RawClient.connectAndStart(cluster.getAddress(1))) {
+            client.exchangeMessage(new Register(List.of(EventType.STATUS_CHANGE)));
+            cluster.database.unreachableNodeIds.add(3L);
+            StatusChangeEvent down = (StatusChangeEvent) client.readFrame().message;
+            cluster.database.unreachableNodeIds.clear();
+            StatusChangeEvent up = (StatusChangeEvent) client.readFrame().message;
+
+            assertThat(List.of(down.changeType, up.changeType)).containsExactly("DOWN", "UP");
+            assertThat(List.of(down.address, up.address)).containsOnly(cluster.getAddress(3));
+        }
+    }
+
+    private void assertTokenMapMatchesRangeMap(CqlSession session) {
+        TokenMap tokenMap = session.getMetadata().getTokenMap().orElseThrow();
+        for (int key = 0; key < KEY_COUNT; key++) {
+            RangePlacement placement = getPlacement(key);
+            List<SocketAddress> actual = new ArrayList<>();
+            for (Node node : tokenMap.getReplicas("shop", ByteBuffer.wrap(Values.encodeInt(key)))) {
+                actual.add(node.getEndPoint().resolve());
+            }
+            assertThat(actual)
+                    .containsExactlyInAnyOrderElementsOf(placement.replicas().stream()
+                            .map(cluster::getAddress)
+                            .toList())
+                    .startsWith(cluster.getAddress(placement.preferredLeaderId()));
+        }
+    }
+
+    private RangePlacement getPlacement(int key) {
+        ClusterMetadata metadata = cluster.database.getMetadata();
+        return metadata.ranges().get(metadata.getLayout().getRange(Tokens.computeToken(Values.encodeInt(key))));
+    }
+
+    private static KeyspaceMetadata getShopKeyspace(CqlSession session) {
+        return session.getMetadata().getKeyspace("shop").orElseThrow();
+    }
+}

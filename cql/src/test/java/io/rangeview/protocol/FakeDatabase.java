@@ -1,0 +1,124 @@
+package io.rangeview.protocol;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.CommandResult;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.coordinator.Database;
+import io.rangeview.schema.Schema;
+import io.rangeview.table.PartitionWrite;
+import io.rangeview.table.ReadRequest;
+import io.rangeview.table.ReadResult;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** The state behind all nodes of a {@link TestCluster}. It records requests, and the test supplies their results. */
+final class FakeDatabase {
+    record ReceivedWrite(long nodeId, PartitionWrite write) {}
+
+    final List<ReceivedWrite> writes = new CopyOnWriteArrayList<>();
+    final AtomicInteger readCount = new AtomicInteger();
+    final Set<Long> unreachableNodeIds = ConcurrentHashMap.newKeySet();
+    volatile Function<PartitionWrite, CompletableFuture<Void>> writeHandler =
+            _ -> CompletableFuture.completedFuture(null);
+    volatile Function<ReadRequest, CompletableFuture<ReadResult>> readHandler =
+            _ -> CompletableFuture.completedFuture(new ReadResult(0, new byte[0], null, List.of()));
+    volatile boolean isMetadataGroupDown;
+
+    private final List<Consumer<ClusterMetadata>> listeners = new CopyOnWriteArrayList<>();
+    private volatile ClusterMetadata metadata;
+
+    FakeDatabase(ClusterMetadata metadata) {
+        this.metadata = metadata;
+    }
+
+    ClusterMetadata getMetadata() {
+        return metadata;
+    }
+
+    synchronized void updateMetadata(UnaryOperator<ClusterMetadata> change) {
+        ClusterMetadata newMetadata = change.apply(metadata);
+        metadata = newMetadata;
+        listeners.forEach(listener -> listener.accept(newMetadata));
+    }
+
+    Database createNodeView(long nodeId) {
+        return new NodeView(nodeId);
+    }
+
+    private synchronized void addListener(Consumer<ClusterMetadata> listener) {
+        listeners.add(listener);
+        listener.accept(metadata);
+    }
+
+    private synchronized boolean applySchemaChange(UnaryOperator<Schema> change) {
+        Schema schema = change.apply(metadata.schema());
+        boolean isChanged = !schema.equals(metadata.schema());
+        if (isChanged) {
+            updateMetadata(current -> current.withSchema(schema));
+        }
+        return isChanged;
+    }
+
+    private final class NodeView implements Database {
+        private final long nodeId;
+
+        NodeView(long nodeId) {
+            this.nodeId = nodeId;
+        }
+
+        @Override
+        public ClusterMetadata getMetadata() {
+            return metadata;
+        }
+
+        @Override
+        public void addMetadataListener(Executor executor, Consumer<ClusterMetadata> listener) {
+            addListener(version -> executor.execute(() -> listener.accept(version)));
+        }
+
+        @Override
+        public CompletableFuture<ClusterMetadata> refreshMetadata() {
+            return isMetadataGroupDown ? new CompletableFuture<>() : CompletableFuture.completedFuture(metadata);
+        }
+
+        @Override
+        public long getLocalNodeId() {
+            return nodeId;
+        }
+
+        @Override
+        public boolean isReachable(long peerId) {
+            return !unreachableNodeIds.contains(peerId);
+        }
+
+        @Override
+        public CompletableFuture<Void> write(PartitionWrite write) {
+            writes.add(new ReceivedWrite(nodeId, write));
+            return writeHandler.apply(write);
+        }
+
+        @Override
+        public CompletableFuture<ReadResult> read(ReadRequest request) {
+            readCount.incrementAndGet();
+            return readHandler.apply(request);
+        }
+
+        @Override
+        public CompletableFuture<Boolean> changeSchema(UnaryOperator<Schema> change) {
+            return CompletableFuture.completedFuture(change).thenApply(FakeDatabase.this::applySchemaChange);
+        }
+
+        @Override
+        public CompletableFuture<CommandResult> submitRoleCommand(MetadataCommand command) {
+            throw new UnsupportedOperationException("tests change roles with TestCluster.setRoles");
+        }
+    }
+}

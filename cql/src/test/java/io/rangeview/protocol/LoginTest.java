@@ -1,0 +1,177 @@
+package io.rangeview.protocol;
+
+import static io.rangeview.protocol.RawClient.assertError;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.datastax.oss.driver.api.core.AllNodesFailedException;
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.servererrors.UnauthorizedException;
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
+import com.datastax.oss.protocol.internal.ProtocolConstants.EventType;
+import com.datastax.oss.protocol.internal.request.AuthResponse;
+import com.datastax.oss.protocol.internal.request.Prepare;
+import com.datastax.oss.protocol.internal.request.Query;
+import com.datastax.oss.protocol.internal.request.Register;
+import com.datastax.oss.protocol.internal.request.Startup;
+import com.datastax.oss.protocol.internal.response.AuthSuccess;
+import com.datastax.oss.protocol.internal.response.Authenticate;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.rangeview.cluster.Grant;
+import io.rangeview.cluster.PasswordHash;
+import io.rangeview.cluster.Permission;
+import io.rangeview.cluster.Role;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LoginTest {
+    private static final String KEY_STORE_PASSWORD = "key-store-password";
+    private static final String INSERT = "INSERT INTO shop.items (id, position) VALUES (1, 1)";
+    private static final Role DISPATCHER = new Role(
+            "dispatcher", PasswordHash.create("secret", new Random(1)), List.of(new Grant(Permission.READ, "shop")));
+
+    private TestCluster cluster;
+
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void appliesARolesGrantsOverTlsAndRefusesPlainText(@TempDir Path directory) throws Exception {
+        KeyStore keyStore = generateKeyStore(directory.resolve("server.p12"));
+        startCluster(createServerContext(keyStore));
+        try (CqlSession session = cluster.createSessionBuilder()
+                .withSslContext(createClientContext(keyStore))
+                .withAuthCredentials("dispatcher", "secret")
+                .build()) {
+            session.execute("SELECT * FROM shop.items WHERE id = 1");
+            assertThatThrownBy(() -> session.execute(INSERT)).isInstanceOf(UnauthorizedException.class);
+        }
+        assertThatThrownBy(() -> cluster.createSessionBuilder()
+                        .withAuthCredentials("dispatcher", "secret")
+                        .build())
+                .isInstanceOf(AllNodesFailedException.class);
+    }
+
+    @Test
+    void allowsTheSuperuserEverything() {
+        startCluster(null);
+        try (CqlSession session = cluster.createSessionBuilder()
+                .withAuthCredentials("admin", "generated")
+                .build()) {
+            session.execute("CREATE TABLE shop.notes (id int PRIMARY KEY)");
+            session.execute(INSERT);
+        }
+        assertThat(cluster.database.writes).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "|dispatcher|wrong",
+                "|dispatcher|",
+                "|stranger|secret",
+                "|admin|secret",
+                "|admin|",
+                "admin|dispatcher|secret",
+                "dispatcher"
+            })
+    void closesAfterARefusedLogin(String token) throws IOException {
+        startCluster(null);
+        try (RawClient client = connectUntilLogin()) {
+            assertError(client.exchangeMessage(createLogin(token)), ErrorCode.AUTH_ERROR, "");
+            client.assertClosedByServer();
+        }
+    }
+
+    @Test
+    void refusesStatementsAndRegistrationBeforeAndDuringTheLogin() throws IOException {
+        startCluster(null);
+        List<Message> requests = List.of(
+                new Query(INSERT), new Prepare(INSERT), new Register(List.of(EventType.SCHEMA_CHANGE)), new Startup());
+        try (RawClient client = connectUntilLogin()) {
+            for (Message request : requests) {
+                assertError(client.exchangeMessage(request), ErrorCode.PROTOCOL_ERROR, "expected AUTH_RESPONSE");
+            }
+            cluster.database.isMetadataGroupDown = true; // Lengthens the check.
+            client.sendRequest(1, createLogin("|dispatcher|wrong"));
+            client.sendRequest(2, new Query(INSERT));
+            assertError(client.readFrame().message, ErrorCode.PROTOCOL_ERROR, "during the login");
+        }
+        assertThat(cluster.database.writes).isEmpty();
+    }
+
+    @Test
+    void disconnectsADroppedRoleAndRefusesItsLogin() throws IOException {
+        startCluster(null);
+        try (RawClient client = connectUntilLogin()) {
+            assertThat(client.exchangeMessage(createLogin("|dispatcher|secret")))
+                    .isInstanceOf(AuthSuccess.class);
+            cluster.setRoles(List.of());
+            client.assertClosedByServer();
+        }
+        try (RawClient client = connectUntilLogin()) {
+            assertError(client.exchangeMessage(createLogin("|dispatcher|secret")), ErrorCode.AUTH_ERROR, "incorrect");
+        }
+    }
+
+    private void startCluster(SslContext sslContext) {
+        cluster = new TestCluster(
+                1,
+                options -> options.withLoginRequired(true)
+                        .withSuperuser("admin", "generated")
+                        .withSslContext(sslContext));
+        cluster.setRoles(List.of(DISPATCHER));
+    }
+
+    private RawClient connectUntilLogin() throws IOException {
+        RawClient client = new RawClient(cluster.getAddress(1));
+        assertThat(client.exchangeMessage(new Startup())).isInstanceOf(Authenticate.class);
+        return client;
+    }
+
+    /** @param token a SASL PLAIN token with {@code |} for each separator */
+    private static Message createLogin(String token) {
+        return new AuthResponse(ByteBuffer.wrap(token.replace('|', '\0').getBytes(StandardCharsets.UTF_8)));
+    }
+
+    private static KeyStore generateKeyStore(Path file) throws Exception {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+        command.addAll(List.of("-genkeypair", "-keyalg", "EC", "-dname", "CN=test", "-ext", "san=ip:127.0.0.1"));
+        command.addAll(List.of("-keystore", file.toString(), "-storepass", KEY_STORE_PASSWORD));
+        assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+        return KeyStore.getInstance(file.toFile(), KEY_STORE_PASSWORD.toCharArray());
+    }
+
+    private static SslContext createServerContext(KeyStore keyStore) throws Exception {
+        KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+        keys.init(keyStore, KEY_STORE_PASSWORD.toCharArray());
+        return SslContextBuilder.forServer(keys).build();
+    }
+
+    private static SSLContext createClientContext(KeyStore keyStore) throws Exception {
+        TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trust.init(keyStore);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, trust.getTrustManagers(), null);
+        return context;
+    }
+}
