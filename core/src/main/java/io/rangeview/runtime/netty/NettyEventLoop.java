@@ -4,12 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
 import io.rangeview.runtime.EventLoop;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -30,8 +31,12 @@ public final class NettyEventLoop implements EventLoop {
     private final Runnable drainTask = this::drainTasks;
 
     public NettyEventLoop(String threadName, SocketProvider socketProvider, FailStop failStop) {
-        this.nettyLoop = new SingleThreadIoEventLoop(
-                null, new DefaultThreadFactory(threadName, true), socketProvider.ioHandlerFactory());
+        ThreadFactory threadFactory = task -> {
+            Thread thread = new FastThreadLocalThread(task, threadName);
+            thread.setDaemon(true);
+            return thread;
+        };
+        this.nettyLoop = new SingleThreadIoEventLoop(null, threadFactory, socketProvider.ioHandlerFactory());
         this.socketProvider = socketProvider;
         this.failStop = failStop;
     }
