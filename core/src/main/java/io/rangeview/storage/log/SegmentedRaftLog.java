@@ -1,18 +1,12 @@
 package io.rangeview.storage.log;
 
-import io.rangeview.codec.ByteReader;
-import io.rangeview.codec.DecodingException;
 import io.rangeview.raft.Entry;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.StorageException;
-import io.rangeview.storage.log.GroupIndex.Span;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -32,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
     private final RaftLogOptions options;
+    private final EntryReader reader;
+    private final GroupRelocator relocator;
     private final SegmentFiles files;
     private final Runnable wakeWriter;
     private final @Nullable LogWriterThread writerThread;
@@ -76,6 +72,8 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
             files.writeSeal(recovery.getEndOffset(), syncCount.get() + 1);
         }
         syncCountAtStart = syncCount.get();
+        reader = new EntryReader(this, state, buffer, files);
+        relocator = new GroupRelocator(this, state, buffer, options);
     }
 
     /**
@@ -229,27 +227,7 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
 
     @Override
     public List<Entry> readEntries(int groupId, long firstIndex, long lastIndex, int maxBytes) {
-        List<Span> spans;
-        synchronized (this) {
-            GroupIndex group = state.findGroup(groupId);
-            spans = group == null ? List.of() : group.findSpans(firstIndex, lastIndex, maxBytes);
-        }
-        List<Entry> entries = new ArrayList<>();
-        long payloadBytes = 0;
-        for (Span span : spans) {
-            LogRecord.Append record = readRecord(groupId, span);
-            if (record == null) {
-                return List.of();
-            }
-            for (Entry entry : record.entries()) {
-                boolean isInSpan = entry.index() >= span.firstIndex() && entry.index() <= span.lastIndex();
-                if (isInSpan && (entries.isEmpty() || payloadBytes < maxBytes)) {
-                    entries.add(entry);
-                    payloadBytes += entry.payload().length;
-                }
-            }
-        }
-        return entries;
+        return reader.readEntries(groupId, firstIndex, lastIndex, maxBytes);
     }
 
     /** The writer's first step: takes the open frame and writes it to its file. */
@@ -333,7 +311,7 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
     private void maintainFiles(Frame frame) throws IOException {
         files.removeSegmentsBefore(writtenFirstSequence);
         if (frame.isFirstInSegment()) {
-            relocateStalledGroups();
+            relocator.relocateStalledGroups();
         }
         boolean isIdle;
         synchronized (this) {
@@ -344,80 +322,7 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
         }
     }
 
-    /**
-     * Appends again the few required entries of groups that hold the log above its size limit. A group without a
-     * majority can neither commit nor release its last entries, and would otherwise let the other groups fill the disk.
-     */
-    private void relocateStalledGroups() {
-        List<Integer> groupIds;
-        synchronized (this) {
-            groupIds = buffer.findGroupsRequiringMoreThan(options.getMaxSegmentCount());
-        }
-        long remainingBytes = options.segmentBytes() / 2;
-        for (int groupId : groupIds) {
-            remainingBytes -= relocateGroup(groupId, (int) remainingBytes);
-            if (remainingBytes <= 0) {
-                return;
-            }
-        }
-    }
-
-    /** Relocates the group if its required entries fit in about {@code maxBytes}, and returns the bytes appended. */
-    private long relocateGroup(int groupId, int maxBytes) {
-        GroupIndex group;
-        long changeCount;
-        long firstIndex;
-        synchronized (this) {
-            group = Objects.requireNonNull(state.findGroup(groupId));
-            changeCount = group.getChangeCount();
-            firstIndex = group.getReleasedIndex() + 1;
-        }
-        List<Entry> entries = readEntries(groupId, firstIndex, Long.MAX_VALUE, maxBytes);
-        synchronized (this) {
-            boolean isUnchanged = group.getChangeCount() == changeCount && group.getBaseIndex() < firstIndex;
-            if (!isUnchanged || entries.isEmpty() || entries.getLast().index() != group.getLastIndex()) {
-                return 0;
-            }
-            long previousBytes = buffer.getUnsyncedBytes();
-            append(groupId, entries);
-            trimSegments();
-            return buffer.getUnsyncedBytes() - previousBytes;
-        }
-    }
-
-    /** Returns the record that holds {@code span}, or null if its segment has been trimmed since. */
-    private LogRecord.@Nullable Append readRecord(int groupId, Span span) {
-        RecordLocation location = span.location();
-        try {
-            byte[] bytes;
-            synchronized (this) {
-                bytes = buffer.findRecord(location);
-            }
-            if (bytes == null) {
-                bytes = files.readRecord(location);
-            }
-            if (SegmentFormat.readRecord(new ByteReader(bytes)) instanceof LogRecord.Append append
-                    && append.groupId() == groupId
-                    && append.entries().getFirst().index() <= span.firstIndex()
-                    && append.entries().getLast().index() >= span.lastIndex()) {
-                return isTrimmed(location) ? null : append;
-            }
-            throw new DecodingException("expected entry " + span.firstIndex() + " of group " + groupId);
-        } catch (DecodingException | IOException exception) {
-            if (isTrimmed(location)) {
-                return null;
-            }
-            String message = "cannot read the log at " + location + ": " + exception.getMessage();
-            boolean isCorrupt = exception instanceof DecodingException || exception instanceof EOFException;
-            throw isCorrupt ? new CorruptionException(message, exception) : new StorageException(message, exception);
-        }
-    }
-
-    private synchronized boolean isTrimmed(RecordLocation location) {
-        return location.sequence() < state.getFirstSequence();
-    }
-
-    private void trimSegments() {
+    synchronized void trimSegments() {
         if (buffer.trimSegments() && !isClosed && markSyncRequested()) {
             wakeWriter.run();
         }
