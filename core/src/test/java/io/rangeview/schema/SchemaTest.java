@@ -1,0 +1,57 @@
+package io.rangeview.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.codec.Json;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SchemaTest {
+    private static final Column ID = new Column(0, "id", ScalarType.INT, ColumnKind.PARTITION_KEY, false);
+    private static final Column TAGS =
+            new Column(1, "tags", CollectionType.ofSet(ScalarType.TEXT), ColumnKind.REGULAR, false);
+    private static final ColumnFilter FILTER =
+            new ColumnFilter(0, ScalarType.INT, Operator.IN, List.of(Values.encodeInt(1), Values.encodeInt(3)));
+    private static final Table BASE_TABLE =
+            new Table(1, "library", "books", List.of(ID), List.of(), List.of(TAGS), Map.of("comment", "'x'"), null);
+    private static final Table VIEW = new Table(
+            2,
+            "library",
+            "some_books",
+            List.of(ID),
+            List.of(),
+            List.of(),
+            Map.of(),
+            new ViewDefinition(1, List.of(FILTER), "id IN (1, 3)", false, 8000));
+    private static final Schema SCHEMA = Schema.EMPTY
+            .withKeyspaces(List.of(new Keyspace("library", Map.of("class", "x"), true)))
+            .withTables(List.of(BASE_TABLE, VIEW));
+
+    @Test
+    void keepsContentAndLookupsThroughJson() {
+        Schema decodedSchema = Json.decode(Json.encode(SCHEMA), Schema.class);
+
+        assertThat(decodedSchema).isEqualTo(SCHEMA);
+        assertThat(decodedSchema.findTable(2)).isEqualTo(VIEW);
+        assertThat(decodedSchema.findTable("library", "books")).isEqualTo(BASE_TABLE);
+        assertThat(decodedSchema.findTable("other", "books")).isNull();
+        assertThat(decodedSchema.getViewsOf(1)).containsExactly(VIEW);
+        assertThat(decodedSchema.getViewsOf(2)).isEmpty();
+    }
+
+    @Test
+    void neverReusesIdOfDroppedTable() {
+        assertThat(SCHEMA.withTables(List.of()).nextTableId()).isEqualTo(3);
+    }
+
+    @Test
+    void matchesNoFilterWithNull() {
+        for (Operator operator : Operator.values()) {
+            assertThat(new ColumnFilter(0, ScalarType.INT, operator, FILTER.operands()).matches(null))
+                    .isFalse();
+        }
+        assertThat(FILTER.matches(Values.encodeInt(3))).isTrue();
+        assertThat(FILTER.matches(Values.encodeInt(2))).isFalse();
+    }
+}

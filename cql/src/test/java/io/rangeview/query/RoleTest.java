@@ -1,0 +1,142 @@
+package io.rangeview.query;
+
+import static io.rangeview.query.QueryFixture.assertRefused;
+import static io.rangeview.query.QueryFixture.createRow;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.PasswordHash;
+import io.rangeview.cluster.Role;
+import io.rangeview.query.api.ClientState;
+import io.rangeview.query.api.PreparedStatement;
+import io.rangeview.query.api.QueryException;
+import io.rangeview.query.api.QueryException.Kind;
+import io.rangeview.query.api.QueryOptions;
+import io.rangeview.query.parse.StatementParser;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RoleTest {
+    private static final ClientState CLERK = QueryFixture.SUPERUSER.withRoleName("clerk");
+
+    private final QueryFixture fixture = new QueryFixture(
+            "CREATE TABLE books (id int PRIMARY KEY)", "CREATE KEYSPACE other WITH replication = {'class': 'Any'}");
+
+    @BeforeEach
+    void createClerk() {
+        Role role = new Role("clerk", new PasswordHash(1, "AAAA", "AAAA"), List.of());
+        fixture.database.submitRoleCommand(new MetadataCommand.CreateRole(role));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT * FROM books               | MODIFY ON KEYSPACE library     | SELECT ON KEYSPACE library
+            SELECT * FROM books               | ALL ON KEYSPACE other          | READ ON ALL KEYSPACES
+            DELETE FROM books WHERE id = 1    | SELECT ON ALL KEYSPACES        | MODIFY PERMISSION ON KEYSPACE library
+            TRUNCATE books                    | READ ON KEYSPACE library       | WRITE ON KEYSPACE library
+            DROP TABLE books                  | READ, WRITE ON ALL KEYSPACES   | ALL PERMISSIONS ON KEYSPACE library
+            LIST ROLES                        | ADMIN ON KEYSPACE library      | ADMIN ON ALL KEYSPACES
+            GRANT READ ON ALL KEYSPACES TO clerk | ADMIN ON KEYSPACE library   | ALL ON ALL KEYSPACES
+            """)
+    void executesStatementOnlyWithSufficientGrant(String text, String insufficientGrant, String sufficientGrant) {
+        executeAs(QueryFixture.SUPERUSER, "GRANT " + insufficientGrant + " TO clerk");
+        assertRefused(() -> executeAs(CLERK, text), Kind.UNAUTHORIZED, "role clerk has no");
+        assertRefused(() -> fixture.prepareStatement(text), Kind.UNAUTHORIZED, "role clerk has no");
+
+        executeAs(QueryFixture.SUPERUSER, "GRANT " + sufficientGrant + " TO clerk");
+        executeAs(CLERK, text);
+    }
+
+    @Test
+    void appliesRevocationToPreparedStatement() {
+        fixture.executeQuery("GRANT SELECT ON KEYSPACE library TO clerk");
+        PreparedStatement select = fixture.prepareStatement("SELECT * FROM books");
+        fixture.executeQuery("REVOKE ALL ON KEYSPACE library FROM clerk");
+        fixture.client = CLERK;
+
+        assertRefused(() -> fixture.executePrepared(select), Kind.UNAUTHORIZED, "READ permission");
+    }
+
+    @Test
+    void letsEveryExistingRoleReadSystemTables() {
+        executeAs(CLERK, "USE library");
+        executeAs(CLERK, "SELECT * FROM system.numbers");
+        executeAs(QueryFixture.SUPERUSER, "DROP ROLE clerk");
+
+        assertRefused(() -> executeAs(CLERK, "SELECT * FROM system.numbers"), Kind.UNAUTHORIZED, "no longer exists");
+    }
+
+    @Test
+    void refusesAnonymousClientOnlyIfLoginIsRequired() {
+        ClientState anonymousClient = new ClientState("library", 1, null);
+        QueryProcessor openProcessor = new QueryProcessor(fixture.database, List.of(), false);
+
+        assertRefused(() -> executeAs(anonymousClient, "SELECT * FROM books"), Kind.UNAUTHORIZED, "not logged in");
+        fixture.waitForResult(openProcessor.executeQuery("DROP TABLE books", QueryOptions.DEFAULT, anonymousClient));
+    }
+
+    @Test
+    void letsRoleChangeOnlyItsOwnPasswordAndStoresAHash() {
+        executeAs(CLERK, "ALTER ROLE clerk WITH PASSWORD = 'hunter2'");
+
+        assertThat(fixture.database
+                        .getMetadata()
+                        .findRole("clerk")
+                        .passwordHash()
+                        .matchesPassword("hunter2"))
+                .isTrue();
+        assertThat(fixture.database.roleCommands.toString()).doesNotContain("hunter2");
+        assertRefused(() -> executeAs(CLERK, "ALTER ROLE other WITH PASSWORD = 'x'"), Kind.UNAUTHORIZED, "ADMIN");
+    }
+
+    @Test
+    void listsRolesAndHonoursConditions() {
+        fixture.executeQuery("CREATE ROLE 'Chief' WITH PASSWORD = 'x' AND LOGIN = true AND SUPERUSER = true");
+        fixture.executeQuery("CREATE ROLE IF NOT EXISTS clerk WITH PASSWORD = 'x' AND SUPERUSER = true");
+        fixture.executeQuery("DROP ROLE IF EXISTS missing");
+        fixture.assertInvalid("DROP ROLE missing", "role command refused");
+        fixture.assertInvalid("GRANT SELECT ON KEYSPACE missing TO clerk", "keyspace missing");
+
+        assertThat(fixture.selectRows("LIST ROLES"))
+                .containsExactly(
+                        createRow("Chief", true, true, List.of("ADMIN ON ALL KEYSPACES")),
+                        createRow("clerk", false, true, List.of()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE ROLE r WITH PASSWORD 'hunter2'",
+                "CREATE ROLE r WITH PASSWORD hunter2",
+                "CREATE ROLE r WITH PASSWORD = hunter2",
+                "CREATE ROLE r WITH PASSWORD = \"hunter2\"",
+                "CREATE ROLE r WITH PASSWORD = 'hunter2",
+                "CREATE ROLE r WITH PASSWORD = 'a'hunter2'b'",
+                "CREATE ROLE r WITH PASWORD = 'hunter2'",
+                "CREATE ROLE r WITH LOGIN = 'hunter2'",
+                "CREATE USER r WITH PASSWORD 'hunter2'"
+            })
+    void omitsPasswordFromErrors(String text) {
+        assertThatThrownBy(() -> fixture.executeQuery(text))
+                .isInstanceOf(QueryException.class)
+                .hasMessageNotContaining("hunter2");
+    }
+
+    @Test
+    void neitherPreparesNorPrintsStatementWithPassword() {
+        String text = "CREATE ROLE r WITH PASSWORD = 'hunter2'";
+
+        assertRefused(() -> fixture.prepareStatement(text), Kind.INVALID, "cannot be prepared");
+        assertThat(StatementParser.parseStatement(text, null).toString()).doesNotContain("hunter2");
+    }
+
+    private void executeAs(ClientState client, String text) {
+        fixture.client = client;
+        fixture.executeQuery(text);
+    }
+}
