@@ -30,7 +30,6 @@ final class RangeHistory {
     /** Checks that a node that deletes its replica is not a voter in the latest applied membership. */
     void recordDeletion(int range, RangePlacement placement, long nodeId) {
         CountingReplica.State latest = latestStates.get(range);
-        // A later move may already have made the node a voter again, but only after the node has seen that move.
         if (latest != null && latest.epoch() == placement.epoch()) {
             Membership membership = latest.position().membership();
             assertThat(membership.voters())

@@ -6,14 +6,16 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
 
 /**
  * Computes the first range map. Each node belongs to about eight copysets (sets of nodes that hold the same ranges), so
- * it has up to 16 peers: enough sources to restore it in parallel, and few enough that two dead nodes often share no
+ * it has about 16 peers: enough sources to restore it in parallel, and few enough that two dead nodes often share no
  * range. See {@code journal/placement.md}.
  */
 public final class InitialPlacement {
     private static final int COPYSETS_PER_NODE = 8;
+    private static final long TIE_BREAK_SEED = 1;
 
     private InitialPlacement() {}
 
@@ -23,12 +25,13 @@ public final class InitialPlacement {
         int nodeCount = model.getActiveNodes().size();
         int replicaCount = Math.min(RangePlacement.REPLICA_COUNT, nodeCount);
         int copysetCount = Math.min(rangeCount, nodeCount * COPYSETS_PER_NODE / replicaCount);
+        Random random = new Random(TIE_BREAK_SEED);
         for (int copyset = 0; copyset < copysetCount; copyset++) {
-            chooseCopyset(model, copyset, replicaCount);
-            for (int range = copyset + copysetCount; range < rangeCount; range += copysetCount) {
-                for (PlacementModel.Node node : model.getReplicas(copyset)) {
-                    model.addReplica(range, node);
-                }
+            chooseCopyset(model, copyset, replicaCount, random);
+        }
+        for (int range = copysetCount; range < rangeCount; range++) {
+            for (PlacementModel.Node node : model.getReplicas(range % copysetCount)) {
+                model.addReplica(range, node);
             }
         }
         for (int range = 0; range < rangeCount; range++) {
@@ -41,11 +44,14 @@ public final class InitialPlacement {
         return createPlacements(model, members, rangeCount);
     }
 
-    private static void chooseCopyset(PlacementModel model, int range, int replicaCount) {
+    private static void chooseCopyset(PlacementModel model, int range, int replicaCount, Random random) {
         Comparator<PlacementModel.Node> order = Comparator.comparingInt(PlacementModel.Node::getReplicaCount)
                 .thenComparingInt(node -> -model.countNewPeers(range, null, node));
         for (int slot = 0; slot < replicaCount; slot++) {
-            model.addReplica(range, Collections.min(model.listCandidates(range, null), order));
+            // In list order, the same nodes would come last in every round and so always share a copyset.
+            List<PlacementModel.Node> candidates = model.listCandidates(range, null);
+            Collections.shuffle(candidates, random);
+            model.addReplica(range, Collections.min(candidates, order));
         }
     }
 

@@ -63,8 +63,11 @@ final class LeaderBalancer {
         List<Long> donorIds = new ArrayList<>(rangesByActiveLeader.keySet());
         while (!donorIds.isEmpty()) {
             Long donorId = Collections.max(donorIds, Comparator.comparingInt(this::getLoad));
-            if (!shiftLeadershipFrom(donorId)) {
+            Map<Long, Integer> incomingRanges = new HashMap<>();
+            if (!shiftLeadershipFrom(donorId, incomingRanges)) {
+                // The visited nodes lead no more than the donor and reach no other nodes, so they cannot shift either.
                 donorIds.remove(donorId);
+                donorIds.removeIf(incomingRanges::containsKey);
             }
         }
     }
@@ -72,9 +75,10 @@ final class LeaderBalancer {
     /**
      * Searches breadth-first for a node that leads at least two ranges fewer than the donor, and shifts one leadership
      * along each edge of the path to it. Shifts between direct peers alone stop at a gradient of one range per hop.
+     *
+     * @param incomingRanges receives, for each visited node, the range through which the search reached it
      */
-    private boolean shiftLeadershipFrom(long donorId) {
-        Map<Long, Integer> incomingRanges = new HashMap<>();
+    private boolean shiftLeadershipFrom(long donorId, Map<Long, Integer> incomingRanges) {
         Deque<Long> queue = new ArrayDeque<>(List.of(donorId));
         while (!queue.isEmpty()) {
             for (int range : getLedRanges(queue.remove())) {

@@ -175,6 +175,9 @@ final class PlacementModel {
     }
 
     private @Nullable Transfer findBalancingTransfer(Node target, IntPredicate isMovable) {
+        if (activeNodes.stream().noneMatch(node -> node.replicaCount >= target.replicaCount + 2)) {
+            return null;
+        }
         Transfer best = null;
         int bestSourceLoad = target.replicaCount + 2;
         int bestNewPeerCount = Integer.MAX_VALUE;

@@ -67,7 +67,7 @@ class InitialPlacementTest {
     void limitsThePeersOfEachNode() {
         MetadataFixture cluster = new MetadataFixture("abc".repeat(20), 1024);
         assertThat(PlacementAssertions.computeMeanPeerCount(cluster.getMetadata()))
-                .isBetween(12.0, 16.0);
+                .isBetween(14.0, 18.0);
         for (long nodeId = 1; nodeId <= 6; nodeId++) {
             cluster.submit(new RemoveNode(nodeId));
             cluster.runUntilStable();
@@ -75,7 +75,7 @@ class InitialPlacementTest {
             cluster.runUntilStable();
         }
         assertThat(PlacementAssertions.computeMeanPeerCount(cluster.getMetadata()))
-                .isLessThan(28.0);
+                .isLessThan(22.0);
     }
 
     @Test
