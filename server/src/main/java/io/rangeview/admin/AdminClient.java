@@ -9,9 +9,11 @@ import io.rangeview.transport.Channel;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.Proxy;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
@@ -132,10 +134,16 @@ public final class AdminClient {
                 return Json.decode(input.readAllBytes(), responseType);
             }
         } catch (IOException | URISyntaxException | DecodingException exception) {
-            throw new AdminException(
-                    "no valid response from the admin API at " + host + ":" + port + ": " + exception.getMessage(),
-                    exception);
+            throw new AdminException(describeFailure(exception), exception);
         }
+    }
+
+    private String describeFailure(Exception cause) {
+        // A TLS port closes a plain connection without a response.
+        boolean mayNeedCredentials =
+                credentials == null && cause instanceof SocketException && !(cause instanceof ConnectException);
+        return "no valid response from the admin API at " + host + ":" + port + ": " + cause.getMessage()
+                + (mayNeedCredentials ? " (the node may require credentials)" : "");
     }
 
     private HttpURLConnection openConnection(String method, String path) throws IOException, URISyntaxException {

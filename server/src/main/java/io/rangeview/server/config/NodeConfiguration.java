@@ -1,10 +1,10 @@
 package io.rangeview.server.config;
 
-import io.rangeview.node.NodeOptions;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
@@ -13,6 +13,7 @@ import java.util.Map;
  *
  * @param clusterDirectory the output of {@code init}: the cluster's identity and credentials
  * @param machine nodes with the same value share a failure domain
+ * @param backgroundRepairInterval zero disables automatic repairs
  * @param requiresCredentials whether every port uses TLS and authenticates its peers
  */
 public record NodeConfiguration(
@@ -26,7 +27,11 @@ public record NodeConfiguration(
         int adminPort,
         List<InetSocketAddress> seeds,
         MemoryBudget memory,
-        NodeOptions nodeOptions,
+        Duration requestTimeout,
+        Duration nodeDownTimeout,
+        Duration backgroundRepairInterval,
+        Duration changeLogRetention,
+        long changeLogMaxBytes,
         boolean requiresCredentials,
         boolean isFaultInjectionEnabled,
         String logLevel) {
@@ -47,7 +52,6 @@ public record NodeConfiguration(
         SettingReader reader = new SettingReader(settings);
         InetAddress address = resolveAddress("address", reader.readString("address", "127.0.0.1"));
         int internodePort = reader.readInt("internode_port", DEFAULT_INTERNODE_PORT, 1, MAX_PORT);
-        MemoryBudget memory = MemoryBudget.parseSize(reader.readString("memory", "1g"));
         NodeConfiguration configuration = new NodeConfiguration(
                 baseDirectory
                         .resolve(reader.readString("cluster_directory", "cluster"))
@@ -64,8 +68,12 @@ public record NodeConfiguration(
                 reader.readStringList("seeds").stream()
                         .map(seed -> parseSeed(seed, internodePort))
                         .toList(),
-                memory,
-                readNodeOptions(reader, memory),
+                MemoryBudget.parseSize(reader.readString("memory", "1g")),
+                reader.readPositiveDuration("request_timeout", "1800ms"),
+                reader.readPositiveDuration("node_down_timeout", "5m"),
+                reader.readDuration("background_repair_interval", "24h"),
+                reader.readPositiveDuration("change_log_retention", "3h"),
+                reader.readByteCount("change_log_max_size", "16g"),
                 reader.readBoolean("require_credentials", !address.isLoopbackAddress()),
                 reader.readBoolean("fault_injection", false),
                 reader.readString("log_level", "info"));
@@ -89,17 +97,6 @@ public record NodeConfiguration(
             throw new ConfigurationException(
                     "cluster_directory " + clusterDirectory + " must be outside data_directory " + dataDirectory);
         }
-    }
-
-    private static NodeOptions readNodeOptions(SettingReader reader, MemoryBudget memory) {
-        NodeOptions defaults = NodeOptions.DEFAULT;
-        return new NodeOptions(
-                reader.readPositiveDuration("request_timeout", defaults.requestTimeout()),
-                reader.readPositiveDuration("node_down_timeout", defaults.nodeDownTimeout()),
-                reader.readPositiveDuration("background_repair_interval", defaults.backgroundRepairInterval()),
-                reader.readPositiveDuration("change_log_retention", defaults.changeLogRetention()),
-                reader.readByteCount("change_log_max_size", defaults.changeLogMaxBytes()),
-                Math.min(defaults.queueBytes(), memory.getHeapBytes() / 8));
     }
 
     /** Parses {@code HOST}, {@code HOST:PORT} or {@code [IPV6]:PORT}. */

@@ -44,19 +44,18 @@ final class SettingReader {
         return parseInt(key, readString(key, String.valueOf(defaultValue)), minValue, maxValue);
     }
 
-    long readByteCount(String key, long defaultValue) {
-        String text = readString(key, "");
-        return text.isEmpty() ? defaultValue : Units.parseByteCount(key, text);
+    long readByteCount(String key, String defaultValue) {
+        return Units.parseByteCount(key, readString(key, defaultValue));
     }
 
-    Duration readPositiveDuration(String key, Duration defaultValue) {
-        String text = readString(key, "");
-        if (text.isEmpty()) {
-            return defaultValue;
-        }
-        Duration duration = Units.parseDuration(key, text);
+    Duration readDuration(String key, String defaultValue) {
+        return Units.parseDuration(key, readString(key, defaultValue));
+    }
+
+    Duration readPositiveDuration(String key, String defaultValue) {
+        Duration duration = readDuration(key, defaultValue);
         if (duration.isZero()) {
-            throw new ConfigurationException(key + " must be positive, got '" + text + "'");
+            throw new ConfigurationException(key + " must be positive, got 0");
         }
         return duration;
     }

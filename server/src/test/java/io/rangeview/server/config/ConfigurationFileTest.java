@@ -27,7 +27,7 @@ class ConfigurationFileTest {
         assertThat(configuration.requiresCredentials()).isFalse();
         assertThat(configuration.isFaultInjectionEnabled()).isFalse();
         assertThat(configuration.dataDirectory()).isEqualTo(directory.resolve("data"));
-        assertThat(configuration.nodeOptions().nodeDownTimeout()).isEqualTo(Duration.ofMinutes(5));
+        assertThat(configuration.nodeDownTimeout()).isEqualTo(Duration.ofMinutes(5));
     }
 
     @Test
@@ -52,7 +52,7 @@ class ConfigurationFileTest {
 
         assertThat(configuration.clusterDirectory()).isEqualTo(directory.resolve("cluster"));
         assertThat(configuration.memory().totalBytes()).isEqualTo(2L << 30);
-        assertThat(configuration.nodeOptions().requestTimeout()).isEqualTo(Duration.ofMillis(500));
+        assertThat(configuration.requestTimeout()).isEqualTo(Duration.ofMillis(500));
         assertThat(configuration.seeds())
                 .containsExactly(
                         new InetSocketAddress("127.0.0.2", 7001),
