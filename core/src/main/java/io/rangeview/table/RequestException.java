@@ -1,5 +1,9 @@
 package io.rangeview.table;
 
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
 /** A read, write or schema change that did not succeed. It has no stack trace. */
 public final class RequestException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -23,6 +27,21 @@ public final class RequestException extends RuntimeException {
     public RequestException(Kind kind, String message) {
         super(message, null, false, false);
         this.kind = kind;
+    }
+
+    public static RequestException createStaleSchema(int tableId) {
+        return new RequestException(Kind.STALE_SCHEMA, "the table with id " + tableId + " was dropped or truncated");
+    }
+
+    public static void writeNullable(@Nullable RequestException failure, ByteWriter writer) {
+        writer.writeBoolean(failure != null);
+        if (failure != null) {
+            writer.writeEnum(failure.kind).writeString(String.valueOf(failure.getMessage()));
+        }
+    }
+
+    public static @Nullable RequestException readNullable(ByteReader reader) {
+        return reader.readBoolean() ? new RequestException(reader.readEnum(Kind.values()), reader.readString()) : null;
     }
 
     public Kind getKind() {

@@ -37,7 +37,7 @@ public record WriteTimestamp(Source source, long micros, long writerId) implemen
         writer.writeEnum(source).writeLong(micros).writeLong(writerId);
     }
 
-    static WriteTimestamp readFrom(ByteReader reader) {
+    public static WriteTimestamp readFrom(ByteReader reader) {
         return new WriteTimestamp(reader.readEnum(SOURCES), reader.readLong(), reader.readLong());
     }
 }

@@ -1,0 +1,119 @@
+package io.rangeview.table.apply;
+
+import io.rangeview.schema.RangeLayout;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.table.changelog.RowChange;
+import io.rangeview.table.changelog.SegmentChange;
+import io.rangeview.table.row.BaseRow;
+import io.rangeview.table.row.Hashes;
+import io.rangeview.table.row.LargeCells;
+import io.rangeview.table.row.RowMutation;
+import io.rangeview.table.row.ValueLoader;
+import io.rangeview.table.row.ViewFunction;
+import io.rangeview.table.row.ViewRow;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns edited rows into store writes, change log entries and view deltas, for one batch of entries. */
+final class ChangeRecorder {
+    private final RangeLayout layout;
+    private final RowBuffer buffer;
+    private final List<ViewDelta> deltas = new ArrayList<>();
+    private long deltaBytes;
+    private long index;
+    private List<RowChange> rowChanges = new ArrayList<>(0);
+
+    ChangeRecorder(RangeLayout layout, RowBuffer buffer) {
+        this.layout = layout;
+        this.buffer = buffer;
+    }
+
+    /** Starts the entry at {@code entryIndex}, and returns the list that will collect its row changes. */
+    List<RowChange> startEntry(long entryIndex) {
+        index = entryIndex;
+        rowChanges = new ArrayList<>(1);
+        return rowChanges;
+    }
+
+    void recordPartition(PartitionEditor partition, List<ViewFunction> views, long leaderTimeMicros) {
+        byte[] oldHeaderRecord = partition.getOldHeaderRecord();
+        byte[] headerRecord = partition.getHeader().encode();
+        if (!Arrays.equals(oldHeaderRecord, headerRecord)) {
+            RowMutation mutation = new RowMutation(partition.getHeaderKey(), headerRecord, List.of(), List.of());
+            recordMutation(mutation, oldHeaderRecord, List.of(), List.of());
+        }
+        for (RowEditor row : partition.getRows()) {
+            recordRow(row, views, leaderTimeMicros);
+        }
+    }
+
+    List<ViewDelta> getDeltas() {
+        return deltas;
+    }
+
+    long getDeltaBytes() {
+        return deltaBytes;
+    }
+
+    private void recordRow(RowEditor editor, List<ViewFunction> views, long leaderTimeMicros) {
+        BaseRow oldRow = editor.getOldRow();
+        BaseRow newRow = editor.buildRow(leaderTimeMicros);
+        byte[] record = newRow.encode();
+        if (Arrays.equals(editor.getOldRecord(), record)) {
+            return;
+        }
+        List<SegmentChange> segmentChanges = new ArrayList<>(views.size() + 1);
+        for (ViewFunction view : views) {
+            ViewRow oldViewRow = view.deriveRow(editor.getKey(), oldRow, editor);
+            ViewRow newViewRow = view.deriveRow(editor.getKey(), newRow, editor);
+            recordViewChange(view.getView().id(), oldViewRow, newViewRow, editor, segmentChanges);
+        }
+        RowMutation mutation =
+                RowMutation.createUpdate(editor.getKey(), record, oldRow.cells(), newRow.cells(), editor);
+        recordMutation(mutation, editor.getOldRecord(), LargeCells.listColumnIds(oldRow.cells()), segmentChanges);
+    }
+
+    /** Covers the five cases: no view row, inserted, deleted, updated in place, and moved to another key. */
+    private void recordViewChange(
+            int viewId,
+            @Nullable ViewRow oldRow,
+            @Nullable ViewRow newRow,
+            ValueLoader loader,
+            List<SegmentChange> changes) {
+        if (oldRow != null && newRow != null && Arrays.equals(oldRow.key(), newRow.key())) {
+            if (!Arrays.equals(oldRow.record(), newRow.record())) {
+                RowMutation update =
+                        RowMutation.createUpdate(newRow.key(), newRow.record(), oldRow.cells(), newRow.cells(), loader);
+                changes.add(recordDelta(viewId, update, newRow.computeHash() - oldRow.computeHash()));
+            }
+            return;
+        }
+        if (oldRow != null) {
+            RowMutation delete = RowMutation.createDelete(oldRow.key(), LargeCells.listColumnIds(oldRow.cells()));
+            changes.add(recordDelta(viewId, delete, -oldRow.computeHash()));
+        }
+        if (newRow != null) {
+            changes.add(recordDelta(viewId, RowMutation.createPut(newRow, List.of(), loader), newRow.computeHash()));
+        }
+    }
+
+    private SegmentChange recordDelta(int viewId, RowMutation mutation, long digestDelta) {
+        int viewRange = layout.getRange(RowKeys.getToken(mutation.key()));
+        deltas.add(new ViewDelta(index, viewId, viewRange, mutation));
+        deltaBytes += mutation.getByteCount();
+        return new SegmentChange(viewId, viewRange, digestDelta, mutation.record() == null ? mutation.key() : null);
+    }
+
+    private void recordMutation(
+            RowMutation mutation,
+            byte @Nullable [] oldRecord,
+            List<Integer> oldLargeColumnIds,
+            List<SegmentChange> segmentChanges) {
+        byte[] key = mutation.key();
+        long digestDelta = Hashes.hashRow(key, mutation.record()) - Hashes.hashRow(key, oldRecord);
+        rowChanges.add(new RowChange(key, digestDelta, oldLargeColumnIds, segmentChanges));
+        buffer.addMutation(mutation);
+    }
+}

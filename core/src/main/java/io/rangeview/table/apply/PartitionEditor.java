@@ -1,0 +1,168 @@
+package io.rangeview.table.apply;
+
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Table;
+import io.rangeview.table.PartitionWrite;
+import io.rangeview.table.RequestException;
+import io.rangeview.table.RowOperation;
+import io.rangeview.table.row.PartitionHeader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges one log entry into the rows and the header of one partition. A range delete removes a bounded number of rows
+ * per entry, and leaves the rest in {@link #getUnfinishedDeletes}.
+ */
+final class PartitionEditor {
+    static final int MAX_DELETED_ROWS_PER_ENTRY = 512;
+    private static final long MAX_DELETED_BYTES_PER_ENTRY = 8 << 20;
+    private static final int MAX_RANGE_TOMBSTONES = 10_000;
+    private static final long MAX_ROW_BYTES = 16 << 20;
+    private static final long MAX_UPSERTED_ROW_BYTES_PER_ENTRY = 32 << 20;
+
+    private final RowBuffer buffer;
+    private final Table table;
+    private final byte[] partitionPrefix;
+    private final NavigableMap<byte[], RowEditor> rows = new TreeMap<>(Arrays::compareUnsigned);
+    private final List<KeyRange> unfinishedDeletes = new ArrayList<>(0);
+    private final byte @Nullable [] oldHeaderRecord;
+    private PartitionHeader header;
+    private int deletedRowCount;
+    private long deletedBytes;
+    private long upsertedRowBytes;
+
+    PartitionEditor(RowBuffer buffer, Table table, byte[] partitionPrefix) {
+        this.buffer = buffer;
+        this.table = table;
+        this.partitionPrefix = partitionPrefix;
+        this.oldHeaderRecord = table.clusteringKey().isEmpty() ? null : buffer.getRecord(getHeaderKey());
+        this.header = PartitionHeader.decode(oldHeaderRecord);
+    }
+
+    /**
+     * Applies the operations of {@code write}.
+     *
+     * @throws RequestException if the write is refused
+     */
+    void applyWrite(PartitionWrite write, WriteOrder order) {
+        for (RowOperation operation : write.operations()) {
+            switch (operation) {
+                case RowOperation.Upsert upsert -> applyUpsert(write.partitionKey(), upsert, order);
+                case RowOperation.DeleteRow(List<byte[]> clustering) ->
+                    getRow(encodeRowKey(clustering)).applyRowDelete(order);
+                case RowOperation.DeleteRange(KeyRange keys) -> applyRangeDelete(keys, order);
+            }
+        }
+    }
+
+    /** Deletes the first rows of {@code keys}, as far as this entry's limits allow. */
+    void deleteRows(KeyRange keys, WriteOrder order) {
+        List<byte[]> rowKeys = buffer.listKeys(keys, MAX_DELETED_ROWS_PER_ENTRY - deletedRowCount + 1);
+        for (byte[] rowKey : rowKeys) {
+            if (deletedRowCount == MAX_DELETED_ROWS_PER_ENTRY || deletedBytes >= MAX_DELETED_BYTES_PER_ENTRY) {
+                unfinishedDeletes.add(keys.withStart(rowKey));
+                break;
+            }
+            deletedRowCount++;
+            deletedBytes += getRow(rowKey).getOldRow().getValueBytes();
+        }
+        WriteOrder rowOrder = unfinishedDeletes.isEmpty() ? order : order.withoutRefusal();
+        for (RowEditor row : rows.subMap(keys.start(), keys.end()).values()) {
+            row.applyRangeDelete(rowOrder);
+        }
+    }
+
+    /** Removes the expired tombstones of the row or header at {@code key}. */
+    void purgeTombstones(byte[] key, long leaderTimeMicros) {
+        if (RowKeys.isPartitionHeaderKey(key)) {
+            header = new PartitionHeader(listUnexpiredTombstones(leaderTimeMicros));
+        } else {
+            getRow(key);
+        }
+    }
+
+    Table getTable() {
+        return table;
+    }
+
+    Collection<RowEditor> getRows() {
+        return rows.values();
+    }
+
+    List<KeyRange> getUnfinishedDeletes() {
+        return unfinishedDeletes;
+    }
+
+    byte[] getHeaderKey() {
+        return RowKeys.getPartitionHeaderKey(partitionPrefix);
+    }
+
+    byte @Nullable [] getOldHeaderRecord() {
+        return oldHeaderRecord;
+    }
+
+    PartitionHeader getHeader() {
+        return header;
+    }
+
+    private void applyUpsert(List<byte[]> partitionKey, RowOperation.Upsert upsert, WriteOrder order) {
+        RowEditor row = getRow(encodeRowKey(upsert.clustering()));
+        row.addKeyCells(table.partitionKey(), partitionKey);
+        row.addKeyCells(table.clusteringKey(), upsert.clustering());
+        row.applyUpsert(upsert, order, header.listCoveringStamps(row.getKey()));
+        long rowBytes = row.buildRow(order.leaderTimeMicros()).getValueBytes();
+        upsertedRowBytes += rowBytes;
+        checkLimit("the size of a row in bytes", rowBytes, MAX_ROW_BYTES);
+        checkLimit(
+                "the total size in bytes of the rows that one write updates",
+                upsertedRowBytes,
+                MAX_UPSERTED_ROW_BYTES_PER_ENTRY);
+    }
+
+    private void applyRangeDelete(KeyRange requestedKeys, WriteOrder order) {
+        KeyRange keys = requestedKeys.intersect(KeyRange.ofPrefix(encodeRowKey(List.of())));
+        if (keys.isEmpty()) {
+            return;
+        }
+        deleteRows(keys, order);
+        WriteOrder tombstoneOrder = order.withoutRefusal();
+        List<PartitionHeader.RangeTombstone> tombstones = listUnexpiredTombstones(order.leaderTimeMicros());
+        tombstones.removeIf(tombstone -> tombstone.keys().intersect(keys).equals(tombstone.keys())
+                && tombstoneOrder.overrides(tombstone.stamp()));
+        tombstones.add(new PartitionHeader.RangeTombstone(keys, order.createTombstoneStamp()));
+        checkLimit(
+                "the number of distinct range deletes of one partition in 10 days",
+                tombstones.size(),
+                MAX_RANGE_TOMBSTONES);
+        header = new PartitionHeader(tombstones);
+    }
+
+    private List<PartitionHeader.RangeTombstone> listUnexpiredTombstones(long leaderTimeMicros) {
+        List<PartitionHeader.RangeTombstone> tombstones = new ArrayList<>(header.tombstones());
+        tombstones.removeIf(tombstone -> tombstone.stamp().isExpired(leaderTimeMicros));
+        return tombstones;
+    }
+
+    private byte[] encodeRowKey(List<byte[]> clustering) {
+        return RowKeys.encodeRowKey(table, partitionPrefix, clustering);
+    }
+
+    private RowEditor getRow(byte[] rowKey) {
+        return rows.computeIfAbsent(rowKey, _ -> new RowEditor(buffer, rowKey));
+    }
+
+    private void checkLimit(String quantity, long value, long limit) {
+        if (value > limit) {
+            throw new RequestException(
+                    RequestException.Kind.INVALID,
+                    "The write to " + table.getQualifiedName() + " was not applied: " + quantity + " would be " + value
+                            + ", and the limit is " + limit);
+        }
+    }
+}

@@ -1,0 +1,247 @@
+package io.rangeview.table.apply;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Json;
+import io.rangeview.raft.AppliedPosition;
+import io.rangeview.raft.Entry;
+import io.rangeview.raft.EntryType;
+import io.rangeview.raft.Membership;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Schema;
+import io.rangeview.storage.CorruptionException;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.StoreReader;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.table.changelog.ChangeLog;
+import io.rangeview.table.changelog.ChangeLogRecord;
+import io.rangeview.table.changelog.EntryChanges;
+import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.changelog.RowChange;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a base replica holds besides its rows and its change log. One thread uses it at a time.
+ *
+ * <p>It is stored as a checkpoint, which the change log records after it bring up to date, so that applying a write
+ * stores only rows and one change log record. A change that the change log does not hold (epoch, membership, schema,
+ * pending deletes) forces a checkpoint in the same store write.
+ */
+public final class RangeState {
+    private static final long CHECKPOINT_INTERVAL_ENTRIES = 2048;
+
+    private final RangeKeyspace keyspace;
+    private final NavigableMap<Integer, Long> tableDigests = new TreeMap<>();
+    private final ArrayDeque<PendingDelete> pendingDeletes = new ArrayDeque<>();
+    private SessionTable sessions = new SessionTable();
+    private int epoch;
+    private AppliedPosition position;
+    private long chain;
+    private long leaderTimeMicros;
+    private long changeLogBytes;
+    private long checkpointIndex;
+    private boolean needsCheckpoint = true;
+    private boolean isSchemaStored;
+    private volatile RangeSchema schema = new RangeSchema(Schema.EMPTY);
+
+    /** Creates the state of a range without rows at {@code position}. */
+    public RangeState(RangeKeyspace keyspace, int epoch, AppliedPosition position) {
+        this.keyspace = keyspace;
+        this.epoch = epoch;
+        this.position = position;
+    }
+
+    /** Returns the state that {@code store} holds for the range, or null if it holds none or only a partial snapshot. */
+    public static @Nullable RangeState load(StoreReader store, RangeKeyspace keyspace) {
+        byte[] checkpoint = store.get(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.CHECKPOINT));
+        byte[] schemaJson = store.get(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.SCHEMA));
+        if (checkpoint == null || schemaJson == null) {
+            return null;
+        }
+        RangeState state = decode(keyspace, checkpoint, schemaJson);
+        state.needsCheckpoint = false;
+        state.isSchemaStored = true;
+        try (StoreIterator records = new ChangeLog(store, keyspace).openIterator(state.checkpointIndex + 1, false)) {
+            while (records.next()) {
+                state.replayRecord(records.getValue());
+            }
+        }
+        return state;
+    }
+
+    /** Decodes {@link #encodeCheckpoint} and {@link #encodeSchema}, as a state that is not stored yet. */
+    public static RangeState decode(RangeKeyspace keyspace, byte[] checkpoint, byte[] schemaJson) {
+        ByteReader reader = new ByteReader(checkpoint);
+        RangeState state = new RangeState(keyspace, reader.readVarInt(), readPosition(reader));
+        state.checkpointIndex = state.position.index();
+        state.chain = reader.readLong();
+        state.leaderTimeMicros = reader.readLong();
+        state.changeLogBytes = reader.readVarLong();
+        int tableCount = reader.readCount();
+        for (int index = 0; index < tableCount; index++) {
+            state.tableDigests.put(reader.readVarInt(), reader.readLong());
+        }
+        state.sessions = SessionTable.readFrom(reader);
+        state.pendingDeletes.addAll(reader.readList(PendingDelete::readFrom));
+        state.schema = new RangeSchema(Json.decode(schemaJson, Schema.class));
+        return state;
+    }
+
+    public byte[] encodeCheckpoint() {
+        ByteWriter writer = new ByteWriter().writeVarLong(epoch);
+        writePosition(position, writer);
+        writer.writeLong(chain)
+                .writeLong(leaderTimeMicros)
+                .writeVarLong(changeLogBytes)
+                .writeVarLong(tableDigests.size());
+        tableDigests.forEach((tableId, digest) -> writer.writeVarLong(tableId).writeLong(digest));
+        sessions.writeTo(writer);
+        return writer.writeList(List.copyOf(pendingDeletes), PendingDelete::writeTo)
+                .toByteArray();
+    }
+
+    public byte[] encodeSchema() {
+        return Json.encode(schema.getSchema());
+    }
+
+    public static void writePosition(AppliedPosition position, ByteWriter writer) {
+        writer.writeVarLong(position.index())
+                .writeVarLong(position.term())
+                .writeBytes(position.membership().toBytes());
+    }
+
+    public static AppliedPosition readPosition(ByteReader reader) {
+        return new AppliedPosition(
+                reader.readVarLong(), reader.readVarLong(), Membership.fromBytes(reader.readBytes()));
+    }
+
+    /** Adds a checkpoint to {@code writes} if one is due. */
+    public void writeCheckpointIfDue(WriteSet writes) {
+        if (!isSchemaStored) {
+            writes.put(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.SCHEMA), encodeSchema());
+            isSchemaStored = true;
+        }
+        if (needsCheckpoint || position.index() - checkpointIndex >= CHECKPOINT_INTERVAL_ENTRIES) {
+            writes.put(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.CHECKPOINT), encodeCheckpoint());
+            checkpointIndex = position.index();
+            needsCheckpoint = false;
+        }
+    }
+
+    /** Continues from the same rows in {@code newEpoch}, with {@code membership} as its founding membership. */
+    public void startEpoch(int newEpoch, Membership membership) {
+        epoch = newEpoch;
+        position = new AppliedPosition(position.index(), position.term(), membership);
+        needsCheckpoint = true;
+    }
+
+    public RangeKeyspace getKeyspace() {
+        return keyspace;
+    }
+
+    public int getEpoch() {
+        return epoch;
+    }
+
+    public AppliedPosition getPosition() {
+        return position;
+    }
+
+    public long getChain() {
+        return chain;
+    }
+
+    public long getLeaderTimeMicros() {
+        return leaderTimeMicros;
+    }
+
+    public long getChangeLogBytes() {
+        return changeLogBytes;
+    }
+
+    public long getCheckpointIndex() {
+        return checkpointIndex;
+    }
+
+    /** Returns the sum of the hashes of the table's records in this range. */
+    public long getTableDigest(int tableId) {
+        return tableDigests.getOrDefault(tableId, 0L);
+    }
+
+    /** Returns the latest schema. Any thread may call this; a schema shows here before its effects reach the store. */
+    public RangeSchema getSchema() {
+        return schema;
+    }
+
+    public boolean hasPendingDeletes() {
+        return !pendingDeletes.isEmpty();
+    }
+
+    SessionTable getSessions() {
+        return sessions;
+    }
+
+    Collection<PendingDelete> getPendingDeletes() {
+        return pendingDeletes;
+    }
+
+    void addPendingDelete(PendingDelete pendingDelete) {
+        pendingDeletes.addLast(pendingDelete);
+        needsCheckpoint = true;
+    }
+
+    @Nullable
+    PendingDelete pollPendingDelete() {
+        needsCheckpoint = true;
+        return pendingDeletes.pollFirst();
+    }
+
+    void setSchema(Schema newSchema) {
+        schema = new RangeSchema(newSchema);
+        tableDigests.keySet().removeIf(tableId -> newSchema.findTable(tableId) == null);
+        isSchemaStored = false;
+        needsCheckpoint = true;
+    }
+
+    void setLeaderTimeMicros(long micros) {
+        leaderTimeMicros = micros;
+    }
+
+    void addEntry(Entry entry, EntryChanges changes) {
+        position = position.advance(entry);
+        needsCheckpoint |= entry.type() == EntryType.MEMBERSHIP;
+        addChanges(changes);
+    }
+
+    void addChangeLogBytes(long byteCount) {
+        changeLogBytes += byteCount;
+    }
+
+    private void replayRecord(byte[] encodedRecord) {
+        ChangeLogRecord record = ChangeLogRecord.decode(encodedRecord);
+        if (record.firstIndex() != position.index() + 1) {
+            throw new CorruptionException("the change log of range " + keyspace.range() + " continues at index "
+                    + record.firstIndex() + " after index " + position.index());
+        }
+        record.entries().forEach(this::addChanges);
+        position = new AppliedPosition(record.getLastIndex(), record.lastTerm(), position.membership());
+        leaderTimeMicros = record.leaderTimeMicros();
+        changeLogBytes += encodedRecord.length;
+    }
+
+    private void addChanges(EntryChanges changes) {
+        chain = changes.chain();
+        if (changes.outcome() != null) {
+            sessions.addOutcome(changes.outcome());
+        }
+        for (RowChange change : changes.rowChanges()) {
+            tableDigests.merge(RowKeys.getTableId(change.rowKey()), change.digestDelta(), Long::sum);
+        }
+    }
+}

@@ -1,0 +1,6 @@
+package io.rangeview.table.apply;
+
+import io.rangeview.table.row.RowMutation;
+
+/** One view row write that the log entry at {@code index} caused. */
+public record ViewDelta(long index, int viewId, int viewRange, RowMutation mutation) {}

@@ -1,0 +1,59 @@
+package io.rangeview.table.changelog;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Encodable;
+import java.util.List;
+
+/**
+ * The changes of consecutive log entries that were applied in one store write. The last record of a range is also its
+ * applied index.
+ *
+ * @param previousChain the delta chain at {@code firstIndex - 1}
+ * @param leaderTimeMicros the leader's time in the latest command up to this record's end
+ * @param byteOffset the size of all earlier records, trimmed ones included
+ * @param entries one for each index from {@code firstIndex}; not empty
+ */
+public record ChangeLogRecord(
+        long firstIndex,
+        long previousChain,
+        long lastTerm,
+        long leaderTimeMicros,
+        long byteOffset,
+        List<EntryChanges> entries)
+        implements Encodable {
+
+    public long getLastIndex() {
+        return firstIndex + entries.size() - 1;
+    }
+
+    public long getLastChain() {
+        return entries.getLast().chain();
+    }
+
+    public EntryChanges getEntry(long index) {
+        return entries.get(Math.toIntExact(index - firstIndex));
+    }
+
+    /** Returns the delta chain at {@code index}, from {@code firstIndex - 1} to the last index. */
+    public long getChain(long index) {
+        return index == firstIndex - 1 ? previousChain : getEntry(index).chain();
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeVarLong(firstIndex).writeLong(previousChain).writeVarLong(lastTerm);
+        writer.writeLong(leaderTimeMicros).writeVarLong(byteOffset).writeList(entries, EntryChanges::writeTo);
+    }
+
+    public static ChangeLogRecord decode(byte[] bytes) {
+        ByteReader reader = new ByteReader(bytes);
+        return new ChangeLogRecord(
+                reader.readVarLong(),
+                reader.readLong(),
+                reader.readVarLong(),
+                reader.readLong(),
+                reader.readVarLong(),
+                reader.readList(EntryChanges::readFrom));
+    }
+}

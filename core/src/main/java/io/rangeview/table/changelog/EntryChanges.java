@@ -1,0 +1,45 @@
+package io.rangeview.table.changelog;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Encodable;
+import io.rangeview.table.row.Hashes;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one log entry changed.
+ *
+ * @param chain the delta chain after the entry: a running hash of every digest delta of the range
+ * @param outcome the write that the entry finished, if any
+ */
+public record EntryChanges(long chain, @Nullable WriteOutcome outcome, List<RowChange> rowChanges)
+        implements Encodable {
+    public static EntryChanges create(
+            long index, long previousChain, @Nullable WriteOutcome outcome, List<RowChange> rowChanges) {
+        long chain = previousChain;
+        for (RowChange rowChange : rowChanges) {
+            chain = Hashes.combine(chain + index, rowChange.digestDelta());
+            for (SegmentChange segmentChange : rowChange.segmentChanges()) {
+                chain = Hashes.combine(chain, segmentChange.digestDelta());
+            }
+        }
+        return new EntryChanges(chain, outcome, rowChanges);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeLong(chain).writeBoolean(outcome != null);
+        if (outcome != null) {
+            outcome.writeTo(writer);
+        }
+        writer.writeList(rowChanges, RowChange::writeTo);
+    }
+
+    static EntryChanges readFrom(ByteReader reader) {
+        return new EntryChanges(
+                reader.readLong(),
+                reader.readBoolean() ? WriteOutcome.readFrom(reader) : null,
+                reader.readList(RowChange::readFrom));
+    }
+}

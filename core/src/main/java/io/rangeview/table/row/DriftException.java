@@ -1,0 +1,10 @@
+package io.rangeview.table.row;
+
+/** Stored rows contradict each other, so this replica of them must be replaced. */
+public final class DriftException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public DriftException(String message) {
+        super(message);
+    }
+}

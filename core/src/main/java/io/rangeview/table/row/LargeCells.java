@@ -1,0 +1,75 @@
+package io.rangeview.table.row;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.StoreReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Values that are stored apart from their row, so that an update of another column does not rewrite them.
+ *
+ * <pre>
+ * key in LARGE_CELLS       row key, column id (4 bytes)
+ * reference in the row     XXH3 of the value (8 bytes), length of the value (4 bytes)
+ * </pre>
+ */
+public final class LargeCells {
+    static final int MIN_VALUE_BYTES = 1024;
+    private static final int REFERENCE_BYTES = Long.BYTES + Integer.BYTES;
+
+    private LargeCells() {}
+
+    public static byte[] encodeKey(byte[] rowKey, int columnId) {
+        return new ByteWriter(rowKey.length + Integer.BYTES)
+                .writeRaw(rowKey)
+                .writeInt(columnId)
+                .getArray();
+    }
+
+    static byte[] createReference(byte[] value) {
+        return new ByteWriter(REFERENCE_BYTES)
+                .writeLong(Hashes.hashBytes(value))
+                .writeInt(value.length)
+                .getArray();
+    }
+
+    static int getValueLength(byte[] reference) {
+        return new ByteReader(reference, Long.BYTES, Integer.BYTES).readInt();
+    }
+
+    /** Returns whether {@code value} is the one that the large {@code cell} refers to. */
+    public static boolean isValueOf(Cell cell, byte[] value) {
+        return Arrays.equals(cell.payload(), createReference(value));
+    }
+
+    /**
+     * Returns the value of a live cell, from the store if it is large.
+     *
+     * @throws DriftException if the stored value is missing or does not match its hash
+     */
+    public static byte[] loadValue(StoreReader store, byte[] rowKey, Cell cell) {
+        if (!cell.isLarge()) {
+            return cell.payload();
+        }
+        byte[] value = store.get(Family.LARGE_CELLS, encodeKey(rowKey, cell.columnId()));
+        if (value == null || !isValueOf(cell, value)) {
+            throw new DriftException("large cell of column " + cell.columnId() + " in table "
+                    + RowKeys.getTableId(rowKey) + " at token " + RowKeys.getToken(rowKey) + " is missing or damaged");
+        }
+        return value;
+    }
+
+    public static List<Integer> listColumnIds(List<Cell> cells) {
+        List<Integer> columnIds = new ArrayList<>(0);
+        for (Cell cell : cells) {
+            if (cell.isLarge()) {
+                columnIds.add(cell.columnId());
+            }
+        }
+        return columnIds;
+    }
+}

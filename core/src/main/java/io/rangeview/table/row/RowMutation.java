@@ -1,0 +1,112 @@
+package io.rangeview.table.row;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Encodable;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.WriteSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A blind write of one stored row, as feeds, rebuilds and snapshots send it.
+ *
+ * @param record the new record, or null to delete the row
+ * @param largeValues the large cells to store
+ * @param removedLargeColumnIds the large cells to delete
+ */
+public record RowMutation(
+        byte[] key, byte @Nullable [] record, List<LargeValue> largeValues, List<Integer> removedLargeColumnIds)
+        implements Encodable {
+
+    /** The value of one large cell. */
+    public record LargeValue(int columnId, byte[] value) implements Encodable {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarLong(columnId).writeBytes(value);
+        }
+
+        static LargeValue readFrom(ByteReader reader) {
+            return new LargeValue(reader.readVarInt(), reader.readBytes());
+        }
+    }
+
+    public static RowMutation createDelete(byte[] key, List<Integer> largeColumnIds) {
+        return new RowMutation(key, null, List.of(), largeColumnIds);
+    }
+
+    /** Returns the write that replaces a row of {@code oldCells} with {@code record}, without unchanged large cells. */
+    public static RowMutation createUpdate(
+            byte[] key, byte @Nullable [] record, List<Cell> oldCells, List<Cell> newCells, ValueLoader loader) {
+        List<LargeValue> largeValues = new ArrayList<>(0);
+        for (Cell cell : newCells) {
+            if (cell.isLarge() && !hasSameLargeValue(oldCells, cell)) {
+                largeValues.add(new LargeValue(cell.columnId(), loader.loadValue(cell)));
+            }
+        }
+        return new RowMutation(key, record, largeValues, listRemoved(LargeCells.listColumnIds(oldCells), newCells));
+    }
+
+    /** Returns the write of a whole view row over an unknown row that has at most {@code oldLargeColumnIds}. */
+    public static RowMutation createPut(ViewRow row, List<Integer> oldLargeColumnIds, ValueLoader loader) {
+        RowMutation insert = createUpdate(row.key(), row.record(), List.of(), row.cells(), loader);
+        return oldLargeColumnIds.isEmpty()
+                ? insert
+                : new RowMutation(
+                        row.key(), row.record(), insert.largeValues, listRemoved(oldLargeColumnIds, row.cells()));
+    }
+
+    public void addTo(WriteSet writes) {
+        if (record == null) {
+            writes.delete(Family.ROWS, key);
+        } else {
+            writes.put(Family.ROWS, key, record);
+        }
+        for (LargeValue largeValue : largeValues) {
+            writes.put(Family.LARGE_CELLS, LargeCells.encodeKey(key, largeValue.columnId()), largeValue.value());
+        }
+        for (int columnId : removedLargeColumnIds) {
+            writes.delete(Family.LARGE_CELLS, LargeCells.encodeKey(key, columnId));
+        }
+    }
+
+    public int getByteCount() {
+        int byteCount = key.length + (record == null ? 0 : record.length);
+        for (LargeValue largeValue : largeValues) {
+            byteCount += largeValue.value().length;
+        }
+        return byteCount;
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeBytes(key).writeNullableBytes(record).writeList(largeValues, LargeValue::writeTo);
+        writer.writeList(removedLargeColumnIds, (columnId, output) -> output.writeVarLong(columnId));
+    }
+
+    public static RowMutation readFrom(ByteReader reader) {
+        return new RowMutation(
+                reader.readBytes(),
+                reader.readNullableBytes(),
+                reader.readList(LargeValue::readFrom),
+                reader.readList(ByteReader::readVarInt));
+    }
+
+    private static boolean hasSameLargeValue(List<Cell> oldCells, Cell cell) {
+        Cell oldCell = Cell.find(oldCells, cell.columnId());
+        return oldCell != null && oldCell.isLarge() && Arrays.equals(oldCell.payload(), cell.payload());
+    }
+
+    private static List<Integer> listRemoved(List<Integer> oldLargeColumnIds, List<Cell> newCells) {
+        List<Integer> removedColumnIds = new ArrayList<>(0);
+        for (int columnId : oldLargeColumnIds) {
+            Cell cell = Cell.find(newCells, columnId);
+            if (cell == null || !cell.isLarge()) {
+                removedColumnIds.add(columnId);
+            }
+        }
+        return removedColumnIds;
+    }
+}

@@ -1,0 +1,93 @@
+package io.rangeview.table.row;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnFilter;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.ViewDefinition;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one function from a fully merged base row to its view row (invariant I4). Apply, catch-up, rebuild and scrub all
+ * call it. Immutable.
+ */
+public final class ViewFunction {
+    /** The longest value of a key column. A base row with a longer one has no view row. */
+    public static final int MAX_KEY_VALUE_BYTES = 65_535;
+
+    private final Table view;
+    private final ViewDefinition definition;
+    private final BitSet selectedColumnIds = new BitSet();
+    private final BitSet keyColumnIds = new BitSet();
+
+    public ViewFunction(Table view) {
+        this.view = view;
+        this.definition = requireNonNull(view.view());
+        view.getColumns().forEach(column -> selectedColumnIds.set(column.id()));
+        view.getPrimaryKey().forEach(column -> keyColumnIds.set(column.id()));
+    }
+
+    public Table getView() {
+        return view;
+    }
+
+    public int getBaseTableId() {
+        return definition.baseTableId();
+    }
+
+    public boolean isKeyColumn(int columnId) {
+        return keyColumnIds.get(columnId);
+    }
+
+    /** Returns the view row of the base row at {@code baseKey}, or null if it has none. */
+    public @Nullable ViewRow deriveRow(byte[] baseKey, BaseRow row, ValueLoader loader) {
+        List<byte[]> partitionKey = loadKeyValues(view.partitionKey(), row, loader);
+        if (partitionKey == null) {
+            return null;
+        }
+        List<byte[]> clustering = loadKeyValues(view.clusteringKey(), row, loader);
+        if (clustering == null || !matchesFilters(row, loader)) {
+            return null;
+        }
+        List<Cell> cells = new ArrayList<>(row.cells().size());
+        for (Cell cell : row.cells()) {
+            if (!cell.isTombstone() && selectedColumnIds.get(cell.columnId())) {
+                cells.add(cell);
+            }
+        }
+        return ViewRow.create(RowKeys.encodeRowKey(view, partitionKey, clustering), cells, RowKeys.getToken(baseKey));
+    }
+
+    /** Returns whether a value of {@code row} is too long for this view's key. */
+    public boolean hasOversizedKey(BaseRow row) {
+        return row.cells().stream()
+                .anyMatch(cell -> isKeyColumn(cell.columnId()) && cell.getValueLength() > MAX_KEY_VALUE_BYTES);
+    }
+
+    private static @Nullable List<byte[]> loadKeyValues(List<Column> columns, BaseRow row, ValueLoader loader) {
+        List<byte[]> values = new ArrayList<>(columns.size());
+        for (Column column : columns) {
+            Cell cell = Cell.find(row.cells(), column.id());
+            if (cell == null || cell.isTombstone() || cell.getValueLength() > MAX_KEY_VALUE_BYTES) {
+                return null;
+            }
+            values.add(loader.loadValue(cell));
+        }
+        return values;
+    }
+
+    private boolean matchesFilters(BaseRow row, ValueLoader loader) {
+        for (ColumnFilter filter : definition.filters()) {
+            Cell cell = Cell.find(row.cells(), filter.columnId());
+            if (!filter.matches(cell == null || cell.isTombstone() ? null : loader.loadValue(cell))) {
+                return false;
+            }
+        }
+        return true;
+    }
+}
