@@ -3,29 +3,16 @@ package io.rangeview.node;
 import java.time.Duration;
 
 /**
- * The settings of a node's protocol logic.
+ * The settings of a node's data path.
  *
  * @param requestTimeout how long a coordinator retries one request
- * @param nodeDownTimeout how long a node may be unreachable before its replicas move to others
- * @param backgroundRepairInterval the time between automatic repairs of the whole cluster
  * @param changeLogRetention how long an outage of a view replica the change log can bridge
  * @param changeLogMaxBytes the most change log that this node keeps, whatever its age
  * @param queueBytes the size limit of each of a shard's queues of requests and view writes
  */
 public record NodeOptions(
-        Duration requestTimeout,
-        Duration nodeDownTimeout,
-        Duration backgroundRepairInterval,
-        Duration changeLogRetention,
-        long changeLogMaxBytes,
-        long queueBytes) {
-
+        Duration requestTimeout, Duration changeLogRetention, long changeLogMaxBytes, long queueBytes) {
     /** The request timeout is below the Java driver's 2 s, so that its users see the server's error. */
-    public static final NodeOptions DEFAULT = new NodeOptions(
-            Duration.ofMillis(1800),
-            Duration.ofMinutes(5),
-            Duration.ofHours(24),
-            Duration.ofHours(3),
-            16L << 30,
-            32L << 20);
+    public static final NodeOptions DEFAULT =
+            new NodeOptions(Duration.ofMillis(1800), Duration.ofHours(3), 16L << 30, 32L << 20);
 }

@@ -48,12 +48,14 @@ public final class Counters {
         values.get(counter.ordinal()).add(amount);
     }
 
+    public long getValue(Counter counter) {
+        return values.get(counter.ordinal()).sum();
+    }
+
     public Map<String, Long> toMap() {
         Map<String, Long> valuesByName = new TreeMap<>();
         for (Counter counter : Counter.values()) {
-            valuesByName.put(
-                    counter.name().toLowerCase(Locale.ROOT),
-                    values.get(counter.ordinal()).sum());
+            valuesByName.put(counter.name().toLowerCase(Locale.ROOT), getValue(counter));
         }
         return valuesByName;
     }

@@ -100,6 +100,11 @@ public record BaseRow(@Nullable Stamp liveness, @Nullable Stamp deletion, List<C
         return new BaseRow(liveness, deletion, cells);
     }
 
+    /** Decodes only what a view row depends on: the live cells, without stamps. */
+    public static BaseRow decodeLiveCells(byte @Nullable [] record) {
+        return record == null ? ABSENT : new BaseRow(null, null, CellSection.read(new ByteReader(record)));
+    }
+
     private static int assignNumber(@Nullable Stamp stamp, List<Stamp> stamps) {
         if (stamp == null) {
             return 0;

@@ -40,6 +40,10 @@ public final class ViewFunction {
         return definition.baseTableId();
     }
 
+    public boolean isSelectedColumn(int columnId) {
+        return selectedColumnIds.get(columnId);
+    }
+
     public boolean isKeyColumn(int columnId) {
         return keyColumnIds.get(columnId);
     }

@@ -1,0 +1,128 @@
+package io.rangeview.coordinator;
+
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import io.rangeview.table.ReadResult;
+import io.rangeview.table.RequestException;
+import org.jspecify.annotations.Nullable;
+
+/** One request of a coordinator to one range, across its attempts. */
+final class Call {
+    private final long id;
+    private final int range;
+    private final Operation operation;
+    private final long deadlineNanos;
+    private final int firstSlot;
+    private int attemptCount;
+    private long targetId = ShardRuntime.NO_NODE;
+    private long attemptStartNanos;
+    private int unansweredAttemptCount;
+    private @Nullable RequestException lastCause;
+
+    /** The part of a call that depends on the kind of request. */
+    interface Operation {
+        /** Returns whether the leader must serve it, and an attempt without a reply may have changed data. */
+        boolean isWrite();
+
+        /** Returns what the call counts against the coordinator's queue limit. */
+        int getWeightBytes();
+
+        /** Returns the table or view that an error names, or 0. */
+        int getTableId();
+
+        RangeRequest createRequest(int earlierAttemptCount);
+
+        void complete(@Nullable ReadResult result);
+
+        void fail(RequestException failure);
+    }
+
+    Call(long id, int range, Operation operation, long deadlineNanos, int firstSlot) {
+        this.id = id;
+        this.range = range;
+        this.operation = operation;
+        this.deadlineNanos = deadlineNanos;
+        this.firstSlot = firstSlot;
+    }
+
+    long getId() {
+        return id;
+    }
+
+    int getRange() {
+        return range;
+    }
+
+    Operation getOperation() {
+        return operation;
+    }
+
+    int getAttemptCount() {
+        return attemptCount;
+    }
+
+    /** Returns the slot whose turn it is. */
+    int getNextSlot() {
+        return firstSlot + attemptCount;
+    }
+
+    /** Returns the node that has the current attempt, or 0 between attempts. */
+    long getTargetId() {
+        return targetId;
+    }
+
+    boolean isExpired(long nowNanos) {
+        return nowNanos - deadlineNanos >= 0;
+    }
+
+    boolean hasWaitedFor(long durationNanos, long nowNanos) {
+        return targetId != ShardRuntime.NO_NODE && nowNanos - attemptStartNanos >= durationNanos;
+    }
+
+    boolean isCurrentAttempt(int attempt) {
+        return targetId != ShardRuntime.NO_NODE && attempt == attemptCount;
+    }
+
+    void startAttempt(long nodeId, long nowNanos) {
+        attemptCount++;
+        unansweredAttemptCount++;
+        targetId = nodeId;
+        attemptStartNanos = nowNanos;
+    }
+
+    /** Ends the current attempt without a reply. */
+    void abandonAttempt() {
+        targetId = ShardRuntime.NO_NODE;
+    }
+
+    /** Ends the current attempt, if there is one, with {@code cause}. */
+    void recordRefusal(RequestException cause) {
+        if (targetId != ShardRuntime.NO_NODE && cause.getKind() != RequestException.Kind.TIMEOUT) {
+            unansweredAttemptCount--;
+        }
+        targetId = ShardRuntime.NO_NODE;
+        lastCause = cause;
+    }
+
+    /** Returns whether this is a write of which some attempt may have reached the log. */
+    boolean isOutcomeUnknown() {
+        return operation.isWrite() && unansweredAttemptCount > 0;
+    }
+
+    /** Returns the error for giving up now. It says "not applied" only if that is certain. */
+    RequestException createFailure(Schema schema) {
+        Table table = schema.findTable(operation.getTableId());
+        String subject = table == null
+                ? "Range " + range
+                : "Range " + range + " of " + (table.isView() ? "view " : "table ") + table.getQualifiedName();
+        String cause = lastCause == null ? "no replica answered in time" : lastCause.getMessage();
+        if (isOutcomeUnknown()) {
+            return new RequestException(
+                    RequestException.Kind.TIMEOUT, subject + " may or may not have applied the write: " + cause);
+        }
+        String effect = operation.isWrite() ? " did not apply the write: " : " is not available: ";
+        return new RequestException(
+                lastCause == null ? RequestException.Kind.TIMEOUT : lastCause.getKind(), subject + effect + cause);
+    }
+}

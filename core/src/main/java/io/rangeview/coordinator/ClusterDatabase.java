@@ -1,0 +1,163 @@
+package io.rangeview.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.CommandResult;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.MetadataService;
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RangeLayout;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.Tokens;
+import io.rangeview.table.PartitionWrite;
+import io.rangeview.table.ReadRequest;
+import io.rangeview.table.ReadResult;
+import io.rangeview.table.RequestException;
+import io.rangeview.table.replica.ShardContext;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Database} of a node. It hands each request to the coordinator of the shard that owns its range. */
+public final class ClusterDatabase implements Database {
+    private static final int MAX_PARALLEL_BARRIERS = 256;
+
+    private final long nodeId;
+    private final MetadataService metadataService;
+    private final List<ShardCoordinator> coordinators;
+    private final RangeLayout layout;
+    private final SchemaChanger schemaChanger;
+    private final Set<Long> reachableNodeIds = ConcurrentHashMap.newKeySet();
+
+    /** Creates the database. Call it on the loop of {@code firstShard}. */
+    public ClusterDatabase(ShardContext firstShard, List<ShardCoordinator> coordinators) {
+        this.nodeId = firstShard.getNodeId();
+        this.metadataService = firstShard.getMetadataService();
+        this.coordinators = coordinators;
+        this.layout = firstShard.getLayout();
+        this.schemaChanger = new SchemaChanger(metadataService, version -> awaitSchema(version, 0));
+        reachableNodeIds.add(nodeId);
+        reachableNodeIds.addAll(firstShard.getTransport().getReachablePeers());
+        firstShard.getTransport().addPeerListener((peerId, isReachable) -> {
+            if (isReachable) {
+                reachableNodeIds.add(peerId);
+            } else {
+                reachableNodeIds.remove(peerId);
+            }
+        });
+    }
+
+    @Override
+    public ClusterMetadata getMetadata() {
+        return metadataService.getMetadata();
+    }
+
+    @Override
+    public void addMetadataListener(Executor executor, Consumer<ClusterMetadata> listener) {
+        metadataService.addListener(executor, listener);
+    }
+
+    @Override
+    public CompletableFuture<ClusterMetadata> refreshMetadata() {
+        return SchemaChanger.translateTimeout(metadataService.readLatest(), RequestException.Kind.UNAVAILABLE);
+    }
+
+    @Override
+    public long getLocalNodeId() {
+        return nodeId;
+    }
+
+    @Override
+    public boolean isReachable(long peerId) {
+        return reachableNodeIds.contains(peerId);
+    }
+
+    @Override
+    public CompletableFuture<Void> write(PartitionWrite write) {
+        byte[] encodedWrite = write.toBytes();
+        if (encodedWrite.length > PartitionWrite.MAX_BYTES) {
+            return CompletableFuture.failedFuture(new RequestException(
+                    RequestException.Kind.INVALID,
+                    "The write has " + encodedWrite.length + " bytes; the limit is " + PartitionWrite.MAX_BYTES));
+        }
+        int range = layout.getRange(Tokens.computeToken(Tokens.serializePartitionKey(write.partitionKey())));
+        ShardCoordinator coordinator = getCoordinator(range);
+        CompletableFuture<Void> future = new CompletableFuture<>();
+        coordinator.getLoop().execute(() -> coordinator.startWrite(range, write, encodedWrite, future));
+        return future;
+    }
+
+    @Override
+    public CompletableFuture<ReadResult> read(ReadRequest request) {
+        Table table = getMetadata().schema().findTable(request.tableId());
+        if (table == null) {
+            return CompletableFuture.failedFuture(RequestException.createStaleSchema(request.tableId()));
+        }
+        KeyRange keys = request.keys();
+        int range = layout.getRange(RowKeys.getToken(keys.start()));
+        ReadRequest rangeRead = request.withKeys(keys.intersect(RowKeys.getKeyRange(table.id(), layout, range)));
+        IntFunction<RangeRequest> requestFactory = table.isView()
+                ? attemptCount -> new RangeRequest.ViewRead(rangeRead, attemptCount < RangePlacement.REPLICA_COUNT)
+                : _ -> new RangeRequest.BaseRead(rangeRead);
+        return startRead(range, table.id(), requestFactory)
+                .thenApply(result -> addLaterRanges(requireNonNull(result), rangeRead.keys(), keys));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> changeSchema(UnaryOperator<Schema> change) {
+        return schemaChanger.changeSchema(change);
+    }
+
+    @Override
+    public CompletableFuture<CommandResult> submitRoleCommand(MetadataCommand command) {
+        return SchemaChanger.translateTimeout(metadataService.submit(command), RequestException.Kind.TIMEOUT);
+    }
+
+    private static ReadResult addLaterRanges(ReadResult result, KeyRange readKeys, KeyRange requestedKeys) {
+        if (Arrays.equals(readKeys.end(), requestedKeys.end())) {
+            return result;
+        }
+        byte[] start = result.remainingKeys() == null
+                ? readKeys.end()
+                : result.remainingKeys().start();
+        return new ReadResult(result.rowCount(), result.rows(), requestedKeys.withStart(start), result.warnings());
+    }
+
+    /** Waits until every range from {@code firstRange} on has committed {@code schemaVersion}. */
+    private CompletableFuture<Void> awaitSchema(long schemaVersion, int firstRange) {
+        int rangeCount = getMetadata().ranges().size();
+        if (firstRange >= rangeCount) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<?>[] barriers = IntStream.range(
+                        firstRange, Math.min(rangeCount, firstRange + MAX_PARALLEL_BARRIERS))
+                .mapToObj(range -> startRead(range, 0, _ -> new RangeRequest.SchemaBarrier(schemaVersion)))
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(barriers)
+                .thenCompose(_ -> awaitSchema(schemaVersion, firstRange + MAX_PARALLEL_BARRIERS));
+    }
+
+    private CompletableFuture<@Nullable ReadResult> startRead(
+            int range, int tableId, IntFunction<RangeRequest> requestFactory) {
+        ReadOperation operation = new ReadOperation(tableId, requestFactory, new CompletableFuture<>());
+        ShardCoordinator coordinator = getCoordinator(range);
+        coordinator.getLoop().execute(() -> coordinator.startCall(range, operation));
+        return operation.future();
+    }
+
+    private ShardCoordinator getCoordinator(int range) {
+        return coordinators.get(range % coordinators.size());
+    }
+}

@@ -1,0 +1,78 @@
+package io.rangeview.coordinator;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.runtime.EventLoop;
+import io.rangeview.table.Reply;
+import io.rangeview.table.replica.ShardContext;
+import io.rangeview.transport.Channel;
+
+/**
+ * The REQUEST channel of one shard. A request to this node skips encoding.
+ *
+ * <pre>
+ * request   false, call id (8 bytes), attempt (varint), range (varint), {@link RangeRequest}
+ * reply     true, call id (8 bytes), attempt (varint), {@link Reply}
+ * </pre>
+ */
+final class RequestChannel {
+    private final ShardContext context;
+    private final RequestHandler requestHandler;
+    private final ReplyHandler replyHandler;
+
+    @FunctionalInterface
+    interface ReplyHandler {
+        void handleReply(long callId, int attempt, Reply reply);
+    }
+
+    RequestChannel(ShardContext context, RequestHandler requestHandler, ReplyHandler replyHandler) {
+        this.context = context;
+        this.requestHandler = requestHandler;
+        this.replyHandler = replyHandler;
+        context.getTransport().setHandler(Channel.REQUEST, this::handleMessage);
+    }
+
+    /** Sends {@code request}. The reply never arrives inside this call. */
+    void sendRequest(long nodeId, long callId, int attempt, int range, RangeRequest request) {
+        if (nodeId == context.getNodeId()) {
+            EventLoop loop = context.getRuntime().loop();
+            requestHandler.handleRequest(
+                    nodeId,
+                    range,
+                    request,
+                    reply -> loop.execute(() -> replyHandler.handleReply(callId, attempt, reply)));
+            return;
+        }
+        context.getTransport()
+                .send(
+                        nodeId,
+                        Channel.REQUEST,
+                        writer -> request.writeTo(writer.writeBoolean(false)
+                                .writeLong(callId)
+                                .writeVarLong(attempt)
+                                .writeVarLong(range)));
+    }
+
+    private void handleMessage(long senderId, ByteReader reader) {
+        boolean isReply = reader.readBoolean();
+        long callId = reader.readLong();
+        int attempt = reader.readVarInt();
+        if (isReply) {
+            replyHandler.handleReply(callId, attempt, Reply.readFrom(reader));
+        } else {
+            requestHandler.handleRequest(
+                    senderId,
+                    reader.readVarInt(),
+                    RangeRequest.readFrom(reader),
+                    reply -> sendReply(senderId, callId, attempt, reply));
+        }
+    }
+
+    private void sendReply(long nodeId, long callId, int attempt, Reply reply) {
+        context.getTransport()
+                .send(
+                        nodeId,
+                        Channel.REQUEST,
+                        writer -> reply.writeTo(
+                                writer.writeBoolean(true).writeLong(callId).writeVarLong(attempt)));
+    }
+}

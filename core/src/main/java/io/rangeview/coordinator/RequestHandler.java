@@ -1,0 +1,118 @@
+package io.rangeview.coordinator;
+
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.table.ReadRequest;
+import io.rangeview.table.Reply;
+import io.rangeview.table.RequestException;
+import io.rangeview.table.RowReader;
+import io.rangeview.table.replica.BaseReplica;
+import io.rangeview.table.replica.ReplicaHost;
+import io.rangeview.table.replica.ShardContext;
+import io.rangeview.view.gate.ViewReader;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** Passes coordinators' requests to one shard's replicas. */
+final class RequestHandler {
+    private static final int MAX_PENDING_READS = 2048;
+
+    private final ShardContext context;
+    private final ReplicaHost replicas;
+    private final ViewReader viewReader;
+    private final Long2ObjectHashMap<WriteStream> writeStreamsBySenderId = new Long2ObjectHashMap<>();
+    private int pendingReadCount;
+
+    /** The latest write message of one sender. */
+    private static final class WriteStream {
+        long sessionId;
+        long messageNumber;
+    }
+
+    RequestHandler(ShardContext context, ReplicaHost replicas, ViewReader viewReader) {
+        this.context = context;
+        this.replicas = replicas;
+        this.viewReader = viewReader;
+    }
+
+    void handleRequest(long senderId, int range, RangeRequest request, Consumer<Reply> callback) {
+        switch (request) {
+            case RangeRequest.Write write -> {
+                if (isNewMessage(senderId, write)) {
+                    withReplica(
+                            range,
+                            callback,
+                            replica -> replica.getProposer()
+                                    .proposeWrite(write.id(), write.schemaVersion(), write.encodedWrite(), callback));
+                }
+            }
+            case RangeRequest.BaseRead(ReadRequest read) ->
+                admitRead(callback, done -> withReplica(range, done, replica -> readBase(replica, read, done)));
+            case RangeRequest.ViewRead(ReadRequest read, boolean isRecentProofRequired) ->
+                admitRead(callback, done -> viewReader.readView(read, range, isRecentProofRequired, done));
+            case RangeRequest.SchemaBarrier(long version) ->
+                withReplica(
+                        range,
+                        callback,
+                        replica -> callback.accept(
+                                replica.getSchema().getSchema().version() >= version
+                                        ? Reply.DONE
+                                        : Reply.createUnavailable("it has not applied schema version " + version)));
+        }
+    }
+
+    private boolean isNewMessage(long senderId, RangeRequest.Write write) {
+        WriteStream stream = writeStreamsBySenderId.computeIfAbsent(senderId, _ -> new WriteStream());
+        if (stream.sessionId == write.id().sessionId() && write.messageNumber() <= stream.messageNumber) {
+            return false;
+        }
+        stream.sessionId = write.id().sessionId();
+        stream.messageNumber = write.messageNumber();
+        return true;
+    }
+
+    private void withReplica(int range, Consumer<Reply> callback, Consumer<BaseReplica> action) {
+        BaseReplica replica = replicas.findReplica(range);
+        if (replica == null) {
+            callback.accept(Reply.createUnavailable("its replica is being restored or has moved"));
+        } else {
+            action.accept(replica);
+        }
+    }
+
+    /** Starts {@code read}, which must pass exactly one reply to its argument, unless too many reads are pending. */
+    private void admitRead(Consumer<Reply> callback, Consumer<Consumer<Reply>> read) {
+        if (pendingReadCount >= MAX_PENDING_READS) {
+            RequestException cause = new RequestException(
+                    RequestException.Kind.OVERLOADED, "its replica has " + pendingReadCount + " unfinished reads");
+            callback.accept(new Reply.Retry(cause, ShardRuntime.NO_NODE));
+            return;
+        }
+        pendingReadCount++;
+        read.accept(reply -> {
+            pendingReadCount--;
+            callback.accept(reply);
+        });
+    }
+
+    private void readBase(BaseReplica replica, ReadRequest read, Consumer<Reply> callback) {
+        replica.confirmFreshness(isConfirmed -> {
+            if (!isConfirmed) {
+                callback.accept(Reply.createUnavailable("no majority of its replicas confirmed the read"));
+                return;
+            }
+            replica.readSnapshot(
+                    context.getRuntime().foregroundWorkers(),
+                    snapshot -> RowReader.readRows(snapshot, read, List.of()),
+                    result -> {
+                        if (result == null) {
+                            callback.accept(Reply.createUnavailable("its replica stopped serving during the read"));
+                        } else if (replica.isDropped(read.tableId())) {
+                            callback.accept(new Reply.Failure(RequestException.createStaleSchema(read.tableId())));
+                        } else {
+                            callback.accept(new Reply.Success(result));
+                        }
+                    });
+        });
+    }
+}

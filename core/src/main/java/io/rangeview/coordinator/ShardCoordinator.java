@@ -1,0 +1,232 @@
+package io.rangeview.coordinator;
+
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.runtime.EventLoop;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.table.Counters;
+import io.rangeview.table.PartitionWrite;
+import io.rangeview.table.Reply;
+import io.rangeview.table.RequestException;
+import io.rangeview.table.replica.RangeMember;
+import io.rangeview.table.replica.ReplicaHost;
+import io.rangeview.table.replica.ShardContext;
+import io.rangeview.view.gate.ViewReader;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends this node's requests for one shard's ranges to replicas, and retries them through elections and failures until
+ * the request timeout. Writes go to the leader, and reads to the local replica first.
+ */
+public final class ShardCoordinator {
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(450);
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+    private static final int MAX_IMMEDIATE_ATTEMPTS = RangePlacement.REPLICA_COUNT + 1;
+
+    private final ShardContext context;
+    private final ReplicaHost replicas;
+    private final AdmissionController admission;
+    private final RequestChannel channel;
+    private final WriteSequencer sequencer;
+    private final long requestTimeoutNanos;
+    private final long maxQueuedBytes;
+    private final long[] leaderHints;
+    private final Map<Long, Call> calls = new LinkedHashMap<>();
+    private long nextCallId;
+    private long queuedBytes;
+    private boolean isTickScheduled;
+
+    public ShardCoordinator(
+            ShardContext context,
+            ReplicaHost replicas,
+            ViewReader viewReader,
+            AdmissionController admission,
+            Duration requestTimeout,
+            long maxQueuedBytes) {
+        this.context = context;
+        this.replicas = replicas;
+        this.admission = admission;
+        this.channel =
+                new RequestChannel(context, new RequestHandler(context, replicas, viewReader), this::handleReply);
+        this.sequencer = new WriteSequencer(context.getRuntime().incarnation());
+        this.requestTimeoutNanos = requestTimeout.toNanos();
+        this.maxQueuedBytes = maxQueuedBytes;
+        this.leaderHints = new long[context.getLayout().rangeCount()];
+        this.nextCallId = context.getRuntime().random().nextLong();
+        context.getTransport().addPeerListener((nodeId, isReachable) -> {
+            if (!isReachable) {
+                retryCalls(call -> call.getTargetId() == nodeId);
+            }
+        });
+    }
+
+    EventLoop getLoop() {
+        return context.getRuntime().loop();
+    }
+
+    void startWrite(int range, PartitionWrite write, byte[] encodedWrite, CompletableFuture<Void> future) {
+        startCall(range, sequencer.createOperation(range, write, encodedWrite, future));
+    }
+
+    void startCall(int range, Call.Operation operation) {
+        int localSlot = context.getReplicas(range).indexOf(context.getNodeId());
+        int firstSlot =
+                localSlot >= 0 ? localSlot : context.getRuntime().random().nextInt(RangePlacement.REPLICA_COUNT);
+        Call call = new Call(nextCallId++, range, operation, context.getNowNanos() + requestTimeoutNanos, firstSlot);
+        String overloadCause = findOverloadCause(operation);
+        calls.put(call.getId(), call);
+        queuedBytes += operation.getWeightBytes();
+        scheduleTick();
+        if (overloadCause != null) {
+            call.recordRefusal(new RequestException(RequestException.Kind.OVERLOADED, overloadCause));
+            giveUp(call);
+        } else {
+            startAttemptAfter(operation.isWrite() ? admission.getWriteDelayNanos() : 0, call);
+        }
+    }
+
+    private @Nullable String findOverloadCause(Call.Operation operation) {
+        if (queuedBytes >= maxQueuedBytes) {
+            return "the coordinator has " + calls.size() + " unfinished requests";
+        }
+        return operation.isWrite() ? admission.getRefusalCause() : null;
+    }
+
+    private void startAttemptAfter(long delayNanos, Call call) {
+        if (delayNanos == 0) {
+            startAttempt(call);
+            return;
+        }
+        getLoop().schedule(delayNanos, () -> {
+            if (calls.containsKey(call.getId())) {
+                startAttempt(call);
+            }
+        });
+    }
+
+    private void startAttempt(Call call) {
+        long nowNanos = context.getNowNanos();
+        // An attempt just before the deadline would only turn a certain refusal into an unknown outcome.
+        if (call.getAttemptCount() > 0 && call.isExpired(nowNanos + 2 * TICK_NANOS)) {
+            return;
+        }
+        long targetId = chooseTarget(call);
+        if (targetId == ShardRuntime.NO_NODE) {
+            String cause = context.getMetadata().ranges().isEmpty()
+                    ? "the cluster is waiting for its first nodes"
+                    : "none of its replicas is reachable";
+            call.recordRefusal(new RequestException(RequestException.Kind.UNAVAILABLE, cause));
+            startAttemptAfter(RETRY_DELAY_NANOS, call);
+            return;
+        }
+        RangeRequest request = call.getOperation().createRequest(call.getAttemptCount());
+        call.startAttempt(targetId, nowNanos);
+        channel.sendRequest(targetId, call.getId(), call.getAttemptCount(), call.getRange(), request);
+    }
+
+    private long chooseTarget(Call call) {
+        if (call.getOperation().isWrite()) {
+            RangeMember member = replicas.findMember(call.getRange());
+            long localLeaderId = member == null
+                    ? ShardRuntime.NO_NODE
+                    : member.getRaftGroup().getLeaderId();
+            boolean isLocalKnowledgeUsable = localLeaderId != ShardRuntime.NO_NODE && call.getAttemptCount() % 2 == 0;
+            long leaderId = isLocalKnowledgeUsable ? localLeaderId : leaderHints[call.getRange()];
+            if (leaderId != ShardRuntime.NO_NODE && context.getTransport().isReachable(leaderId)) {
+                return leaderId;
+            }
+        }
+        return context.findReachableReplica(call.getRange(), call.getNextSlot());
+    }
+
+    private void handleReply(long callId, int attempt, Reply reply) {
+        Call call = calls.get(callId);
+        if (call == null) {
+            return;
+        }
+        switch (reply) {
+            case Reply.Success success -> {
+                if (call.getOperation().isWrite() && call.isCurrentAttempt(attempt)) {
+                    leaderHints[call.getRange()] = call.getTargetId();
+                }
+                removeCall(call);
+                call.getOperation().complete(success.result());
+            }
+            case Reply.Failure(RequestException failure) -> {
+                removeCall(call);
+                call.getOperation().fail(failure);
+            }
+            case Reply.Retry retry -> {
+                if (call.isCurrentAttempt(attempt)) {
+                    handleRetry(call, retry);
+                }
+            }
+        }
+    }
+
+    private void handleRetry(Call call, Reply.Retry retry) {
+        call.recordRefusal(retry.cause());
+        boolean isWrite = call.getOperation().isWrite();
+        if (isWrite) {
+            leaderHints[call.getRange()] = retry.leaderId();
+        }
+        boolean hasOtherReplica = !isWrite && call.getAttemptCount() < RangePlacement.REPLICA_COUNT;
+        if (retry.cause().getKind() == RequestException.Kind.OVERLOADED
+                && !call.isOutcomeUnknown()
+                && !hasOtherReplica) {
+            giveUp(call);
+        } else {
+            startAttemptAfter(call.getAttemptCount() < MAX_IMMEDIATE_ATTEMPTS ? 0 : RETRY_DELAY_NANOS, call);
+        }
+    }
+
+    private void retryCalls(Predicate<Call> predicate) {
+        for (Call call : calls.values().stream().filter(predicate).toList()) {
+            call.abandonAttempt();
+            leaderHints[call.getRange()] = ShardRuntime.NO_NODE;
+            startAttempt(call);
+        }
+    }
+
+    private void scheduleTick() {
+        if (!isTickScheduled && !calls.isEmpty()) {
+            isTickScheduled = true;
+            getLoop().schedule(TICK_NANOS, this::handleTick);
+        }
+    }
+
+    private void handleTick() {
+        long nowNanos = context.getNowNanos();
+        calls.values().stream()
+                .takeWhile(call -> call.isExpired(nowNanos))
+                .toList()
+                .forEach(this::giveUp);
+        retryCalls(call -> call.hasWaitedFor(ATTEMPT_TIMEOUT_NANOS, nowNanos));
+        isTickScheduled = false;
+        scheduleTick();
+    }
+
+    private void giveUp(Call call) {
+        RequestException failure = call.createFailure(context.getMetadata().schema());
+        context.getCounters()
+                .increment(
+                        switch (failure.getKind()) {
+                            case OVERLOADED -> Counters.Counter.OVERLOADED_REQUESTS;
+                            case TIMEOUT -> Counters.Counter.TIMED_OUT_REQUESTS;
+                            case UNAVAILABLE, INVALID, STALE_SCHEMA -> Counters.Counter.UNAVAILABLE_REQUESTS;
+                        });
+        removeCall(call);
+        call.getOperation().fail(failure);
+    }
+
+    private void removeCall(Call call) {
+        calls.remove(call.getId());
+        queuedBytes -= call.getOperation().getWeightBytes();
+    }
+}

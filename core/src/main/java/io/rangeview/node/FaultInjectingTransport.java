@@ -1,0 +1,53 @@
+package io.rangeview.node;
+
+import io.rangeview.codec.Encodable;
+import io.rangeview.table.Counters;
+import io.rangeview.table.FaultInjector;
+import io.rangeview.transport.Channel;
+import io.rangeview.transport.Transport;
+import java.net.InetSocketAddress;
+import java.util.List;
+
+/** Discards the incoming messages that the {@link FaultInjector} asks for. */
+record FaultInjectingTransport(Transport delegate, FaultInjector faults, Counters counters) implements Transport {
+    @Override
+    public void setHandler(Channel channel, MessageHandler handler) {
+        delegate.setHandler(channel, (senderId, reader) -> {
+            if (faults.consumeDroppedMessage(channel)) {
+                counters.increment(Counters.Counter.DROPPED_MESSAGES);
+            } else {
+                handler.handleMessage(senderId, reader);
+            }
+        });
+    }
+
+    @Override
+    public void send(long nodeId, Channel channel, Encodable message) {
+        delegate.send(nodeId, channel, message);
+    }
+
+    @Override
+    public void addPeerListener(PeerListener listener) {
+        delegate.addPeerListener(listener);
+    }
+
+    @Override
+    public boolean isReachable(long nodeId) {
+        return delegate.isReachable(nodeId);
+    }
+
+    @Override
+    public List<Long> getReachablePeers() {
+        return delegate.getReachablePeers();
+    }
+
+    @Override
+    public long getQueuedBytes(long nodeId) {
+        return delegate.getQueuedBytes(nodeId);
+    }
+
+    @Override
+    public void setPeerAddresses(List<InetSocketAddress> addresses) {
+        delegate.setPeerAddresses(addresses);
+    }
+}

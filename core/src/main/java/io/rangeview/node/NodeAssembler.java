@@ -1,0 +1,102 @@
+package io.rangeview.node;
+
+import io.rangeview.cluster.metadata.ReplicatedMetadataService;
+import io.rangeview.coordinator.ClusterDatabase;
+import io.rangeview.coordinator.Database;
+import io.rangeview.repair.JobEnvironment;
+import io.rangeview.repair.JobRunner;
+import io.rangeview.repair.RepairShard;
+import io.rangeview.replication.RaftHost;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.schema.RangeLayout;
+import io.rangeview.table.Counters;
+import io.rangeview.table.FaultInjector;
+import io.rangeview.table.replica.ShardContext;
+import io.rangeview.transport.Transport;
+import io.rangeview.view.gate.ViewGate;
+import io.rangeview.view.gate.ViewReplicaControl;
+import io.rangeview.view.subscriber.ViewStorage;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** Builds a {@link Node}: the metadata service on shard 0, then each shard on its own loop, one after another. */
+final class NodeAssembler implements ViewReplicaControl {
+    private final NodeEnvironment environment;
+    private final FaultInjector faults = new FaultInjector();
+    private final Counters counters = new Counters();
+    private final ViewGate gate;
+    private final Shard.SharedState sharedState;
+    private final List<Shard> shards = new CopyOnWriteArrayList<>();
+    private final CompletableFuture<Node> future = new CompletableFuture<>();
+
+    NodeAssembler(NodeEnvironment environment) {
+        int shardCount = environment.shards().size();
+        RangeLayout layout =
+                new RangeLayout(environment.metadataOptions().identity().rangeCount());
+        this.environment = environment;
+        this.gate = new ViewGate(shardCount);
+        this.sharedState =
+                new Shard.SharedState(new ViewStorage(environment.viewStore(), layout, shardCount), gate, this);
+    }
+
+    CompletableFuture<Node> assembleNode() {
+        ShardRuntime runtime = environment.shards().getFirst();
+        runtime.loop().execute(() -> {
+            Transport transport = createTransport(0);
+            RaftHost raftHost = new RaftHost(runtime, transport, environment.raftLog());
+            ReplicatedMetadataService metadataService = new ReplicatedMetadataService(
+                    runtime, transport, raftHost, environment.metadataFile(), environment.metadataOptions());
+            metadataService.start();
+            addShard(
+                    new ShardContext(runtime, transport, metadataService, faults, counters), raftHost, metadataService);
+        });
+        return future;
+    }
+
+    @Override
+    public void requestProofs(int viewId) {
+        shards.forEach(shard -> shard.getLoop().execute(() -> shard.getViews().requestProofs(viewId)));
+    }
+
+    @Override
+    public void rebuildViewRange(int viewId, int viewRange) {
+        shards.forEach(shard ->
+                shard.getLoop().execute(() -> shard.getViews().rebuildSegments(viewId, viewRange, _ -> true)));
+    }
+
+    private void addShard(ShardContext context, RaftHost raftHost, ReplicatedMetadataService metadataService) {
+        Shard shard = new Shard(context, raftHost, environment, sharedState);
+        shard.start();
+        shards.add(shard);
+        if (shards.size() == environment.shards().size()) {
+            shards.getFirst().getLoop().execute(() -> finishNode(metadataService));
+            return;
+        }
+        ShardRuntime runtime = environment.shards().get(shards.size());
+        runtime.loop().execute(() -> {
+            Transport transport = createTransport(runtime.shardIndex());
+            RaftHost nextRaftHost = new RaftHost(runtime, transport, environment.raftLog());
+            metadataService.maintainPeerAddresses(runtime.loop(), transport);
+            addShard(
+                    new ShardContext(runtime, transport, metadataService, faults, counters),
+                    nextRaftHost,
+                    metadataService);
+        });
+    }
+
+    private void finishNode(ReplicatedMetadataService metadataService) {
+        ShardContext context = shards.getFirst().getContext();
+        List<RepairShard> repairShards =
+                shards.stream().map(Shard::getRepairShard).toList();
+        JobRunner jobRunner = new JobRunner(new JobEnvironment(context, repairShards, gate, environment.viewStore()));
+        shards.getFirst().addMetadataListener(jobRunner::handleMetadataChange);
+        Database database = new ClusterDatabase(
+                context, shards.stream().map(Shard::getCoordinator).toList());
+        future.complete(new Node(environment, List.copyOf(shards), metadataService, database, gate));
+    }
+
+    private Transport createTransport(int shardIndex) {
+        return new FaultInjectingTransport(environment.transports().get(shardIndex), faults, counters);
+    }
+}

@@ -1,0 +1,24 @@
+package io.rangeview.node;
+
+import io.rangeview.cluster.metadata.MetadataOptions;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.storage.DurableFile;
+import io.rangeview.storage.Store;
+import io.rangeview.storage.log.RaftLog;
+import io.rangeview.transport.Transport;
+import java.util.List;
+
+/**
+ * Everything that a {@link Node} takes from outside: real threads, sockets and disks, or simulated ones.
+ *
+ * @param transports one for each of {@code shards}
+ */
+public record NodeEnvironment(
+        MetadataOptions metadataOptions,
+        List<ShardRuntime> shards,
+        List<Transport> transports,
+        RaftLog raftLog,
+        Store baseStore,
+        Store viewStore,
+        DurableFile metadataFile,
+        NodeOptions options) {}

@@ -1,0 +1,140 @@
+package io.rangeview.node;
+
+import io.rangeview.cluster.LocalReplica;
+import io.rangeview.cluster.ReplicaReconciler;
+import io.rangeview.coordinator.AdmissionController;
+import io.rangeview.coordinator.ShardCoordinator;
+import io.rangeview.repair.RepairShard;
+import io.rangeview.replication.RaftGroup;
+import io.rangeview.replication.RaftHost;
+import io.rangeview.runtime.EventLoop;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.table.replica.BaseReplica;
+import io.rangeview.table.replica.RangeMember;
+import io.rangeview.table.replica.ReplicaHost;
+import io.rangeview.table.replica.ShardContext;
+import io.rangeview.view.gate.ViewGate;
+import io.rangeview.view.gate.ViewReader;
+import io.rangeview.view.gate.ViewReplicaControl;
+import io.rangeview.view.source.FeedSource;
+import io.rangeview.view.subscriber.ViewHost;
+import io.rangeview.view.subscriber.ViewStorage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The components of one shard, wired together. It is created and used on the shard's event loop. */
+final class Shard {
+    private static final long TRIM_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
+    /** A learner this close to the commit index does not hold up commits once it votes. */
+    private static final long MAX_PROMOTION_LAG_ENTRIES = 1000;
+
+    private final ShardContext context;
+    private final ViewGate gate;
+    private final ReplicaHost replicas;
+    private final ViewHost views;
+    private final ShardCoordinator coordinator;
+    private final RepairShard repairShard;
+    private final List<Runnable> metadataListeners = new ArrayList<>();
+
+    /** What all shards of a node share besides its environment. */
+    record SharedState(ViewStorage viewStorage, ViewGate gate, ViewReplicaControl viewControl) {}
+
+    Shard(ShardContext context, RaftHost raftHost, NodeEnvironment environment, SharedState shared) {
+        NodeOptions options = environment.options();
+        ShardRuntime runtime = context.getRuntime();
+        this.context = context;
+        this.gate = shared.gate();
+        this.replicas =
+                new ReplicaHost(context, environment.baseStore(), raftHost, new FeedSource(context, this::findReplica));
+        this.views = new ViewHost(context, shared.viewStorage(), gate, options.queueBytes());
+        this.repairShard = new RepairShard(context, replicas, views);
+        ViewReader viewReader = new ViewReader(context, environment.viewStore(), gate, shared.viewControl());
+        AdmissionController admission = new AdmissionController(
+                context, replicas, views, List.of(environment.baseStore(), environment.viewStore()));
+        this.coordinator = new ShardCoordinator(
+                context, replicas, viewReader, admission, options.requestTimeout(), options.queueBytes());
+        long changeLogBytes = options.changeLogMaxBytes() / runtime.shardCount();
+        runtime.loop()
+                .scheduleRepeatedly(
+                        TRIM_INTERVAL_NANOS,
+                        () -> replicas.trimChangeLogs(options.changeLogRetention(), changeLogBytes));
+    }
+
+    void start() {
+        addMetadataListener(replicas::handleMetadataChange);
+        addMetadataListener(views::handleMetadataChange);
+        context.getMetadataService().addListener(getLoop(), metadata -> {
+            context.setMetadata(metadata);
+            metadataListeners.forEach(Runnable::run);
+        });
+        new ReplicaReconciler(
+                        context.getRuntime(),
+                        context.getTransport(),
+                        context.getMetadataService(),
+                        this::findLocalReplica)
+                .start();
+    }
+
+    /** Runs {@code listener} now and after each change of the shard's metadata. */
+    void addMetadataListener(Runnable listener) {
+        metadataListeners.add(listener);
+        listener.run();
+    }
+
+    EventLoop getLoop() {
+        return context.getRuntime().loop();
+    }
+
+    ShardContext getContext() {
+        return context;
+    }
+
+    ReplicaHost getReplicas() {
+        return replicas;
+    }
+
+    ViewHost getViews() {
+        return views;
+    }
+
+    ShardCoordinator getCoordinator() {
+        return coordinator;
+    }
+
+    RepairShard getRepairShard() {
+        return repairShard;
+    }
+
+    private @Nullable BaseReplica findReplica(int range) {
+        return replicas.findReplica(range);
+    }
+
+    private @Nullable LocalReplica findLocalReplica(int range) {
+        RangeMember member = replicas.findMember(range);
+        if (member == null) {
+            return null;
+        }
+        return new LocalReplica() {
+            @Override
+            public RaftGroup getRaftGroup() {
+                return member.getRaftGroup();
+            }
+
+            @Override
+            public boolean isReadyForPromotion() {
+                BaseReplica replica = member.getReplica();
+                return replica != null
+                        && getRaftGroup().getCommitIndex() - replica.getAppliedIndex() <= MAX_PROMOTION_LAG_ENTRIES
+                        && areViewsComplete(range);
+            }
+        };
+    }
+
+    private boolean areViewsComplete(int range) {
+        return context.getMetadata().schema().getViews().stream()
+                .map(view -> gate.getStatus(view.id(), range))
+                .allMatch(status -> status.isReady() && status.isFlushed());
+    }
+}

@@ -1,0 +1,132 @@
+package io.rangeview.repair;
+
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Table;
+import io.rangeview.table.apply.RangeSchema;
+import io.rangeview.table.apply.RangeState;
+import io.rangeview.table.replica.BaseReplica;
+import io.rangeview.table.replica.CheckedRead;
+import io.rangeview.table.replica.RangeScan;
+import io.rangeview.table.row.BaseRow;
+import io.rangeview.table.row.PartitionHeader;
+import io.rangeview.table.row.ValueLoader;
+import io.rangeview.table.row.ViewFunction;
+import io.rangeview.table.row.ViewRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One scan of a base replica's stored rows. They are clean if they match the replica's table digests and its delta
+ * chain, which covers every change of those digests, matches another voter's. The scan also yields the segment digests,
+ * and on the leader it proposes the purge of expired tombstones.
+ */
+final class BaseScrub {
+    private static final int MAX_PURGED_KEYS_PER_CHUNK = 256;
+
+    private final ShardRuntime runtime;
+    private final BaseReplica replica;
+    private final ScrubOptions options;
+    private final Consumer<Result> callback;
+    private final List<byte[]> expiredKeys = new ArrayList<>();
+
+    /**
+     * The end of a scrub.
+     *
+     * @param digests null if the rows have drifted or could not be confirmed
+     */
+    record Result(boolean isDrifted, @Nullable SegmentDigests digests, long scannedBytes) {
+        static final Result UNAVAILABLE = new Result(false, null, 0);
+    }
+
+    BaseScrub(ShardRuntime runtime, BaseReplica replica, ScrubOptions options, Consumer<Result> callback) {
+        this.runtime = runtime;
+        this.replica = replica;
+        this.options = options;
+        this.callback = callback;
+    }
+
+    void start() {
+        runtime.backgroundWorkers().submit(() -> RangeScan.open(replica.getStore(), replica.getKeyspace()), scan -> {
+            if (scan.isEmpty()) {
+                callback.accept(Result.UNAVAILABLE);
+                return;
+            }
+            RangeState state = scan.get().getState();
+            List<Table> views = state.getSchema().getSchema().getViews();
+            readChunk(
+                    scan.get(),
+                    new SegmentDigests(
+                            state.getPosition().index(),
+                            views,
+                            replica.getKeyspace().layout()));
+        });
+    }
+
+    private void readChunk(RangeScan scan, SegmentDigests digests) {
+        long nowMicros = runtime.clock().getWallClockMicros();
+        RangeScan.RowVisitor visitor = (key, record, row, loader) -> {
+            if (row.isLive()) {
+                addViewRows(scan.getState().getSchema(), key, row, loader, digests);
+            } else if (expiredKeys.size() < MAX_PURGED_KEYS_PER_CHUNK && hasExpiredTombstone(key, record, nowMicros)) {
+                expiredKeys.add(key);
+            }
+        };
+        runtime.backgroundWorkers()
+                .submit(() -> CheckedRead.run(() -> scan.scanChunk(ScrubOptions.CHUNK_BYTES, visitor)), hasMore -> {
+                    purgeTombstones();
+                    if (Boolean.TRUE.equals(hasMore.value()) && !replica.isClosed()) {
+                        options.scheduleNextChunk(runtime.loop(), () -> readChunk(scan, digests));
+                    } else {
+                        scan.close();
+                        finishScan(scan, digests, hasMore.driftCause());
+                    }
+                });
+    }
+
+    private void addViewRows(RangeSchema schema, byte[] key, BaseRow row, ValueLoader loader, SegmentDigests digests) {
+        for (ViewFunction view : schema.getViewsOf(RowKeys.getTableId(key))) {
+            ViewRow viewRow = view.deriveRow(key, row, loader);
+            if (viewRow != null) {
+                digests.add(
+                        view.getView().id(),
+                        viewRow.getViewRange(replica.getKeyspace().layout()),
+                        viewRow.computeHash());
+            }
+        }
+    }
+
+    private static boolean hasExpiredTombstone(byte[] key, byte[] record, long nowMicros) {
+        if (RowKeys.isPartitionHeaderKey(key)) {
+            return PartitionHeader.decode(record).tombstones().stream()
+                    .anyMatch(tombstone -> tombstone.stamp().isExpired(nowMicros));
+        }
+        BaseRow row = BaseRow.decode(record);
+        return (row.deletion() != null && row.deletion().isExpired(nowMicros))
+                || row.cells().stream().anyMatch(cell -> cell.stamp().isExpired(nowMicros));
+    }
+
+    private void purgeTombstones() {
+        if (!expiredKeys.isEmpty() && !options.isDryRun()) {
+            replica.getProposer().proposePurge(expiredKeys);
+        }
+        expiredKeys.clear();
+    }
+
+    private void finishScan(RangeScan scan, SegmentDigests digests, @Nullable String driftCause) {
+        if (driftCause == null) {
+            replica.getVerifier()
+                    .awaitVerified(
+                            scan.getState().getPosition().index(),
+                            isVerified -> callback.accept(
+                                    new Result(false, isVerified ? digests : null, scan.getScannedBytes())));
+            return;
+        }
+        if (!options.isDryRun()) {
+            replica.reportDrift(driftCause);
+        }
+        callback.accept(new Result(true, null, scan.getScannedBytes()));
+    }
+}

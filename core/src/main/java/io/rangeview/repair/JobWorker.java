@@ -1,0 +1,13 @@
+package io.rangeview.repair;
+
+import io.rangeview.cluster.JobProgress;
+import java.util.function.Consumer;
+
+/** This node's part of one phase of one job. */
+interface JobWorker {
+    /** Starts whatever work is due, and passes the progress that is safe to report to {@code callback}, once. */
+    void advance(Consumer<JobProgress> callback);
+
+    /** Starts no further work until the next {@link #advance}. */
+    void suspend();
+}

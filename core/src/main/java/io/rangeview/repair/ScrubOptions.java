@@ -1,0 +1,23 @@
+package io.rangeview.repair;
+
+import io.rangeview.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * How a scrub runs.
+ *
+ * @param isDryRun whether drift is only reported
+ * @param isRateLimited whether it pauses between chunks, to about 100 MB/s
+ */
+record ScrubOptions(boolean isDryRun, boolean isRateLimited) {
+    static final int CHUNK_BYTES = 4 << 20;
+    private static final long CHUNK_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    void scheduleNextChunk(EventLoop loop, Runnable readChunk) {
+        if (isRateLimited) {
+            loop.schedule(CHUNK_PAUSE_NANOS, readChunk);
+        } else {
+            readChunk.run();
+        }
+    }
+}

@@ -1,0 +1,249 @@
+package io.rangeview.table.replica;
+
+import io.rangeview.raft.AppliedPosition;
+import io.rangeview.raft.Entry;
+import io.rangeview.replication.RaftGroup;
+import io.rangeview.runtime.WorkerPool;
+import io.rangeview.schema.Schema;
+import io.rangeview.storage.Store;
+import io.rangeview.storage.StoreReader;
+import io.rangeview.storage.StoreSnapshot;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.table.apply.AppliedBatch;
+import io.rangeview.table.apply.BatchApplier;
+import io.rangeview.table.apply.RangeSchema;
+import io.rangeview.table.apply.RangeState;
+import io.rangeview.table.changelog.ChangeLog;
+import io.rangeview.table.changelog.ChangeLogRecord;
+import io.rangeview.table.changelog.RangeKeyspace;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A base replica while it serves. {@link RangeMember} closes it when it drifts, needs a snapshot or is removed.
+ *
+ * <p>Workers write the store before the loop learns of a batch, so a store snapshot is at {@link #getAppliedIndex} or
+ * later. A worker's result is valid only if the replica is still open when the result reaches the loop.
+ */
+public final class BaseReplica {
+    private static final int MAX_BATCH_BYTES = 1 << 20;
+    private static final int MAX_BATCH_ENTRIES = 256;
+    private static final int CHAIN_HISTORY_LENGTH = 512;
+
+    private final ShardContext context;
+    private final Store store;
+    private final RangeMember member;
+    private final RangeState state;
+    private final int epoch;
+    private final WriteProposer proposer;
+    private final ChainVerifier verifier;
+    private final IndexWaiters appliedWaiters = new IndexWaiters();
+    private final long[] chainHistory = new long[CHAIN_HISTORY_LENGTH];
+    private final long openingIndex;
+    private AppliedPosition position;
+    private RangeSchema schema;
+    private ChangeLogExtent changeLogExtent;
+    private boolean hasPendingDeletes;
+    private boolean isClosed;
+
+    /** The end of the change log, and the index from which a restart needs it. */
+    record ChangeLogExtent(long checkpointIndex, long byteCount) {}
+
+    BaseReplica(ShardContext context, Store store, RangeMember member, RangeState state) {
+        this.context = context;
+        this.store = store;
+        this.member = member;
+        this.state = state;
+        this.epoch = state.getEpoch();
+        this.position = state.getPosition();
+        this.openingIndex = position.index();
+        this.schema = state.getSchema();
+        this.changeLogExtent = new ChangeLogExtent(state.getCheckpointIndex(), state.getChangeLogBytes());
+        this.hasPendingDeletes = state.hasPendingDeletes();
+        this.chainHistory[getHistorySlot(openingIndex)] = state.getChain();
+        this.proposer = new WriteProposer(context, this);
+        this.verifier = new ChainVerifier(context, this);
+    }
+
+    public int getRange() {
+        return getKeyspace().range();
+    }
+
+    public RangeKeyspace getKeyspace() {
+        return state.getKeyspace();
+    }
+
+    public int getEpoch() {
+        return epoch;
+    }
+
+    public Store getStore() {
+        return store;
+    }
+
+    public long getAppliedIndex() {
+        return position.index();
+    }
+
+    public long getAppliedChain() {
+        return chainHistory[getHistorySlot(position.index())];
+    }
+
+    /** Returns the schema at the applied index. */
+    public RangeSchema getSchema() {
+        return schema;
+    }
+
+    /** Returns whether the table or view was dropped in the store, or is about to be. Any thread may call this. */
+    public boolean isDropped(int tableId) {
+        Schema latestSchema = state.getSchema().getSchema();
+        return tableId < latestSchema.nextTableId() && latestSchema.findTable(tableId) == null;
+    }
+
+    public boolean isClosed() {
+        return isClosed;
+    }
+
+    public WriteProposer getProposer() {
+        return proposer;
+    }
+
+    public ChainVerifier getVerifier() {
+        return verifier;
+    }
+
+    /** Stops serving because the stored rows are wrong, and starts to replace them from another replica. */
+    public void reportDrift(String cause) {
+        if (!isClosed) {
+            member.handleDrift(cause);
+        }
+    }
+
+    /** Keeps the change log after {@code index} on all replicas for some minutes. */
+    public void pinChangeLog(long index) {
+        member.getChangeLogTrimmer().pinIndex(index);
+        verifier.broadcastPin(index);
+    }
+
+    public void awaitApplied(long index, IndexWaiters.Callback callback) {
+        if (isClosed || index <= getAppliedIndex()) {
+            callback.handleResult(!isClosed);
+        } else {
+            appliedWaiters.addWaiter(index, context.getNowNanos(), callback);
+        }
+    }
+
+    /**
+     * Waits until this replica has applied every write that was acknowledged before this call, and its delta chain has
+     * matched another replica's since.
+     */
+    public void confirmFreshness(IndexWaiters.Callback callback) {
+        getRaftGroup().requestReadIndex(readIndex -> {
+            if (readIndex < 0) {
+                callback.handleResult(false);
+            } else {
+                verifier.awaitVerified(readIndex, callback);
+            }
+        });
+    }
+
+    /** Passes the delta chain at an applied {@code index} to {@code callback}, or null if that is no longer known. */
+    public void findChain(long index, Consumer<@Nullable Long> callback) {
+        if (index >= openingIndex && index > getAppliedIndex() - CHAIN_HISTORY_LENGTH) {
+            callback.accept(chainHistory[getHistorySlot(index)]);
+            return;
+        }
+        ChangeLog changeLog = new ChangeLog(store, getKeyspace());
+        context.getRuntime()
+                .foregroundWorkers()
+                .submit(
+                        () -> Optional.ofNullable(changeLog.findChain(index)),
+                        chain -> callback.accept(isClosed ? null : chain.orElse(null)));
+    }
+
+    /**
+     * Runs {@code reader} on a store snapshot on {@code workers}. The callback gets null if the replica closed meanwhile,
+     * or if the reader found drift, which closes it.
+     */
+    public <T> void readSnapshot(WorkerPool workers, Function<StoreReader, T> reader, Consumer<@Nullable T> callback) {
+        workers.submit(
+                () -> CheckedRead.run(() -> {
+                    try (StoreSnapshot snapshot = store.openSnapshot()) {
+                        return reader.apply(snapshot);
+                    }
+                }),
+                read -> {
+                    if (read.driftCause() != null) {
+                        reportDrift(read.driftCause());
+                    }
+                    callback.accept(isClosed ? null : read.value());
+                });
+    }
+
+    RaftGroup getRaftGroup() {
+        return member.getRaftGroup();
+    }
+
+    RangeMember getMember() {
+        return member;
+    }
+
+    AppliedPosition getPosition() {
+        return position;
+    }
+
+    ChangeLogExtent getChangeLogExtent() {
+        return changeLogExtent;
+    }
+
+    boolean hasPendingDeletes() {
+        return hasPendingDeletes;
+    }
+
+    /** Returns the next entries to apply; empty if there are none now. */
+    List<Entry> fetchCommittedEntries() {
+        List<Entry> entries = getRaftGroup().getCommittedEntries(getAppliedIndex(), MAX_BATCH_BYTES);
+        return entries.size() > MAX_BATCH_ENTRIES ? entries.subList(0, MAX_BATCH_ENTRIES) : entries;
+    }
+
+    /** Applies entries on a worker. At most one batch is between this call and {@link #publishBatch}. */
+    AppliedBatch applyEntries(List<Entry> entries, WriteSet writes) {
+        return new BatchApplier(store, state, context.getFaults(), context.getCounters()).applyEntries(entries, writes);
+    }
+
+    void publishBatch(AppliedBatch batch, ReplicaObserver observer) {
+        ChangeLogRecord record = batch.record();
+        for (long index = record.firstIndex(); index <= record.getLastIndex(); index++) {
+            chainHistory[getHistorySlot(index)] = record.getChain(index);
+        }
+        position = batch.position();
+        schema = state.getSchema();
+        changeLogExtent = new ChangeLogExtent(state.getCheckpointIndex(), state.getChangeLogBytes());
+        hasPendingDeletes = state.hasPendingDeletes();
+        getRaftGroup().setAppliedIndex(position.index());
+        observer.handleBatch(this, batch);
+        proposer.handleOutcomes(batch.outcomes());
+        appliedWaiters.releaseUpTo(position.index());
+        verifier.startCheckIfAwaited();
+    }
+
+    void handleTick() {
+        appliedWaiters.failExpired(context.getNowNanos());
+        verifier.handleTick();
+        proposer.proposeMaintenance();
+    }
+
+    void close() {
+        isClosed = true;
+        appliedWaiters.failAll();
+        verifier.close();
+        proposer.abandonProposals();
+    }
+
+    private static int getHistorySlot(long index) {
+        return (int) (index % CHAIN_HISTORY_LENGTH);
+    }
+}

@@ -1,0 +1,38 @@
+package io.rangeview.table.replica;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Encodable;
+
+/** A message on the CHAIN channel: the sender's delta chain of {@code range} at {@code index}. */
+record ChainReport(Kind kind, int range, int epoch, long index, long chain) implements Encodable {
+    private static final Kind[] KINDS = Kind.values();
+
+    enum Kind {
+        /** Asks for a {@link #REPLY} at the same index. */
+        CHECK,
+        REPLY,
+        /** A chain that two voters agree on. A receiver with another value has drifted. */
+        MAJORITY,
+        /** Asks the receiver to keep its change log after the index. The chain is unused. */
+        PIN
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeEnum(kind)
+                .writeVarLong(range)
+                .writeVarLong(epoch)
+                .writeVarLong(index)
+                .writeLong(chain);
+    }
+
+    static ChainReport readFrom(ByteReader reader) {
+        return new ChainReport(
+                reader.readEnum(KINDS),
+                reader.readVarInt(),
+                reader.readVarInt(),
+                reader.readVarLong(),
+                reader.readLong());
+    }
+}

@@ -1,0 +1,56 @@
+package io.rangeview.table.replica;
+
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.table.changelog.ChangeLog;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Deletes the old end of one range's change log. A pin is not replicated state: the source of a rebuild repeats it, and
+ * losing it only makes that rebuild start again.
+ */
+final class ChangeLogTrimmer {
+    private static final long PIN_LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+    private final ShardRuntime runtime;
+    private long pinnedIndex = Long.MAX_VALUE;
+    private long pinExpiryNanos;
+    private boolean isTrimming;
+
+    ChangeLogTrimmer(ShardRuntime runtime) {
+        this.runtime = runtime;
+    }
+
+    void pinIndex(long index) {
+        if (index <= getPinnedIndex()) {
+            pinnedIndex = index;
+            pinExpiryNanos = runtime.getNowNanos() + PIN_LIFETIME_NANOS;
+        }
+    }
+
+    /** Deletes the records that are older than {@code retention} or not among the latest {@code maxBytes}. */
+    void trimChangeLog(BaseReplica replica, Duration retention, long maxBytes) {
+        if (isTrimming) {
+            return;
+        }
+        isTrimming = true;
+        BaseReplica.ChangeLogExtent extent = replica.getChangeLogExtent();
+        long keptIndex = Math.min(extent.checkpointIndex(), getPinnedIndex());
+        long cutoffTimeMicros = runtime.clock().getWallClockMicros() - TimeUnit.MICROSECONDS.convert(retention);
+        ChangeLog changeLog = new ChangeLog(replica.getStore(), replica.getKeyspace());
+        WriteBarrier barrier = replica.getMember().getBarrier();
+        barrier.beginTask();
+        runtime.backgroundWorkers()
+                .run(
+                        () -> replica.getStore()
+                                .write(changeLog.planTrim(keptIndex, cutoffTimeMicros, extent.byteCount() - maxBytes)),
+                        () -> {
+                            isTrimming = false;
+                            barrier.endTask();
+                        });
+    }
+
+    private long getPinnedIndex() {
+        return runtime.getNowNanos() - pinExpiryNanos < 0 ? pinnedIndex : Long.MAX_VALUE;
+    }
+}

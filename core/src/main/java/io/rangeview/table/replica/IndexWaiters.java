@@ -1,0 +1,59 @@
+package io.rangeview.table.replica;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/** Callbacks that wait until an index is reached, each for a bounded time. */
+public final class IndexWaiters {
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final PriorityQueue<Waiter> waiters = new PriorityQueue<>(Comparator.comparingLong(Waiter::index));
+
+    /** Receives the result of a wait. */
+    @FunctionalInterface
+    public interface Callback {
+        /** Reports that the index was reached, or with false that the wait timed out or the replica closed. */
+        void handleResult(boolean isReached);
+    }
+
+    private record Waiter(long index, long deadlineNanos, Callback callback) {}
+
+    void addWaiter(long index, long nowNanos, Callback callback) {
+        waiters.add(new Waiter(index, nowNanos + TIMEOUT_NANOS, callback));
+    }
+
+    boolean isEmpty() {
+        return waiters.isEmpty();
+    }
+
+    /** Returns the lowest awaited index, or {@link Long#MAX_VALUE}. */
+    long getLowestIndex() {
+        return waiters.isEmpty() ? Long.MAX_VALUE : waiters.element().index();
+    }
+
+    void releaseUpTo(long reachedIndex) {
+        while (getLowestIndex() <= reachedIndex) {
+            waiters.remove().callback().handleResult(true);
+        }
+    }
+
+    void failExpired(long nowNanos) {
+        failMatching(waiter -> nowNanos - waiter.deadlineNanos() >= 0);
+    }
+
+    void failAll() {
+        failMatching(_ -> true);
+    }
+
+    private void failMatching(Predicate<Waiter> predicate) {
+        if (waiters.isEmpty()) {
+            return;
+        }
+        List<Waiter> failedWaiters = waiters.stream().filter(predicate).toList();
+        waiters.removeIf(predicate);
+        failedWaiters.forEach(waiter -> waiter.callback().handleResult(false));
+    }
+}

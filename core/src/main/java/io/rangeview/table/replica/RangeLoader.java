@@ -1,0 +1,54 @@
+package io.rangeview.table.replica;
+
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.raft.AppliedPosition;
+import io.rangeview.storage.Store;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.table.apply.RangeState;
+import io.rangeview.table.changelog.RangeKeyspace;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides, on a worker, what a node starts from when it opens a range that {@code placement} gives it. */
+record RangeLoader(Store store, RangeKeyspace keyspace, RangePlacement placement, long nodeId) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RangeLoader.class);
+
+    StoredRange loadRange() {
+        StoredRange stored = StoredRange.load(store, keyspace);
+        int epoch = placement.epoch();
+        if (stored != null && stored.epoch() == epoch) {
+            return stored;
+        }
+        if (!placement.founders().contains(nodeId)) {
+            return new StoredRange(epoch, AppliedPosition.EMPTY, null);
+        }
+        RangeState state = stored == null ? null : stored.state();
+        if (state == null && epoch == 0) {
+            state = new RangeState(keyspace, epoch, placement.getInitialPosition(nodeId));
+        } else {
+            state = startEpoch(state);
+        }
+        return new StoredRange(epoch, state.getPosition(), state);
+    }
+
+    /** Carries out the operator's override: this replica's rows, or none if it has only a part, become the range. */
+    private RangeState startEpoch(@Nullable RangeState survivingState) {
+        WriteSet writes = new WriteSet();
+        RangeState state = survivingState;
+        if (state == null) {
+            writes.addAll(StoredRange.planDeletion(store, keyspace));
+            state = new RangeState(keyspace, placement.epoch(), AppliedPosition.EMPTY);
+        }
+        LOGGER.warn(
+                "Range {}: starting epoch {} from index {}",
+                keyspace.range(),
+                placement.epoch(),
+                state.getPosition().index());
+        state.startEpoch(placement.epoch(), placement.getInitialPosition(nodeId).membership());
+        state.writeCheckpointIfDue(writes);
+        store.write(writes);
+        store.flush();
+        return state;
+    }
+}

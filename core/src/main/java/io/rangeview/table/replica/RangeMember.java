@@ -1,0 +1,168 @@
+package io.rangeview.table.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.raft.AppliedPosition;
+import io.rangeview.replication.RaftGroup;
+import io.rangeview.replication.StateMachine;
+import io.rangeview.table.Counters;
+import io.rangeview.table.apply.RangeState;
+import io.rangeview.table.changelog.RangeKeyspace;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's membership of one base range's Raft group, in one epoch. It has exactly one of two states until it closes:
+ *
+ * <ul>
+ *   <li>serving, with a {@link BaseReplica}; drift, or a log that no longer reaches back, makes it restore;
+ *   <li>restoring, with a {@link SnapshotReceiver}; a flushed snapshot makes it serve.
+ * </ul>
+ *
+ * In both states the group appends and votes, so replacing the rows never takes back a promise made to a leader.
+ */
+public final class RangeMember implements StateMachine {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RangeMember.class);
+
+    private final ShardContext context;
+    private final ReplicaHost host;
+    private final RangeKeyspace keyspace;
+    private final int epoch;
+    private final WriteBarrier barrier;
+    private final ChangeLogTrimmer trimmer;
+    private final RaftGroup group;
+    private @Nullable BaseReplica replica;
+    private @Nullable SnapshotReceiver receiver;
+    private boolean isClosed;
+
+    RangeMember(
+            ShardContext context, ReplicaHost host, RangeKeyspace keyspace, WriteBarrier barrier, StoredRange stored) {
+        this.context = context;
+        this.host = host;
+        this.keyspace = keyspace;
+        this.epoch = stored.epoch();
+        this.barrier = barrier;
+        this.trimmer = new ChangeLogTrimmer(context.getRuntime());
+        this.group = host.getRaftHost().openGroup(keyspace.range(), epoch, stored.position(), this);
+        if (stored.state() == null) {
+            startRestoring(stored.position(), false);
+        } else {
+            startServing(stored.state());
+        }
+    }
+
+    public RaftGroup getRaftGroup() {
+        return group;
+    }
+
+    /** Returns the replica, or null while it is being restored. */
+    public @Nullable BaseReplica getReplica() {
+        return replica;
+    }
+
+    public RangeKeyspace getKeyspace() {
+        return keyspace;
+    }
+
+    @Override
+    public void handleCommit() {
+        if (replica != null) {
+            host.getApplyScheduler().scheduleApply(replica);
+        }
+    }
+
+    @Override
+    public void handleLeaderChange() {
+        if (replica != null) {
+            replica.getProposer().abandonProposals();
+            replica.getProposer().proposeMaintenance();
+        }
+    }
+
+    @Override
+    public void handleSnapshotRequired(long minIndex) {
+        if (replica != null && replica.getAppliedIndex() < minIndex) {
+            LOGGER.info(
+                    "Range {}: the log starts after index {}; copying a snapshot",
+                    keyspace.range(),
+                    replica.getAppliedIndex());
+            startRestoring(replica.getPosition(), false);
+        }
+        if (receiver != null) {
+            receiver.requireIndex(minIndex);
+        }
+    }
+
+    @Override
+    public void handleFlushRequired() {
+        host.flushReplicas();
+    }
+
+    int getEpoch() {
+        return epoch;
+    }
+
+    WriteBarrier getBarrier() {
+        return barrier;
+    }
+
+    ChangeLogTrimmer getChangeLogTrimmer() {
+        return trimmer;
+    }
+
+    @Nullable
+    SnapshotReceiver getReceiver() {
+        return receiver;
+    }
+
+    void handleDrift(String cause) {
+        LOGGER.warn("Range {}: this replica has drifted and will be replaced: {}", keyspace.range(), cause);
+        context.getCounters().increment(Counters.Counter.DRIFTED_BASE_REPLICAS);
+        context.getMetadataService().submit(new MetadataCommand.ReportBaseDrift(context.getNodeId(), keyspace.range()));
+        startRestoring(requireNonNull(replica).getPosition(), true);
+    }
+
+    void handleSnapshotStored(RangeState state) {
+        host.getFlusher().flushStore(() -> {
+            if (!isClosed) {
+                LOGGER.info(
+                        "Range {}: restored from a snapshot at index {}",
+                        keyspace.range(),
+                        state.getPosition().index());
+                group.restoreFromSnapshot(state.getPosition());
+                startServing(state);
+                host.startSnapshotTransfers();
+            }
+        });
+    }
+
+    void close() {
+        isClosed = true;
+        receiver = null;
+        closeReplica();
+    }
+
+    private void startServing(RangeState state) {
+        receiver = null;
+        replica = new BaseReplica(context, host.getStore(), this, state);
+        group.setEligibleForLeadership(true);
+        handleCommit();
+    }
+
+    private void startRestoring(AppliedPosition position, boolean isDrifted) {
+        closeReplica();
+        receiver = new SnapshotReceiver(context, host.getStore(), this, position, isDrifted);
+        group.setEligibleForLeadership(false);
+    }
+
+    private void closeReplica() {
+        BaseReplica closingReplica = replica;
+        replica = null;
+        if (closingReplica != null) {
+            closingReplica.close();
+            host.getObserver().handleClose(closingReplica);
+        }
+    }
+}

@@ -1,0 +1,256 @@
+package io.rangeview.table.replica;
+
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.codec.ByteReader;
+import io.rangeview.replication.RaftHost;
+import io.rangeview.storage.Store;
+import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.transport.Channel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The base replicas of one shard. It opens and removes them as the range map says, and routes their messages. */
+public final class ReplicaHost {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHost.class);
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
+    private static final int MAX_INCOMING_SNAPSHOTS = 4;
+
+    private final ShardContext context;
+    private final Store store;
+    private final RaftHost raftHost;
+    private final ReplicaObserver observer;
+    private final StoreFlusher flusher;
+    private final ApplyScheduler applyScheduler;
+    private final SnapshotSender snapshotSender;
+    private final Int2ObjectHashMap<RangeMember> members = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<WriteBarrier> barriers = new Int2ObjectHashMap<>();
+    /** Ranges that the store or the log may hold, and that have no member. */
+    private final Set<Integer> unopenedRanges = new TreeSet<>();
+    /** Ranges that a worker is loading or deleting. */
+    private final Set<Integer> busyRanges = new HashSet<>();
+
+    private boolean isFlushing;
+
+    /** Creates the host. It blocks on the disk, so call it before the shard serves. */
+    public ReplicaHost(ShardContext context, Store store, RaftHost raftHost, ReplicaObserver observer) {
+        this.context = context;
+        this.store = store;
+        this.raftHost = raftHost;
+        this.observer = observer;
+        this.flusher = new StoreFlusher(context.getRuntime(), store);
+        this.applyScheduler = new ApplyScheduler(context.getRuntime(), store, observer);
+        this.snapshotSender = new SnapshotSender(context);
+        unopenedRanges.addAll(RangeKeyspace.listStoredRanges(store, context.getLayout()));
+        unopenedRanges.addAll(raftHost.getStoredGroupIds());
+        unopenedRanges.removeIf(range -> range < 0 || !context.getRuntime().ownsRange(range));
+        context.getTransport().setHandler(Channel.CHAIN, this::handleChainReport);
+        context.getTransport().setHandler(Channel.SNAPSHOT, this::handleSnapshotMessage);
+        context.getRuntime().loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
+        context.getRuntime().loop().scheduleRepeatedly(FLUSH_INTERVAL_NANOS, this::flushReplicas);
+    }
+
+    public @Nullable RangeMember findMember(int range) {
+        return members.get(range);
+    }
+
+    /** Returns the serving replica of {@code range}, or null. */
+    public @Nullable BaseReplica findReplica(int range) {
+        RangeMember member = members.get(range);
+        return member == null ? null : member.getReplica();
+    }
+
+    public List<RangeMember> listMembers() {
+        return new ArrayList<>(members.values());
+    }
+
+    public List<BaseReplica> listReplicas() {
+        return listMembers().stream()
+                .map(RangeMember::getReplica)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    public StoreFlusher getFlusher() {
+        return flusher;
+    }
+
+    public void handleMetadataChange() {
+        for (int range = 0; range < context.getMetadata().ranges().size(); range++) {
+            if (context.getRuntime().ownsRange(range)) {
+                reconcileRange(range);
+            }
+        }
+        listReplicas().forEach(replica -> replica.getProposer().proposeMaintenance());
+    }
+
+    /** Trims each change log to {@code retention}, and all of them together to {@code maxBytes}. */
+    public void trimChangeLogs(Duration retention, long maxBytes) {
+        for (BaseReplica replica : listReplicas()) {
+            replica.getMember().getChangeLogTrimmer().trimChangeLog(replica, retention, maxBytes / members.size());
+        }
+    }
+
+    Store getStore() {
+        return store;
+    }
+
+    RaftHost getRaftHost() {
+        return raftHost;
+    }
+
+    ReplicaObserver getObserver() {
+        return observer;
+    }
+
+    ApplyScheduler getApplyScheduler() {
+        return applyScheduler;
+    }
+
+    /** Flushes the store, so that the Raft log may drop the entries that the replicas have applied. */
+    void flushReplicas() {
+        if (isFlushing) {
+            return;
+        }
+        isFlushing = true;
+        List<BaseReplica> replicas = listReplicas();
+        long[] appliedIndexes =
+                replicas.stream().mapToLong(BaseReplica::getAppliedIndex).toArray();
+        flusher.flushStore(() -> {
+            isFlushing = false;
+            for (int index = 0; index < appliedIndexes.length; index++) {
+                if (!replicas.get(index).isClosed()) {
+                    replicas.get(index).getRaftGroup().setDurableIndex(appliedIndexes[index]);
+                }
+            }
+        });
+    }
+
+    void startSnapshotTransfers() {
+        List<SnapshotReceiver> idleReceivers = new ArrayList<>();
+        int transferCount = 0;
+        for (RangeMember member : members.values()) {
+            SnapshotReceiver receiver = member.getReceiver();
+            if (receiver != null && receiver.isTransferring()) {
+                transferCount++;
+            } else if (receiver != null) {
+                idleReceivers.add(receiver);
+            }
+        }
+        // A random order keeps ranges that have no source from starving the others.
+        Collections.shuffle(idleReceivers, context.getRuntime().random());
+        idleReceivers.stream()
+                .limit(Math.max(0, MAX_INCOMING_SNAPSHOTS - transferCount))
+                .forEach(SnapshotReceiver::startTransfer);
+    }
+
+    private void reconcileRange(int range) {
+        if (busyRanges.contains(range)) {
+            return;
+        }
+        RangePlacement placement = context.getMetadata().ranges().get(range);
+        boolean isHeld = placement.isHeldBy(context.getNodeId());
+        RangeMember member = members.get(range);
+        if (member != null && (!isHeld || member.getEpoch() != placement.epoch())) {
+            members.remove(range);
+            member.close();
+            raftHost.closeGroup(range);
+            unopenedRanges.add(range);
+        }
+        RangeKeyspace keyspace = new RangeKeyspace(context.getLayout(), range);
+        if (isHeld && !members.containsKey(range)) {
+            unopenedRanges.remove(range);
+            loadRange(keyspace, placement);
+        } else if (!isHeld && unopenedRanges.remove(range)) {
+            deleteRange(keyspace);
+        }
+    }
+
+    private void loadRange(RangeKeyspace keyspace, RangePlacement placement) {
+        int range = keyspace.range();
+        RangeLoader loader = new RangeLoader(store, keyspace, placement, context.getNodeId());
+        busyRanges.add(range);
+        WriteBarrier barrier = getBarrier(range);
+        barrier.runWhenIdle(() -> context.getRuntime().foregroundWorkers().submit(loader::loadRange, stored -> {
+            busyRanges.remove(range);
+            members.put(range, new RangeMember(context, this, keyspace, barrier, stored));
+            reconcileRange(range);
+            if (stored.state() == null) {
+                startSnapshotTransfers();
+            }
+        }));
+    }
+
+    private void deleteRange(RangeKeyspace keyspace) {
+        int range = keyspace.range();
+        LOGGER.debug("Range {}: deleting the replica, which has moved to another node", range);
+        raftHost.removeGroup(range);
+        busyRanges.add(range);
+        getBarrier(range)
+                .runExclusively(
+                        context.getRuntime().backgroundWorkers(),
+                        () -> store.write(StoredRange.planDeletion(store, keyspace)),
+                        () -> {
+                            busyRanges.remove(range);
+                            reconcileRange(range);
+                        });
+    }
+
+    private WriteBarrier getBarrier(int range) {
+        return barriers.computeIfAbsent(range, _ -> new WriteBarrier());
+    }
+
+    private void handleTick() {
+        for (RangeMember member : listMembers()) {
+            if (member.getReplica() != null) {
+                member.getReplica().handleTick();
+            } else if (member.getReceiver() != null) {
+                member.getReceiver().handleTick();
+            }
+        }
+        snapshotSender.handleTick();
+        startSnapshotTransfers();
+    }
+
+    private void handleChainReport(long senderId, ByteReader reader) {
+        ChainReport report = ChainReport.readFrom(reader);
+        BaseReplica replica = findReplica(report.range());
+        if (replica == null || replica.getEpoch() != report.epoch()) {
+            return;
+        }
+        if (report.kind() == ChainReport.Kind.PIN) {
+            replica.getMember().getChangeLogTrimmer().pinIndex(report.index());
+        } else {
+            replica.getVerifier().handleReport(senderId, report);
+        }
+    }
+
+    private void handleSnapshotMessage(long senderId, ByteReader reader) {
+        switch (SnapshotMessage.readFrom(reader)) {
+            case SnapshotMessage.Request request ->
+                snapshotSender.handleRequest(senderId, request, findReplica(request.range()));
+            case SnapshotMessage.Acknowledgement acknowledgement ->
+                snapshotSender.handleAcknowledgement(acknowledgement);
+            case SnapshotMessage.Chunk chunk ->
+                findReceiver(chunk.range()).ifPresent(receiver -> receiver.handleChunk(chunk));
+            case SnapshotMessage.Refusal(long transferId, int range) ->
+                findReceiver(range).ifPresent(receiver -> receiver.handleRefusal(transferId));
+        }
+    }
+
+    private Optional<SnapshotReceiver> findReceiver(int range) {
+        return Optional.ofNullable(members.get(range)).map(RangeMember::getReceiver);
+    }
+}

@@ -1,0 +1,99 @@
+package io.rangeview.table.replica;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.MetadataService;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.schema.RangeLayout;
+import io.rangeview.table.Counters;
+import io.rangeview.table.FaultInjector;
+import io.rangeview.transport.Transport;
+import java.util.List;
+
+/** What the components of one shard share. Only the shard's event loop calls it. */
+public final class ShardContext {
+    private final ShardRuntime runtime;
+    private final Transport transport;
+    private final MetadataService metadataService;
+    private final FaultInjector faults;
+    private final Counters counters;
+    private final RangeLayout layout;
+    private ClusterMetadata metadata;
+
+    public ShardContext(
+            ShardRuntime runtime,
+            Transport transport,
+            MetadataService metadataService,
+            FaultInjector faults,
+            Counters counters) {
+        this.runtime = runtime;
+        this.transport = transport;
+        this.metadataService = metadataService;
+        this.faults = faults;
+        this.counters = counters;
+        this.metadata = metadataService.getMetadata();
+        this.layout = metadata.getLayout();
+    }
+
+    public ShardRuntime getRuntime() {
+        return runtime;
+    }
+
+    public Transport getTransport() {
+        return transport;
+    }
+
+    public MetadataService getMetadataService() {
+        return metadataService;
+    }
+
+    public FaultInjector getFaults() {
+        return faults;
+    }
+
+    public Counters getCounters() {
+        return counters;
+    }
+
+    public RangeLayout getLayout() {
+        return layout;
+    }
+
+    public long getNodeId() {
+        return runtime.nodeId();
+    }
+
+    public long getNowNanos() {
+        return runtime.getNowNanos();
+    }
+
+    /** Returns the metadata that this shard's components have been told of. */
+    public ClusterMetadata getMetadata() {
+        return metadata;
+    }
+
+    public void setMetadata(ClusterMetadata newMetadata) {
+        metadata = newMetadata;
+    }
+
+    /** Returns the replicas of {@code range} in slot order; empty until the cluster has a range map. */
+    public List<Long> getReplicas(int range) {
+        return metadata.ranges().isEmpty()
+                ? List.of()
+                : metadata.ranges().get(range).replicas();
+    }
+
+    /**
+     * Returns a reachable replica of {@code range}, trying the slots in turn from {@code firstSlot} (taken modulo the
+     * replica count), or 0 if there is none.
+     */
+    public long findReachableReplica(int range, int firstSlot) {
+        List<Long> replicas = getReplicas(range);
+        for (int offset = 0; offset < replicas.size(); offset++) {
+            long nodeId = replicas.get(Math.floorMod(firstSlot + offset, replicas.size()));
+            if (transport.isReachable(nodeId)) {
+                return nodeId;
+            }
+        }
+        return ShardRuntime.NO_NODE;
+    }
+}

@@ -1,0 +1,161 @@
+package io.rangeview.table.replica;
+
+import io.rangeview.transport.Channel;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the snapshot transfers that other nodes pull from one shard. */
+final class SnapshotSender {
+    private static final int MAX_TRANSFERS = 4;
+    private static final int MAX_UNACKNOWLEDGED_CHUNKS = 4;
+    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final ShardContext context;
+    private final Map<Long, Transfer> transfers = new LinkedHashMap<>();
+
+    private static final class Transfer {
+        final long receiverId;
+        final SnapshotMessage.Request request;
+        final BaseReplica replica;
+
+        @Nullable
+        RangeScan scan;
+
+        @Nullable
+        SnapshotChunker chunker;
+
+        boolean isBusy = true;
+        int sentChunkCount;
+        int acknowledgedChunkCount;
+        long lastProgressNanos;
+
+        Transfer(long receiverId, SnapshotMessage.Request request, BaseReplica replica) {
+            this.receiverId = receiverId;
+            this.request = request;
+            this.replica = replica;
+        }
+    }
+
+    SnapshotSender(ShardContext context) {
+        this.context = context;
+    }
+
+    void handleRequest(long receiverId, SnapshotMessage.Request request, @Nullable BaseReplica replica) {
+        if (transfers.containsKey(request.transferId())) {
+            return;
+        }
+        endTransfers(transfer -> transfer.receiverId == receiverId && transfer.request.range() == request.range());
+        if (replica == null
+                || replica.getEpoch() != request.epoch()
+                || replica.getAppliedIndex() < request.minIndex()
+                || transfers.size() >= MAX_TRANSFERS) {
+            sendRefusal(receiverId, request);
+            return;
+        }
+        Transfer transfer = new Transfer(receiverId, request, replica);
+        transfers.put(request.transferId(), transfer);
+        context.getRuntime()
+                .backgroundWorkers()
+                .submit(
+                        () -> RangeScan.open(replica.getStore(), replica.getKeyspace()),
+                        scan -> verifyChain(transfer, scan.orElse(null)));
+    }
+
+    void handleAcknowledgement(SnapshotMessage.Acknowledgement acknowledgement) {
+        Transfer transfer = transfers.get(acknowledgement.transferId());
+        if (transfer != null) {
+            transfer.acknowledgedChunkCount = Math.max(transfer.acknowledgedChunkCount, acknowledgement.chunkCount());
+            readNextChunk(transfer);
+        }
+    }
+
+    void handleTick() {
+        endTransfers(transfer -> context.getNowNanos() - transfer.lastProgressNanos >= IDLE_TIMEOUT_NANOS
+                || !context.getTransport().isReachable(transfer.receiverId));
+    }
+
+    /**
+     * A copy of a drifted replica would confirm its source's chain, so a source that a voter has contradicted must
+     * first be confirmed by another. A source that no voter answers may be the only one left, and goes ahead.
+     */
+    private void verifyChain(Transfer transfer, @Nullable RangeScan scan) {
+        transfer.scan = scan;
+        if (scan == null) {
+            refuseTransfer(transfer);
+            return;
+        }
+        ChainVerifier verifier = transfer.replica.getVerifier();
+        verifier.awaitVerified(scan.getState().getPosition().index(), isVerified -> {
+            if (transfer.replica.isClosed() || (!isVerified && verifier.hasUnresolvedMismatch())) {
+                refuseTransfer(transfer);
+                return;
+            }
+            transfer.chunker = new SnapshotChunker(scan, transfer.request);
+            transfer.isBusy = false;
+            readNextChunk(transfer);
+        });
+    }
+
+    private void readNextChunk(Transfer transfer) {
+        SnapshotChunker chunker = transfer.chunker;
+        transfer.lastProgressNanos = context.getNowNanos();
+        if (chunker == null
+                || transfer.isBusy
+                || transfer.sentChunkCount - transfer.acknowledgedChunkCount >= MAX_UNACKNOWLEDGED_CHUNKS) {
+            return;
+        }
+        transfer.isBusy = true;
+        context.getRuntime()
+                .backgroundWorkers()
+                .submit(() -> CheckedRead.run(chunker::readChunk), read -> sendChunk(transfer, read));
+    }
+
+    private void sendChunk(Transfer transfer, CheckedRead<SnapshotMessage.Chunk> read) {
+        if (read.driftCause() != null) {
+            transfer.replica.reportDrift(read.driftCause());
+        }
+        SnapshotMessage.Chunk chunk = read.value();
+        if (chunk == null || transfer.replica.isClosed()) {
+            refuseTransfer(transfer);
+            return;
+        }
+        context.getTransport().send(transfer.receiverId, Channel.SNAPSHOT, chunk);
+        transfer.sentChunkCount++;
+        transfer.isBusy = false;
+        if (chunk.checkpoint() == null) {
+            readNextChunk(transfer);
+        } else {
+            endTransfer(transfer);
+        }
+    }
+
+    private void refuseTransfer(Transfer transfer) {
+        sendRefusal(transfer.receiverId, transfer.request);
+        endTransfer(transfer);
+    }
+
+    private void sendRefusal(long receiverId, SnapshotMessage.Request request) {
+        context.getTransport()
+                .send(receiverId, Channel.SNAPSHOT, new SnapshotMessage.Refusal(request.transferId(), request.range()));
+    }
+
+    /** Ends the matching transfers that no worker is using. */
+    private void endTransfers(Predicate<Transfer> predicate) {
+        for (Transfer transfer : List.copyOf(transfers.values())) {
+            if (!transfer.isBusy && predicate.test(transfer)) {
+                endTransfer(transfer);
+            }
+        }
+    }
+
+    private void endTransfer(Transfer transfer) {
+        transfers.remove(transfer.request.transferId());
+        if (transfer.scan != null) {
+            transfer.scan.close();
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package io.rangeview.table.replica;
+
+import io.rangeview.runtime.WorkerPool;
+import java.util.ArrayDeque;
+
+/**
+ * Counts the worker tasks that are writing to one range of the base store, so that the next owner of the range's keys
+ * starts only after the tasks of the previous owner have ended.
+ */
+final class WriteBarrier {
+    private final ArrayDeque<Runnable> waitingActions = new ArrayDeque<>();
+    private int taskCount;
+
+    void beginTask() {
+        taskCount++;
+    }
+
+    void endTask() {
+        taskCount--;
+        while (taskCount == 0 && !waitingActions.isEmpty()) {
+            waitingActions.removeFirst().run();
+        }
+    }
+
+    /** Runs {@code action} when no task is running, after the actions that are already waiting. */
+    void runWhenIdle(Runnable action) {
+        if (taskCount == 0 && waitingActions.isEmpty()) {
+            action.run();
+        } else {
+            waitingActions.addLast(action);
+        }
+    }
+
+    /** Runs {@code task} on {@code workers} when no other task is running, and then {@code callback} on the loop. */
+    void runExclusively(WorkerPool workers, Runnable task, Runnable callback) {
+        runWhenIdle(() -> {
+            beginTask();
+            workers.run(task, () -> {
+                endTask();
+                callback.run();
+            });
+        });
+    }
+}

@@ -1,0 +1,144 @@
+package io.rangeview.table.replica;
+
+import io.rangeview.replication.RaftGroup;
+import io.rangeview.schema.Schema;
+import io.rangeview.table.Reply;
+import io.rangeview.table.RequestException;
+import io.rangeview.table.apply.Command;
+import io.rangeview.table.changelog.WriteId;
+import io.rangeview.table.changelog.WriteOutcome;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Proposes one replica's commands while it is the leader, and answers writes once it has applied them (invariant I1). */
+public final class WriteProposer {
+    private static final long MAX_PENDING_BYTES = 8 << 20;
+    private static final int MAX_PENDING_WRITES = 8192;
+
+    private final ShardContext context;
+    private final BaseReplica replica;
+    private final Map<WriteKey, PendingWrite> pendingWrites = new LinkedHashMap<>();
+    private long pendingBytes;
+    private long proposedSchemaVersion;
+    private long deleteStepIndex;
+
+    private record WriteKey(long sessionId, long sequence) {
+        static WriteKey fromId(WriteId id) {
+            return new WriteKey(id.sessionId(), id.sequence());
+        }
+    }
+
+    private record PendingWrite(int byteCount, Consumer<Reply> callback) {}
+
+    WriteProposer(ShardContext context, BaseReplica replica) {
+        this.context = context;
+        this.replica = replica;
+    }
+
+    /** Proposes an encoded {@link PartitionWrite}. A retry of a pending write replaces its callback. */
+    public void proposeWrite(WriteId id, long schemaVersion, byte[] encodedWrite, Consumer<Reply> callback) {
+        WriteKey key = WriteKey.fromId(id);
+        PendingWrite earlierAttempt = pendingWrites.get(key);
+        if (earlierAttempt != null) {
+            pendingWrites.put(key, new PendingWrite(earlierAttempt.byteCount(), callback));
+            return;
+        }
+        Reply refusal = findRefusal(schemaVersion);
+        if (refusal != null) {
+            callback.accept(refusal);
+        } else if (propose(Command.encodeWrite(getLeaderTimeMicros(), id, encodedWrite)) < 0) {
+            callback.accept(createRetry(RequestException.Kind.UNAVAILABLE, "its leadership is being transferred"));
+        } else {
+            pendingWrites.put(key, new PendingWrite(encodedWrite.length, callback));
+            pendingBytes += encodedWrite.length;
+        }
+    }
+
+    /** Proposes the removal of the expired tombstones at {@code keys}, if this replica is the leader. */
+    public void proposePurge(List<byte[]> keys) {
+        propose(Command.encodePurgeTombstones(getLeaderTimeMicros(), keys));
+    }
+
+    /** Proposes the node's schema if the range has an older one, and the next step of an unfinished range delete. */
+    void proposeMaintenance() {
+        if (replica.isClosed() || !replica.getRaftGroup().isLeader()) {
+            return;
+        }
+        Schema schema = context.getMetadata().schema();
+        if (schema.version() > getSchemaVersion()
+                && propose(Command.encodeSetSchema(getLeaderTimeMicros(), schema)) >= 0) {
+            proposedSchemaVersion = schema.version();
+        }
+        if (replica.hasPendingDeletes() && deleteStepIndex <= replica.getAppliedIndex()) {
+            deleteStepIndex = propose(Command.encodeContinueDelete(getLeaderTimeMicros()));
+        }
+    }
+
+    void handleOutcomes(List<WriteOutcome> outcomes) {
+        if (!pendingWrites.isEmpty()) {
+            for (WriteOutcome outcome : outcomes) {
+                PendingWrite pending = pendingWrites.remove(WriteKey.fromId(outcome.id()));
+                if (pending != null) {
+                    pendingBytes -= pending.byteCount();
+                    pending.callback()
+                            .accept(outcome.failure() == null ? Reply.DONE : new Reply.Failure(outcome.failure()));
+                }
+            }
+        }
+        if (replica.hasPendingDeletes()) {
+            proposeMaintenance();
+        }
+    }
+
+    /** Forgets all proposals, whose entries a later leader may or may not commit. */
+    void abandonProposals() {
+        List<PendingWrite> abandonedWrites = List.copyOf(pendingWrites.values());
+        pendingWrites.clear();
+        pendingBytes = 0;
+        proposedSchemaVersion = 0;
+        deleteStepIndex = 0;
+        for (PendingWrite write : abandonedWrites) {
+            write.callback().accept(createRetry(RequestException.Kind.TIMEOUT, "its leader changed during the write"));
+        }
+    }
+
+    private @Nullable Reply findRefusal(long schemaVersion) {
+        RaftGroup group = replica.getRaftGroup();
+        if (!group.isLeader()) {
+            return createRetry(RequestException.Kind.UNAVAILABLE, "it has no reachable leader");
+        }
+        if (schemaVersion > getSchemaVersion()) {
+            proposeMaintenance();
+            if (schemaVersion > getSchemaVersion()) {
+                return createRetry(
+                        RequestException.Kind.UNAVAILABLE, "its leader lacks schema version " + schemaVersion);
+            }
+        }
+        if (Math.max(pendingBytes, group.getUncommittedBytes()) >= MAX_PENDING_BYTES
+                || pendingWrites.size() >= MAX_PENDING_WRITES) {
+            return createRetry(
+                    RequestException.Kind.OVERLOADED, "its leader has " + pendingWrites.size() + " unfinished writes");
+        }
+        return null;
+    }
+
+    private long getSchemaVersion() {
+        return Math.max(proposedSchemaVersion, replica.getSchema().getSchema().version());
+    }
+
+    private Reply createRetry(RequestException.Kind kind, String cause) {
+        return new Reply.Retry(
+                new RequestException(kind, cause), replica.getRaftGroup().getLeaderId());
+    }
+
+    private long propose(byte[] command) {
+        return replica.isClosed() ? -1 : replica.getRaftGroup().propose(command);
+    }
+
+    private long getLeaderTimeMicros() {
+        return context.getRuntime().clock().getWallClockMicros();
+    }
+}

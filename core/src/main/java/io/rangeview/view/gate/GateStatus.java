@@ -1,0 +1,71 @@
+package io.rangeview.view.gate;
+
+import io.rangeview.runtime.Clock;
+import io.rangeview.view.feed.ProbeStamp;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The worst condition among some segments of a view range.
+ *
+ * @param baseRange the base range of a segment with that condition, or with the oldest proof
+ * @param oldestProof null if the condition is not {@code READY}, or if there are no segments
+ * @param isFlushed whether each segment's completion survives a crash
+ */
+public record GateStatus(
+        Condition condition, int baseRange, @Nullable ProbeStamp oldestProof, boolean isFlushed) {
+    public static final GateStatus NO_SEGMENTS = new GateStatus(Condition.READY, 0, null, true);
+    public static final GateStatus NOT_HELD = new GateStatus(Condition.NOT_HELD, 0, null, false);
+
+    /** From best to worst. Only {@code READY} lets a read pass (invariant I8). */
+    public enum Condition {
+        READY,
+        /** No source has confirmed the segment since the node started or the segment was built. */
+        UNPROVEN,
+        /** Its rows reflect different indexes. */
+        CATCHING_UP,
+        /** It is new, or was found to have drifted. */
+        BUILDING,
+        NOT_HELD
+    }
+
+    public boolean isReady() {
+        return condition == Condition.READY;
+    }
+
+    public GateStatus combine(GateStatus other) {
+        boolean areBothFlushed = isFlushed && other.isFlushed;
+        if (!isReady() || !other.isReady()) {
+            GateStatus worse = condition.compareTo(other.condition) >= 0 ? this : other;
+            return new GateStatus(worse.condition, worse.baseRange, null, areBothFlushed);
+        }
+        if (oldestProof == null || other.oldestProof == null) {
+            return oldestProof == null ? other : this;
+        }
+        int oldestRange = oldestProof.isAfter(other.oldestProof) ? other.baseRange : baseRange;
+        return new GateStatus(condition, oldestRange, oldestProof.combineOldest(other.oldestProof), areBothFlushed);
+    }
+
+    public long computeProofAgeNanos(Clock clock) {
+        return oldestProof == null ? 0 : oldestProof.computeAgeNanos(clock);
+    }
+
+    /** Returns whether a read may pass that tolerates a lag of {@code maxAgeNanos}. */
+    public boolean isFresh(Clock clock, long maxAgeNanos) {
+        return isReady() && computeProofAgeNanos(clock) < maxAgeNanos;
+    }
+
+    /** Returns why a read may not pass, as the end of a sentence about the view range. */
+    String describeRefusal(Clock clock) {
+        return switch (condition) {
+            case READY ->
+                "it was last confirmed by base range " + baseRange + " "
+                        + TimeUnit.NANOSECONDS.toMillis(computeProofAgeNanos(clock))
+                        + " ms ago; that range may have lost its majority";
+            case UNPROVEN -> "base range " + baseRange + " has not confirmed that it is fresh";
+            case CATCHING_UP -> "it is catching up with base range " + baseRange;
+            case BUILDING -> "it is being built from base range " + baseRange;
+            case NOT_HELD -> "its replica is not open yet";
+        };
+    }
+}

@@ -1,0 +1,79 @@
+package io.rangeview.view.gate;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
+
+/**
+ * The freshness gate of one node. Each shard publishes the state of its segments, and any thread may ask about a view
+ * range.
+ *
+ * <p>A shard closes a range before a store write that makes it inexact, and opens it after the write that makes it
+ * exact. So a snapshot is covered by a status if {@link #getCloseCount} was the same before the status was read and
+ * after the snapshot was opened.
+ */
+public final class ViewGate {
+    private final int shardCount;
+    private final Map<Integer, AtomicReferenceArray<GateState>> statesByViewId = new ConcurrentHashMap<>();
+    private final AtomicLong closeCount = new AtomicLong();
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+
+    public ViewGate(int shardCount) {
+        this.shardCount = shardCount;
+    }
+
+    public GateStatus getStatus(int viewId, int viewRange) {
+        GateStatus status = getState(viewId, 0).getStatus(viewRange);
+        for (int shardIndex = 1; shardIndex < shardCount; shardIndex++) {
+            status = status.combine(getState(viewId, shardIndex).getStatus(viewRange));
+        }
+        return status;
+    }
+
+    /** Closes what {@code nextState} closes, and opens nothing. Call it before the store write that leads to that state. */
+    public void prepareState(int viewId, int shardIndex, GateState nextState) {
+        GateState state = getState(viewId, shardIndex);
+        if (nextState.closesAnyRangeOf(state)) {
+            setState(viewId, shardIndex, state.intersect(nextState));
+            closeCount.incrementAndGet();
+        }
+    }
+
+    /** Publishes a prepared state once the store holds it. */
+    public void publishState(int viewId, int shardIndex, GateState state) {
+        setState(viewId, shardIndex, state);
+        listeners.forEach(Runnable::run);
+    }
+
+    long getCloseCount() {
+        return closeCount.get();
+    }
+
+    /** Runs {@code listener} on the publishing shard's loop after each published state. */
+    void addListener(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    private GateState getState(int viewId, int shardIndex) {
+        AtomicReferenceArray<GateState> states = statesByViewId.get(viewId);
+        GateState state = states == null ? null : states.get(shardIndex);
+        return state == null ? GateState.EMPTY : state;
+    }
+
+    private void setState(int viewId, int shardIndex, GateState state) {
+        statesByViewId.compute(viewId, (_, oldStates) -> {
+            AtomicReferenceArray<GateState> states =
+                    oldStates == null ? new AtomicReferenceArray<>(shardCount) : oldStates;
+            states.set(shardIndex, state);
+            boolean isHeld = IntStream.range(0, shardCount)
+                    .mapToObj(states::get)
+                    .anyMatch(shardState ->
+                            shardState != null && !shardState.heldRanges().isEmpty());
+            return isHeld ? states : null;
+        });
+    }
+}

@@ -1,0 +1,167 @@
+package io.rangeview.view.gate;
+
+import io.rangeview.runtime.Clock;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import io.rangeview.storage.Store;
+import io.rangeview.storage.StoreSnapshot;
+import io.rangeview.table.ReadRequest;
+import io.rangeview.table.Reply;
+import io.rangeview.table.RequestException;
+import io.rangeview.table.RowReader;
+import io.rangeview.table.replica.CheckedRead;
+import io.rangeview.table.replica.ShardContext;
+import io.rangeview.view.feed.ProbeStamp;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers view reads from this node's replicas, each page through the gate (invariant I8). One per shard. */
+public final class ViewReader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ViewReader.class);
+    private static final long PREFERRED_PROOF_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long WARNING_PROOF_AGE_NANOS = TimeUnit.SECONDS.toNanos(8);
+    private static final long SERIAL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
+
+    private final ShardContext context;
+    private final Clock clock;
+    private final Store store;
+    private final ViewGate gate;
+    private final ViewReplicaControl control;
+    private final ArrayDeque<GatedRead> serialReads = new ArrayDeque<>();
+    private volatile boolean hasSerialReads;
+    private boolean isExpiryScheduled;
+
+    private record GatedRead(
+            ReadRequest request, int viewRange, long maxProofAgeNanos, ProbeStamp arrival, Consumer<Reply> callback) {}
+
+    public ViewReader(ShardContext context, Store store, ViewGate gate, ViewReplicaControl control) {
+        this.context = context;
+        this.clock = context.getRuntime().clock();
+        this.store = store;
+        this.gate = gate;
+        this.control = control;
+        gate.addListener(() -> {
+            if (hasSerialReads) {
+                context.getRuntime().loop().execute(this::resumeSerialReads);
+            }
+        });
+    }
+
+    /** Reads within {@code viewRange}. With {@code isRecentProofRequired}, a replica that lags by 2 s or more declines. */
+    public void readView(ReadRequest request, int viewRange, boolean isRecentProofRequired, Consumer<Reply> callback) {
+        Schema schema = context.getMetadata().schema();
+        Table view = schema.findTable(request.tableId());
+        if (view == null || view.view() == null) {
+            callback.accept(
+                    request.tableId() < schema.nextTableId()
+                            ? new Reply.Failure(RequestException.createStaleSchema(request.tableId()))
+                            : Reply.createUnavailable("its replica lacks schema version " + request.schemaVersion()));
+            return;
+        }
+        long maxAgeNanos = TimeUnit.MILLISECONDS.toNanos(view.view().maxStalenessMillis());
+        long requiredAgeNanos = isRecentProofRequired ? Math.min(maxAgeNanos, PREFERRED_PROOF_AGE_NANOS) : maxAgeNanos;
+        GatedRead read = new GatedRead(request, viewRange, requiredAgeNanos, ProbeStamp.readClock(clock), callback);
+        GateStatus status = getStatus(read);
+        if (!status.isReady()) {
+            callback.accept(createRefusal(status));
+        } else if (request.isSerial() || (requiredAgeNanos == maxAgeNanos && !status.isFresh(clock, maxAgeNanos))) {
+            awaitNewProofs(read);
+        } else {
+            startRead(read);
+        }
+    }
+
+    private void awaitNewProofs(GatedRead read) {
+        if (!isExpiryScheduled) {
+            isExpiryScheduled = true;
+            context.getRuntime().loop().schedule(SERIAL_TIMEOUT_NANOS, this::expireSerialReads);
+        }
+        serialReads.addLast(read);
+        hasSerialReads = true;
+        control.requestProofs(read.request().tableId());
+    }
+
+    private void resumeSerialReads() {
+        for (int remainingCount = serialReads.size(); remainingCount > 0; remainingCount--) {
+            GatedRead read = serialReads.removeFirst();
+            GateStatus status = getStatus(read);
+            if (isProvenAfterArrival(read, status)) {
+                startRead(read);
+            } else {
+                serialReads.addLast(read);
+            }
+        }
+        hasSerialReads = !serialReads.isEmpty();
+    }
+
+    private void expireSerialReads() {
+        while (!serialReads.isEmpty() && getRemainingNanos(serialReads.getFirst()) <= 0) {
+            GatedRead read = serialReads.removeFirst();
+            read.callback().accept(createRefusal(getStatus(read)));
+        }
+        hasSerialReads = !serialReads.isEmpty();
+        isExpiryScheduled = hasSerialReads;
+        if (isExpiryScheduled) {
+            context.getRuntime().loop().schedule(getRemainingNanos(serialReads.getFirst()), this::expireSerialReads);
+        }
+    }
+
+    private long getRemainingNanos(GatedRead read) {
+        return read.arrival().monotonicNanos() + SERIAL_TIMEOUT_NANOS - clock.getMonotonicNanos();
+    }
+
+    private void startRead(GatedRead read) {
+        context.getRuntime().foregroundWorkers().submit(() -> CheckedRead.run(() -> readSnapshot(read)), result -> {
+            Reply reply = result.value();
+            if (reply == null) {
+                LOGGER.warn("View range {} has drifted and will be rebuilt: {}", read.viewRange(), result.driftCause());
+                control.rebuildViewRange(read.request().tableId(), read.viewRange());
+                reply = Reply.createUnavailable("its replica has a damaged row");
+            }
+            read.callback().accept(reply);
+        });
+    }
+
+    private Reply readSnapshot(GatedRead read) {
+        while (true) {
+            long closeCount = gate.getCloseCount();
+            GateStatus status = getStatus(read);
+            boolean isProvenAfterArrival = isProvenAfterArrival(read, status);
+            if (!isProvenAfterArrival
+                    && (read.request().isSerial() || !status.isFresh(clock, read.maxProofAgeNanos()))) {
+                return createRefusal(status);
+            }
+            try (StoreSnapshot snapshot = store.openSnapshot()) {
+                if (gate.getCloseCount() == closeCount) {
+                    List<String> warnings = isProvenAfterArrival ? List.of() : createWarnings(read, status);
+                    return new Reply.Success(RowReader.readRows(snapshot, read.request(), warnings));
+                }
+            }
+        }
+    }
+
+    private List<String> createWarnings(GatedRead read, GateStatus status) {
+        if (status.computeProofAgeNanos(clock) < WARNING_PROOF_AGE_NANOS) {
+            return List.of();
+        }
+        return List.of("Rows from view range " + read.viewRange() + " may be stale: " + status.describeRefusal(clock));
+    }
+
+    private static boolean isProvenAfterArrival(GatedRead read, GateStatus status) {
+        return status.isReady()
+                && status.oldestProof() != null
+                && status.oldestProof().isAfter(read.arrival());
+    }
+
+    private GateStatus getStatus(GatedRead read) {
+        return gate.getStatus(read.request().tableId(), read.viewRange());
+    }
+
+    private Reply createRefusal(GateStatus status) {
+        return Reply.createUnavailable(status.describeRefusal(clock));
+    }
+}

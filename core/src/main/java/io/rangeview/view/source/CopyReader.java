@@ -1,0 +1,102 @@
+package io.rangeview.view.source;
+
+import io.rangeview.schema.KeyRange;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.StoreReader;
+import io.rangeview.table.Counters;
+import io.rangeview.table.changelog.ChangeLog;
+import io.rangeview.table.changelog.ChangeLogRecord;
+import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.row.BaseRow;
+import io.rangeview.table.row.RowMutation;
+import io.rangeview.table.row.RowStorage;
+import io.rangeview.table.row.ValueLoader;
+import io.rangeview.table.row.ViewFunction;
+import io.rangeview.table.row.ViewRow;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one chunk of a rebuild task from a store snapshot: it scans base rows in key order, each fully merged (invariant
+ * I4), and divides their view rows among the destinations.
+ */
+final class CopyReader {
+    private static final int CHUNK_BYTES = 1 << 20;
+
+    private final RangeKeyspace keyspace;
+    private final KeyRange tableKeys;
+    private final List<Destination> destinations;
+    private final List<ViewFunction> views;
+    private final Counters counters;
+    private long byteCount;
+
+    /** One feed's share of the chunk: the rows of {@code viewRanges} from base keys of at least {@code startKey}. */
+    record Destination(ViewFunction view, BitSet viewRanges, byte[] startKey, List<RowMutation> mutations) {}
+
+    /** The snapshot's position, and the first base key after the chunk, or null at the end of the range. */
+    record ChunkEnd(long index, long chain, byte @Nullable [] nextKey) {}
+
+    CopyReader(RangeKeyspace keyspace, KeyRange tableKeys, List<Destination> destinations, Counters counters) {
+        this.keyspace = keyspace;
+        this.tableKeys = tableKeys;
+        this.destinations = destinations;
+        this.views = destinations.stream().map(Destination::view).distinct().toList();
+        this.counters = counters;
+    }
+
+    /** Fills the destinations' lists, from the lowest of their start keys on. */
+    Optional<ChunkEnd> readChunk(StoreReader snapshot) {
+        ChangeLogRecord lastRecord = new ChangeLog(snapshot, keyspace).findLastRecord();
+        if (lastRecord == null) {
+            return Optional.empty();
+        }
+        byte[] startKey = destinations.stream()
+                .map(Destination::startKey)
+                .min(Arrays::compareUnsigned)
+                .orElseThrow();
+        byte[] nextKey = null;
+        long rowCount = 0;
+        try (StoreIterator rows = RowStorage.scanRows(snapshot, tableKeys.withStart(startKey))) {
+            while (nextKey == null && rows.next()) {
+                if (byteCount >= CHUNK_BYTES) {
+                    nextKey = rows.getKey();
+                } else {
+                    copyRow(snapshot, rows.getKey(), rows.getValue());
+                    rowCount++;
+                }
+            }
+        }
+        counters.add(Counters.Counter.SCANNED_BASE_ROWS, rowCount);
+        return Optional.of(new ChunkEnd(lastRecord.getLastIndex(), lastRecord.getLastChain(), nextKey));
+    }
+
+    private void copyRow(StoreReader snapshot, byte[] key, byte[] record) {
+        byteCount += key.length + record.length;
+        BaseRow baseRow = BaseRow.decodeLiveCells(record);
+        ValueLoader loader = ValueLoader.forStoredRow(snapshot, key);
+        for (ViewFunction view : views) {
+            ViewRow row = view.deriveRow(key, baseRow, loader);
+            if (row != null) {
+                distributeRow(view, key, row, loader);
+            } else if (view.hasOversizedKey(baseRow)) {
+                counters.increment(Counters.Counter.OVERSIZED_VIEW_KEYS);
+            }
+        }
+    }
+
+    private void distributeRow(ViewFunction view, byte[] baseKey, ViewRow row, ValueLoader loader) {
+        int viewRange = row.getViewRange(keyspace.layout());
+        for (Destination destination : destinations) {
+            if (destination.view().equals(view)
+                    && destination.viewRanges().get(viewRange)
+                    && Arrays.compareUnsigned(baseKey, destination.startKey()) >= 0) {
+                RowMutation mutation = RowMutation.createPut(row, List.of(), loader);
+                destination.mutations().add(mutation);
+                byteCount += mutation.getByteCount();
+            }
+        }
+    }
+}

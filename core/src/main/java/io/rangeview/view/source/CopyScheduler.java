@@ -1,0 +1,65 @@
+package io.rangeview.view.source;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.runtime.CoalescedTask;
+import io.rangeview.table.replica.BaseReplica;
+import io.rangeview.table.replica.ShardContext;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** Runs the rebuild tasks of one shard, a few at a time, oldest first. */
+final class CopyScheduler {
+    private static final int MAX_RUNNING_TASKS = 3;
+    /** Lets the other destinations of a new view subscribe, so that they share the scan. */
+    private static final long START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final ShardContext context;
+    private final FeedSource host;
+    private final Map<TaskKey, CopyTask> tasks = new LinkedHashMap<>();
+    private final CoalescedTask dispatcher;
+
+    private record TaskKey(BaseReplica replica, int tableId) {}
+
+    CopyScheduler(ShardContext context, FeedSource host) {
+        this.context = context;
+        this.host = host;
+        this.dispatcher = new CoalescedTask(context.getRuntime().loop(), this::runTasks);
+    }
+
+    void addFeed(OutgoingFeed feed) {
+        BaseReplica replica = feed.getSource().getReplica();
+        int tableId =
+                requireNonNull(replica.getSchema().findView(feed.getViewId())).getBaseTableId();
+        tasks.computeIfAbsent(new TaskKey(replica, tableId), this::createTask).addFeed(feed);
+        requestDispatch();
+    }
+
+    void requestDispatch() {
+        if (!tasks.isEmpty()) {
+            dispatcher.requestRun();
+        }
+    }
+
+    private CopyTask createTask(TaskKey key) {
+        CopyTask task = new CopyTask(context, host, key.replica(), key.tableId());
+        task.pauseFor(START_DELAY_NANOS);
+        return task;
+    }
+
+    private void runTasks() {
+        int runningTaskCount = 0;
+        Iterator<CopyTask> iterator = tasks.values().iterator();
+        while (runningTaskCount < MAX_RUNNING_TASKS && iterator.hasNext()) {
+            CopyTask task = iterator.next();
+            if (task.removeFinishedFeeds()) {
+                iterator.remove();
+            } else if (!task.isStalled()) {
+                runningTaskCount++;
+                task.readChunkIfReady();
+            }
+        }
+    }
+}

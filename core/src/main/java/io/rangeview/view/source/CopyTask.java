@@ -1,0 +1,114 @@
+package io.rangeview.view.source;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.schema.KeyRange;
+import io.rangeview.table.replica.BaseReplica;
+import io.rangeview.table.replica.ShardContext;
+import io.rangeview.table.row.ViewFunction;
+import io.rangeview.view.feed.FeedPosition;
+import io.rangeview.view.feed.SegmentState;
+import io.rangeview.view.feed.SubscriberMessage;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The scan of one table in one base range, shared by all feeds that are copying from it. Each chunk starts at the lowest
+ * checkpoint, so a feed that is further on joins when the scan reaches it. A slow feed is left behind and served later.
+ */
+final class CopyTask {
+    private static final long SLOW_FEED_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final ShardContext context;
+    private final FeedSource host;
+    private final BaseReplica replica;
+    private final KeyRange tableKeys;
+    private final List<OutgoingFeed> feeds = new ArrayList<>();
+    private boolean isBusy;
+
+    CopyTask(ShardContext context, FeedSource host, BaseReplica replica, int tableId) {
+        this.context = context;
+        this.host = host;
+        this.replica = replica;
+        this.tableKeys = replica.getKeyspace().getRowKeys(tableId);
+    }
+
+    void addFeed(OutgoingFeed feed) {
+        feeds.add(feed);
+    }
+
+    /** Forgets the feeds that have finished or closed, and returns whether the task has ended. */
+    boolean removeFinishedFeeds() {
+        feeds.removeIf(feed -> feed.getStage() != OutgoingFeed.Stage.COPYING);
+        return feeds.isEmpty() && !isBusy;
+    }
+
+    /** Returns whether the task waits for slow feeds only. */
+    boolean isStalled() {
+        return !isBusy && feeds.stream().allMatch(feed -> feed.hasLackedCreditFor(SLOW_FEED_NANOS));
+    }
+
+    /** Starts no chunk for {@code delayNanos}. */
+    void pauseFor(long delayNanos) {
+        isBusy = true;
+        context.getRuntime().loop().schedule(delayNanos, this::resume);
+    }
+
+    void readChunkIfReady() {
+        List<OutgoingFeed> activeFeeds = feeds.stream()
+                .filter(feed -> !feed.hasLackedCreditFor(SLOW_FEED_NANOS))
+                .toList();
+        if (isBusy || activeFeeds.isEmpty() || !activeFeeds.stream().allMatch(OutgoingFeed::hasCredit)) {
+            return;
+        }
+        isBusy = true;
+        List<CopyReader.Destination> destinations =
+                activeFeeds.stream().map(this::createDestination).toList();
+        CopyReader reader = new CopyReader(replica.getKeyspace(), tableKeys, destinations, context.getCounters());
+        replica.readSnapshot(context.getRuntime().backgroundWorkers(), reader::readChunk, chunkEnd -> {
+            for (int index = 0; index < activeFeeds.size(); index++) {
+                OutgoingFeed feed = activeFeeds.get(index);
+                if (chunkEnd == null || chunkEnd.isEmpty() || replica.isDropped(feed.getViewId())) {
+                    host.rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE);
+                } else if (feed.getStage() == OutgoingFeed.Stage.COPYING) {
+                    sendChunk(feed, destinations.get(index), chunkEnd.get());
+                }
+            }
+            long injectedDelayNanos = context.getFaults().getCopyChunkDelayNanos();
+            if (injectedDelayNanos > 0) {
+                pauseFor(injectedDelayNanos);
+            } else {
+                resume();
+            }
+        });
+    }
+
+    private void resume() {
+        isBusy = false;
+        host.getCopyScheduler().requestDispatch();
+    }
+
+    private CopyReader.Destination createDestination(OutgoingFeed feed) {
+        ViewFunction view = requireNonNull(replica.getSchema().findView(feed.getViewId()));
+        byte[] startKey = Objects.requireNonNullElse(feed.getPosition().checkpointKey(), tableKeys.start());
+        return new CopyReader.Destination(view, feed.getViewRanges(), startKey, new ArrayList<>());
+    }
+
+    private static void sendChunk(OutgoingFeed feed, CopyReader.Destination destination, CopyReader.ChunkEnd end) {
+        byte[] nextKey = end.nextKey();
+        if (nextKey != null && Arrays.compareUnsigned(nextKey, destination.startKey()) <= 0) {
+            return;
+        }
+        FeedPosition oldPosition = feed.getPosition();
+        long cursor = oldPosition.checkpointKey() == null ? end.index() : oldPosition.cursor();
+        SegmentState state = nextKey == null ? SegmentState.COMPLETE : SegmentState.COPYING;
+        FeedPosition position = new FeedPosition(state, cursor, end.index(), end.chain(), nextKey);
+        feed.sendPacedFrame(SubscriberMessage.FrameKind.COPY, position, destination.mutations());
+        if (nextKey == null) {
+            feed.getSource().advanceFeed(feed);
+        }
+    }
+}

@@ -1,0 +1,205 @@
+package io.rangeview.view.source;
+
+import io.rangeview.table.apply.AppliedBatch;
+import io.rangeview.table.apply.ViewDelta;
+import io.rangeview.table.replica.BaseReplica;
+import io.rangeview.table.replica.ShardContext;
+import io.rangeview.table.row.RowMutation;
+import io.rangeview.view.feed.FeedPosition;
+import io.rangeview.view.feed.ProbeStamp;
+import io.rangeview.view.feed.SegmentState;
+import io.rangeview.view.feed.SubscriberMessage;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The feeds that one base replica serves: it moves each through its stages, and sends live frames and proofs. */
+final class RangeSource {
+    private static final long MAX_QUEUED_BYTES = 8 << 20;
+
+    private final ShardContext context;
+    private final FeedSource host;
+    private final BaseReplica replica;
+    private final List<OutgoingFeed> feeds = new ArrayList<>();
+    private final RecentBatches recentBatches = new RecentBatches();
+    private final Set<OutgoingFeed> probedFeeds = new LinkedHashSet<>();
+
+    RangeSource(ShardContext context, FeedSource host, BaseReplica replica) {
+        this.context = context;
+        this.host = host;
+        this.replica = replica;
+    }
+
+    BaseReplica getReplica() {
+        return replica;
+    }
+
+    List<OutgoingFeed> listFeeds() {
+        return List.copyOf(feeds);
+    }
+
+    void addFeed(OutgoingFeed feed) {
+        feeds.add(feed);
+        awaitHighWaterMark(feed, () -> validateChain(feed));
+    }
+
+    void removeFeed(OutgoingFeed feed) {
+        feeds.remove(feed);
+    }
+
+    void handleBatch(AppliedBatch batch) {
+        boolean hasUnfinishedFeed = false;
+        // Backwards, because a feed may remove itself.
+        for (int index = feeds.size() - 1; index >= 0; index--) {
+            OutgoingFeed feed = feeds.get(index);
+            if (replica.getSchema().findView(feed.getViewId()) == null
+                    || feed.getStage() == OutgoingFeed.Stage.AWAITING_SCHEMA) {
+                resumeIfSchemaIsKnown(feed);
+            } else if (feed.getStage() == OutgoingFeed.Stage.LIVE) {
+                sendDeltas(feed, batch);
+            }
+            hasUnfinishedFeed |= feed.getStage() == OutgoingFeed.Stage.CATCHING_UP;
+        }
+        if (hasUnfinishedFeed) {
+            recentBatches.addBatch(batch);
+        } else {
+            recentBatches.clear();
+        }
+    }
+
+    /** Moves {@code feed} to the stage that its position calls for. */
+    void advanceFeed(OutgoingFeed feed) {
+        FeedPosition position = feed.getPosition();
+        if (position.state() != SegmentState.COMPLETE) {
+            feed.setStage(OutgoingFeed.Stage.COPYING);
+            host.getCopyScheduler().addFeed(feed);
+            return;
+        }
+        feed.setStage(OutgoingFeed.Stage.CATCHING_UP);
+        awaitHighWaterMark(feed, () -> {
+            boolean isCurrent = position.cursor() == replica.getAppliedIndex();
+            if (position.isExact() && (isCurrent || recentBatches.reachesBackTo(position.cursor()))) {
+                startLiveFrames(feed);
+            } else {
+                host.getCatchUpScheduler().addFeed(feed);
+            }
+        });
+    }
+
+    /** Includes {@code feed} in the next {@link #sendProofs}. */
+    void addProbedFeed(OutgoingFeed feed) {
+        probedFeeds.add(feed);
+    }
+
+    /** Answers the probes that have arrived so far, all with one read index. */
+    void sendProofs() {
+        if (probedFeeds.isEmpty()) {
+            return;
+        }
+        List<OutgoingFeed> provenFeeds = List.copyOf(probedFeeds);
+        List<ProbeStamp> stamps =
+                provenFeeds.stream().map(OutgoingFeed::getLatestStamp).toList();
+        probedFeeds.clear();
+        replica.confirmFreshness(isConfirmed -> {
+            for (int index = 0; isConfirmed && index < provenFeeds.size(); index++) {
+                OutgoingFeed feed = provenFeeds.get(index);
+                if (feed.getStage() == OutgoingFeed.Stage.LIVE) {
+                    FeedPosition position =
+                            FeedPosition.createExact(replica.getAppliedIndex(), replica.getAppliedChain());
+                    feed.sendLiveFrame(position, List.of(), stamps.get(index));
+                }
+            }
+        });
+    }
+
+    /** Runs {@code action} once nothing that this replica reads is older than the feed's high-water mark (invariant I6). */
+    private void awaitHighWaterMark(OutgoingFeed feed, Runnable action) {
+        replica.awaitApplied(feed.getPosition().highWaterMark(), isApplied -> {
+            if (!isApplied) {
+                host.rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE);
+            } else if (feed.getStage() != OutgoingFeed.Stage.CLOSED) {
+                action.run();
+            }
+        });
+    }
+
+    private void validateChain(OutgoingFeed feed) {
+        FeedPosition position = feed.getPosition();
+        if (position.chain() == null) {
+            acceptFeed(feed);
+            return;
+        }
+        replica.findChain(position.highWaterMark(), chain -> {
+            if (chain == null) {
+                host.rejectFeed(feed, SubscriberMessage.RejectionCause.CHANGE_LOG_TRIMMED);
+            } else if (chain.equals(position.chain())) {
+                acceptFeed(feed);
+            } else {
+                // Unless another voter confirms this replica, it may be the one that is wrong.
+                replica.getVerifier()
+                        .awaitVerified(
+                                position.highWaterMark(),
+                                isVerified -> host.rejectFeed(
+                                        feed,
+                                        isVerified
+                                                ? SubscriberMessage.RejectionCause.CHAIN_MISMATCH
+                                                : SubscriberMessage.RejectionCause.UNAVAILABLE));
+            }
+        });
+    }
+
+    private void acceptFeed(OutgoingFeed feed) {
+        if (feed.getStage() == OutgoingFeed.Stage.VALIDATING) {
+            feed.setStage(OutgoingFeed.Stage.AWAITING_SCHEMA);
+            feed.sendKeepAlive();
+            resumeIfSchemaIsKnown(feed);
+        }
+    }
+
+    private void resumeIfSchemaIsKnown(OutgoingFeed feed) {
+        if (replica.isDropped(feed.getViewId())) {
+            host.rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE);
+        } else if (replica.getSchema().findView(feed.getViewId()) != null) {
+            advanceFeed(feed);
+        }
+    }
+
+    private void startLiveFrames(OutgoingFeed feed) {
+        feed.setStage(OutgoingFeed.Stage.LIVE);
+        for (AppliedBatch batch :
+                recentBatches.listBatchesAfter(feed.getPosition().cursor())) {
+            if (feed.getStage() == OutgoingFeed.Stage.LIVE) {
+                sendDeltas(feed, batch);
+            }
+        }
+        host.requestProof(feed, true);
+    }
+
+    /** Sends no frame for a batch without deltas for the feed: the next frame spans it. */
+    private void sendDeltas(OutgoingFeed feed, AppliedBatch batch) {
+        List<RowMutation> mutations = null;
+        long cursor = feed.getPosition().cursor();
+        for (ViewDelta delta : batch.deltas()) {
+            if (delta.viewId() == feed.getViewId()
+                    && feed.getViewRanges().get(delta.viewRange())
+                    && delta.index() > cursor) {
+                mutations = mutations == null ? new ArrayList<>(2) : mutations;
+                mutations.add(delta.mutation());
+            }
+        }
+        if (mutations == null) {
+            return;
+        }
+        if (context.getTransport().getQueuedBytes(feed.getSubscriberId()) > MAX_QUEUED_BYTES) {
+            feed.setStage(OutgoingFeed.Stage.CATCHING_UP);
+            host.getCatchUpScheduler().addFeed(feed);
+        } else {
+            feed.sendLiveFrame(
+                    FeedPosition.createExact(
+                            batch.position().index(), batch.record().getLastChain()),
+                    mutations,
+                    null);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package io.rangeview.view.subscriber;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.schema.RangeLayout;
+import io.rangeview.schema.Values;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.StoreReader;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.view.feed.FeedPosition;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's segments of one view that come from one base range. They form one group, except while some are rebuilt.
+ *
+ * <p>Its record in the STATE family of the view store is written with the rows that it describes (invariant I7):
+ *
+ * <pre>
+ * key      view id (4 bytes), first and last token of the base range (8 each)
+ * value    epoch, rebuild number (varints), list of groups: view ranges (bit set), {@link FeedPosition}
+ * </pre>
+ */
+public final class IncomingFeed {
+    private static final int KEY_BYTES = Integer.BYTES + 2 * Long.BYTES;
+
+    private final int viewId;
+    private final int baseRange;
+    private final byte[] key;
+    private final List<SegmentGroup> groups = new ArrayList<>(1);
+    private int epoch;
+    private long rebuildNumber;
+
+    IncomingFeed(int viewId, int baseRange, RangeLayout layout) {
+        this.viewId = viewId;
+        this.baseRange = baseRange;
+        this.key = new ByteWriter(KEY_BYTES)
+                .writeInt(viewId)
+                .writeLong(layout.getFirstToken(baseRange))
+                .writeLong(layout.getLastToken(baseRange))
+                .toByteArray();
+    }
+
+    /** Reads the feeds of the views from {@code firstViewId} to {@code lastViewId}. It blocks on the disk. */
+    public static List<IncomingFeed> loadFeeds(StoreReader store, RangeLayout layout, int firstViewId, int lastViewId) {
+        List<IncomingFeed> feeds = new ArrayList<>();
+        try (StoreIterator records = store.openIterator(
+                Family.STATE, Values.encodeInt(firstViewId), Values.encodeInt(lastViewId + 1), false, false)) {
+            while (records.next()) {
+                if (records.getKey().length == KEY_BYTES) {
+                    feeds.add(decode(records.getKey(), records.getValue(), layout));
+                }
+            }
+        }
+        return feeds;
+    }
+
+    public int getViewId() {
+        return viewId;
+    }
+
+    public int getBaseRange() {
+        return baseRange;
+    }
+
+    public int getEpoch() {
+        return epoch;
+    }
+
+    /** Returns the position of the segment in {@code viewRange}, or null if this node does not hold it. */
+    public @Nullable FeedPosition findPosition(int viewRange) {
+        return groups.stream()
+                .filter(group -> group.getViewRanges().get(viewRange))
+                .map(SegmentGroup::getPosition)
+                .findFirst()
+                .orElse(null);
+    }
+
+    List<SegmentGroup> getGroups() {
+        return groups;
+    }
+
+    BitSet computeViewRanges() {
+        BitSet viewRanges = new BitSet();
+        groups.forEach(group -> viewRanges.or(group.getViewRanges()));
+        return viewRanges;
+    }
+
+    void setEpoch(int newEpoch) {
+        epoch = newEpoch;
+    }
+
+    /** Returns the number of the last operator's rebuild that has started here, so that a restart does not repeat it. */
+    long getRebuildNumber() {
+        return rebuildNumber;
+    }
+
+    void setRebuildNumber(long newRebuildNumber) {
+        rebuildNumber = newRebuildNumber;
+    }
+
+    void writeRecord(WriteSet writes) {
+        if (groups.isEmpty()) {
+            writes.delete(Family.STATE, key);
+            return;
+        }
+        ByteWriter writer = new ByteWriter().writeVarLong(epoch).writeVarLong(rebuildNumber);
+        writer.writeList(
+                groups,
+                (group, output) -> group.getPosition()
+                        .writeTo(output.writeBytes(group.getViewRanges().toByteArray())));
+        writes.put(Family.STATE, key, writer.toByteArray());
+    }
+
+    private static IncomingFeed decode(byte[] key, byte[] record, RangeLayout layout) {
+        ByteReader keyReader = new ByteReader(key);
+        IncomingFeed feed = new IncomingFeed(keyReader.readInt(), layout.getRange(keyReader.readLong()), layout);
+        ByteReader reader = new ByteReader(record);
+        feed.epoch = reader.readVarInt();
+        feed.rebuildNumber = reader.readVarLong();
+        feed.groups.addAll(reader.readList(
+                input -> new SegmentGroup(feed, BitSet.valueOf(input.readBytes()), FeedPosition.readFrom(input))));
+        return feed;
+    }
+}

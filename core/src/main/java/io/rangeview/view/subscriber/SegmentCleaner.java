@@ -1,0 +1,114 @@
+package io.rangeview.view.subscriber;
+
+import io.rangeview.schema.KeyRange;
+import io.rangeview.storage.Store;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.table.replica.ShardContext;
+import io.rangeview.table.row.LargeCells;
+import io.rangeview.table.row.RowMutation;
+import io.rangeview.table.row.RowStorage;
+import io.rangeview.table.row.ViewRow;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Deletes the rows of the segments that are {@code CLEARING}. A segment's rows are scattered over its view range, so one
+ * round scans each affected view range once for all of them. Only this class ends that state, so no frame can race with
+ * its deletes.
+ */
+final class SegmentCleaner {
+    private static final int MAX_CHUNK_ROWS = 20_000;
+
+    private final ShardContext context;
+    private final Store store;
+    private final ViewHost host;
+    private final ViewWriter writer;
+    private final Set<SegmentGroup> waitingGroups = new LinkedHashSet<>();
+    private boolean isRunning;
+
+    /** The part of a view range that is still to be scanned for rows from {@code baseRanges}. */
+    private record Scan(KeyRange keys, BitSet baseRanges) {}
+
+    SegmentCleaner(ShardContext context, Store store, ViewHost host, ViewWriter writer) {
+        this.context = context;
+        this.store = store;
+        this.host = host;
+        this.writer = writer;
+    }
+
+    void addGroup(SegmentGroup group) {
+        waitingGroups.add(group);
+        if (!isRunning) {
+            isRunning = true;
+            context.getRuntime().loop().execute(this::startRound);
+        }
+    }
+
+    private void startRound() {
+        List<SegmentGroup> groups =
+                waitingGroups.stream().filter(group -> !group.isRemoved()).toList();
+        waitingGroups.clear();
+        isRunning = !groups.isEmpty();
+        if (isRunning) {
+            ArrayDeque<Scan> scans = planScans(groups);
+            // The scan must see the groups' last frames.
+            writer.runAfterWrite(() -> continueRound(groups, scans));
+        }
+    }
+
+    private ArrayDeque<Scan> planScans(List<SegmentGroup> groups) {
+        Map<ViewRangeId, BitSet> baseRangesByViewRange = new TreeMap<>();
+        for (SegmentGroup group : groups) {
+            IncomingFeed feed = group.getFeed();
+            group.getViewRanges().stream()
+                    .forEach(viewRange -> baseRangesByViewRange
+                            .computeIfAbsent(new ViewRangeId(feed.getViewId(), viewRange), _ -> new BitSet())
+                            .set(feed.getBaseRange()));
+        }
+        ArrayDeque<Scan> scans = new ArrayDeque<>();
+        baseRangesByViewRange.forEach(
+                (id, baseRanges) -> scans.add(new Scan(id.getKeys(context.getLayout()), baseRanges)));
+        return scans;
+    }
+
+    private void continueRound(List<SegmentGroup> groups, ArrayDeque<Scan> scans) {
+        if (scans.isEmpty() || groups.stream().allMatch(SegmentGroup::isRemoved)) {
+            groups.stream().filter(group -> !group.isRemoved()).forEach(host::finishClearing);
+            startRound();
+            return;
+        }
+        context.getRuntime().backgroundWorkers().submit(() -> findRows(scans), deletes -> {
+            writer.addMutations(deletes);
+            writer.runAfterWrite(() -> continueRound(groups, scans));
+        });
+    }
+
+    /** Advances {@code scans} by one chunk, on a worker. */
+    private List<RowMutation> findRows(ArrayDeque<Scan> scans) {
+        List<RowMutation> deletes = new ArrayList<>();
+        int rowCount = 0;
+        while (!scans.isEmpty()) {
+            Scan scan = scans.removeFirst();
+            try (StoreIterator rows = RowStorage.scanRows(store, scan.keys())) {
+                while (rows.next()) {
+                    if (rowCount++ == MAX_CHUNK_ROWS) {
+                        scans.addFirst(new Scan(scan.keys().withStart(rows.getKey()), scan.baseRanges()));
+                        return deletes;
+                    }
+                    byte[] record = rows.getValue();
+                    if (scan.baseRanges().get(context.getLayout().getRange(ViewRow.getBaseToken(record)))) {
+                        ViewRow row = ViewRow.decode(rows.getKey(), record);
+                        deletes.add(RowMutation.createDelete(row.key(), LargeCells.listColumnIds(row.cells())));
+                    }
+                }
+            }
+        }
+        return deletes;
+    }
+}

@@ -1,0 +1,214 @@
+package io.rangeview.view.subscriber;
+
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.codec.ByteReader;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.table.Counters;
+import io.rangeview.table.replica.ShardContext;
+import io.rangeview.transport.Channel;
+import io.rangeview.view.feed.ProbeStamp;
+import io.rangeview.view.feed.SourceMessage;
+import io.rangeview.view.feed.SubscriberMessage;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * Keeps each segment group of one shard subscribed to one source, applies the frames that arrive, and sends probes. A
+ * group prefers its paired replica, and uses the next slot while that one is down, slow or unable to serve it.
+ */
+final class SubscriptionManager {
+    private static final long MIN_URGENT_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+    private final ShardContext context;
+    private final ViewHost host;
+    private final ViewWriter writer;
+    private final long maxQueuedBytes;
+    private final Long2ObjectHashMap<SegmentGroup> groupsBySubscriptionId = new Long2ObjectHashMap<>();
+    private final Map<Long, Integer> subscriptionCountsBySourceId = new TreeMap<>();
+    private final Set<Integer> urgentViewIds = new TreeSet<>();
+    private long nextUrgentProbeNanos;
+
+    SubscriptionManager(ShardContext context, ViewHost host, ViewWriter writer, long maxQueuedBytes) {
+        this.context = context;
+        this.host = host;
+        this.writer = writer;
+        this.maxQueuedBytes = maxQueuedBytes;
+        this.nextUrgentProbeNanos = context.getNowNanos();
+        context.getTransport().setHandler(Channel.FEED_SUBSCRIBER, this::handleMessage);
+        context.getTransport().addPeerListener(this::handleReachabilityChange);
+    }
+
+    /** Replaces the group's subscription, if it has one, with one that starts at its current position. */
+    void renewSubscription(SegmentGroup group) {
+        endSubscription(group);
+        if (!host.needsSource(group) || writer.getQueuedBytes() > maxQueuedBytes) {
+            return;
+        }
+        IncomingFeed feed = group.getFeed();
+        Subscription subscription = group.getSubscription();
+        long sourceId =
+                context.findReachableReplica(feed.getBaseRange(), findPairedSlot(group) + subscription.getSlotOffset());
+        if (sourceId == ShardRuntime.NO_NODE) {
+            return;
+        }
+        subscription.start(context.getRuntime().random().nextLong(), sourceId, context.getNowNanos());
+        groupsBySubscriptionId.put(subscription.getId(), group);
+        subscriptionCountsBySourceId.merge(sourceId, 1, Integer::sum);
+        send(
+                sourceId,
+                new SourceMessage.Subscribe(
+                        subscription.getId(),
+                        feed.getViewId(),
+                        feed.getBaseRange(),
+                        feed.getEpoch(),
+                        group.getViewRanges(),
+                        group.getPosition(),
+                        readStamp()));
+    }
+
+    void endSubscription(SegmentGroup group) {
+        Subscription subscription = group.getSubscription();
+        if (subscription.isActive()) {
+            groupsBySubscriptionId.remove(subscription.getId());
+            subscriptionCountsBySourceId.computeIfPresent(
+                    subscription.getSourceId(), (_, count) -> count == 1 ? null : count - 1);
+            send(subscription.getSourceId(), new SourceMessage.Unsubscribe(subscription.getId()));
+            subscription.stop();
+        }
+    }
+
+    /** Subscribes a group that has no source, and moves one whose source is silent or not its pair. */
+    void maintainSubscription(SegmentGroup group) {
+        Subscription subscription = group.getSubscription();
+        if (!subscription.isActive() || !host.needsSource(group)) {
+            renewSubscription(group);
+        } else if (subscription.hasTimedOut(context.getNowNanos())) {
+            handleFailure(group);
+        } else if (canReturnToPair(group) && subscription.startPairingIfDue(context.getNowNanos())) {
+            renewSubscription(group);
+        }
+    }
+
+    void sendPeriodicProbes() {
+        sendProbes(0);
+    }
+
+    /** Probes for one view soon. Concurrent requests share a round. */
+    void requestProofs(int viewId) {
+        if (urgentViewIds.isEmpty()) {
+            context.getRuntime().loop().schedule(Math.max(1, nextUrgentProbeNanos - context.getNowNanos()), () -> {
+                nextUrgentProbeNanos = context.getNowNanos() + MIN_URGENT_PROBE_INTERVAL_NANOS;
+                urgentViewIds.forEach(this::sendProbes);
+                urgentViewIds.clear();
+            });
+        }
+        urgentViewIds.add(viewId);
+    }
+
+    private void sendProbes(int urgentViewId) {
+        SourceMessage.Probe probe = new SourceMessage.Probe(readStamp(), urgentViewId);
+        subscriptionCountsBySourceId.keySet().forEach(sourceId -> send(sourceId, probe));
+    }
+
+    private void handleMessage(long senderId, ByteReader reader) {
+        SubscriberMessage message = SubscriberMessage.readFrom(reader);
+        SegmentGroup group = groupsBySubscriptionId.get(message.subscriptionId());
+        if (group == null) {
+            send(senderId, new SourceMessage.Unsubscribe(message.subscriptionId()));
+            return;
+        }
+        switch (message) {
+            case SubscriberMessage.Frame frame -> handleFrame(group, frame);
+            case SubscriberMessage.Rejection rejection -> handleRejection(group, rejection.cause());
+        }
+    }
+
+    private void handleFrame(SegmentGroup group, SubscriberMessage.Frame frame) {
+        Subscription subscription = group.getSubscription();
+        if (frame.sequence() < subscription.getFrameCount()) {
+            return;
+        }
+        if (frame.sequence() > subscription.getFrameCount() || !group.canApply(frame)) {
+            context.getCounters().increment(Counters.Counter.FEED_GAPS);
+            renewSubscription(group);
+            return;
+        }
+        if (writer.getQueuedBytes() > maxQueuedBytes) {
+            endSubscription(group);
+            return;
+        }
+        subscription.recordFrame(frame, context.getNowNanos());
+        if (frame.kind() != SubscriberMessage.FrameKind.LIVE) {
+            long sourceId = subscription.getSourceId();
+            SourceMessage acknowledgement =
+                    new SourceMessage.Acknowledgement(subscription.getId(), subscription.getFrameCount());
+            writer.runAfterWrite(() -> send(sourceId, acknowledgement));
+        }
+        if (frame.kind() != SubscriberMessage.FrameKind.KEEP_ALIVE) {
+            host.applyFrame(group, frame);
+        }
+    }
+
+    private void handleRejection(SegmentGroup group, SubscriberMessage.RejectionCause cause) {
+        List<Long> reachableSourceIds = context.getReplicas(group.getFeed().getBaseRange()).stream()
+                .filter(context.getTransport()::isReachable)
+                .toList();
+        if (cause == SubscriberMessage.RejectionCause.CHAIN_MISMATCH) {
+            host.rebuildDriftedGroup(group);
+        } else if (cause == SubscriberMessage.RejectionCause.CHANGE_LOG_TRIMMED
+                && group.getSubscription().recordTrimmedSource(reachableSourceIds)) {
+            host.rebuildOutdatedGroup(group);
+        } else {
+            handleFailure(group);
+        }
+    }
+
+    /** Tries the next source at once, or at the next tick if every source has just failed. */
+    private void handleFailure(SegmentGroup group) {
+        group.getSubscription().recordFailure();
+        endSubscription(group);
+        if (group.getSubscription().getFailureCount() < RangePlacement.REPLICA_COUNT) {
+            renewSubscription(group);
+        }
+    }
+
+    private void handleReachabilityChange(long nodeId, boolean isReachable) {
+        for (SegmentGroup group : host.listGroups()) {
+            Subscription subscription = group.getSubscription();
+            if (isReachable ? !subscription.isActive() : subscription.getSourceId() == nodeId) {
+                renewSubscription(group);
+            }
+        }
+    }
+
+    private boolean canReturnToPair(SegmentGroup group) {
+        long pairedId = context.findReachableReplica(group.getFeed().getBaseRange(), findPairedSlot(group));
+        return group.getSubscription().getSourceId() != pairedId
+                && group.getPosition().isExact();
+    }
+
+    /** Returns this node's own slot in the base range if it has one, and otherwise its slot in the view ranges. */
+    private int findPairedSlot(SegmentGroup group) {
+        int localSlot = context.getReplicas(group.getFeed().getBaseRange()).indexOf(context.getNodeId());
+        if (localSlot >= 0) {
+            return localSlot;
+        }
+        return context.getMetadata()
+                .ranges()
+                .get(group.getViewRanges().nextSetBit(0))
+                .getSlot(context.getNodeId());
+    }
+
+    private ProbeStamp readStamp() {
+        return ProbeStamp.readClock(context.getRuntime().clock());
+    }
+
+    private void send(long sourceId, SourceMessage message) {
+        context.getTransport().send(sourceId, Channel.FEED_SOURCE, message);
+    }
+}

@@ -1,0 +1,75 @@
+package io.rangeview.view.subscriber;
+
+import io.rangeview.view.gate.GateState;
+import io.rangeview.view.gate.GateStatus;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's feeds of one view: one for each base range that the shard owns. */
+final class ViewFeeds {
+    private final int viewId;
+    private final NavigableMap<Integer, IncomingFeed> feedsByBaseRange = new TreeMap<>();
+    private BitSet heldRanges = new BitSet();
+    private boolean isPaused;
+
+    ViewFeeds(int viewId) {
+        this.viewId = viewId;
+    }
+
+    int getViewId() {
+        return viewId;
+    }
+
+    Collection<IncomingFeed> getFeeds() {
+        return feedsByBaseRange.values();
+    }
+
+    @Nullable
+    IncomingFeed findFeed(int baseRange) {
+        return feedsByBaseRange.get(baseRange);
+    }
+
+    void addFeed(IncomingFeed feed) {
+        feedsByBaseRange.put(feed.getBaseRange(), feed);
+    }
+
+    /** Returns the view ranges that this node holds. The set is replaced, never changed. */
+    BitSet getHeldRanges() {
+        return heldRanges;
+    }
+
+    void setHeldRanges(BitSet ranges) {
+        heldRanges = ranges;
+    }
+
+    /** Returns whether an operator has paused the view's build or rebuild. */
+    boolean isPaused() {
+        return isPaused;
+    }
+
+    void setPaused(boolean newIsPaused) {
+        isPaused = newIsPaused;
+    }
+
+    GateState computeGateState() {
+        GateStatus common = GateStatus.NO_SEGMENTS;
+        Map<Integer, GateStatus> exceptions = new HashMap<>();
+        for (IncomingFeed feed : feedsByBaseRange.values()) {
+            if (feed.getGroups().size() == 1) {
+                common = common.combine(feed.getGroups().getFirst().getGateStatus());
+            } else {
+                for (SegmentGroup group : feed.getGroups()) {
+                    GateStatus status = group.getGateStatus();
+                    group.getViewRanges().stream()
+                            .forEach(range -> exceptions.merge(range, status, GateStatus::combine));
+                }
+            }
+        }
+        return new GateState(heldRanges, common, exceptions);
+    }
+}

@@ -1,0 +1,22 @@
+package io.rangeview.view.subscriber;
+
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RangeLayout;
+import io.rangeview.schema.RowKeys;
+
+/** One token range of one view. */
+public record ViewRangeId(int viewId, int range) implements Comparable<ViewRangeId> {
+    public KeyRange getKeys(RangeLayout layout) {
+        return RowKeys.getKeyRange(viewId, layout, range);
+    }
+
+    /** Returns a number that identifies this range and orders as {@link #compareTo} does. */
+    public long toLong() {
+        return (long) viewId << Integer.SIZE | range;
+    }
+
+    @Override
+    public int compareTo(ViewRangeId other) {
+        return Long.compare(toLong(), other.toLong());
+    }
+}

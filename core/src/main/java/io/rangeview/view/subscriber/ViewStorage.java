@@ -1,0 +1,91 @@
+package io.rangeview.view.subscriber;
+
+import io.rangeview.schema.RangeLayout;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Values;
+import io.rangeview.storage.Store;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.table.row.RowStorage;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A node's view store, and which shards have segments in each view range. All shards write to a view range, so its rows
+ * are deleted only when the last of them has released it. Thread-safe.
+ */
+public final class ViewStorage {
+    private final Store store;
+    private final RangeLayout layout;
+    private final int shardCount;
+    private final Map<ViewRangeId, Integer> holderCounts = new HashMap<>();
+    private final List<IncomingFeed> unclaimedFeeds;
+
+    /** Loads the stored feeds, and deletes rows that a crash left without any. It blocks on the disk. */
+    public ViewStorage(Store store, RangeLayout layout, int shardCount) {
+        this.store = store;
+        this.layout = layout;
+        this.shardCount = shardCount;
+        this.unclaimedFeeds = IncomingFeed.loadFeeds(store, layout, 1, Integer.MAX_VALUE - 1);
+        for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+            computeHeldRanges(listFeeds(shardIndex)).forEach(this::acquireRanges);
+        }
+        deleteUnheldRows();
+    }
+
+    public Store getStore() {
+        return store;
+    }
+
+    /** Hands a shard its stored feeds, whose view ranges are already acquired for it. */
+    synchronized List<IncomingFeed> claimFeeds(int shardIndex) {
+        List<IncomingFeed> feeds = listFeeds(shardIndex);
+        unclaimedFeeds.removeIf(feed -> feed.getBaseRange() % shardCount == shardIndex);
+        return feeds;
+    }
+
+    /** Returns, by view id, the view ranges in which {@code feeds} have segments. */
+    static Map<Integer, BitSet> computeHeldRanges(List<IncomingFeed> feeds) {
+        Map<Integer, BitSet> rangesByViewId = new TreeMap<>();
+        feeds.forEach(feed -> rangesByViewId
+                .computeIfAbsent(feed.getViewId(), _ -> new BitSet())
+                .or(feed.computeViewRanges()));
+        return rangesByViewId;
+    }
+
+    synchronized void acquireRanges(int viewId, BitSet ranges) {
+        ranges.stream().forEach(range -> holderCounts.merge(new ViewRangeId(viewId, range), 1, Integer::sum));
+    }
+
+    /** Releases ranges whose segments the calling shard has removed from the store. It blocks on the disk. */
+    synchronized void releaseRanges(int viewId, BitSet ranges) {
+        WriteSet writes = new WriteSet();
+        ranges.stream().mapToObj(range -> new ViewRangeId(viewId, range)).forEach(id -> {
+            if (holderCounts.computeIfPresent(id, (_, count) -> count == 1 ? null : count - 1) == null) {
+                RowStorage.deleteRows(id.getKeys(layout), writes);
+            }
+        });
+        store.write(writes);
+    }
+
+    private List<IncomingFeed> listFeeds(int shardIndex) {
+        return unclaimedFeeds.stream()
+                .filter(feed -> feed.getBaseRange() % shardCount == shardIndex)
+                .toList();
+    }
+
+    private void deleteUnheldRows() {
+        WriteSet writes = new WriteSet();
+        byte[] key = RowStorage.findNextKey(store, Values.encodeInt(0));
+        while (key != null) {
+            ViewRangeId id = new ViewRangeId(RowKeys.getTableId(key), layout.getRange(RowKeys.getToken(key)));
+            if (!holderCounts.containsKey(id)) {
+                RowStorage.deleteRows(id.getKeys(layout), writes);
+            }
+            key = RowStorage.findNextKey(store, id.getKeys(layout).end());
+        }
+        store.write(writes);
+    }
+}

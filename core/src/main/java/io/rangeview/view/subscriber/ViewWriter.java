@@ -1,0 +1,119 @@
+package io.rangeview.view.subscriber;
+
+import io.rangeview.runtime.CoalescedTask;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.storage.Store;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.table.row.RowMutation;
+import io.rangeview.view.gate.GateState;
+import io.rangeview.view.gate.ViewGate;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
+
+/**
+ * Writes one shard's view rows and feed records on a worker, one batch at a time, and keeps the gate in step with the
+ * store. What arrives during a write forms the next batch.
+ */
+final class ViewWriter {
+    private final ShardRuntime runtime;
+    private final Store store;
+    private final ViewGate gate;
+    private final IntFunction<GateState> gateStateSupplier;
+    private final CoalescedTask dispatcher;
+    private final Set<IncomingFeed> changedFeeds = new LinkedHashSet<>();
+    private final Set<Integer> changedGateViewIds = new TreeSet<>();
+    private WriteSet writes = new WriteSet();
+    private List<Runnable> callbacks = new ArrayList<>();
+    private boolean isWriting;
+    private long writeStartNanos;
+
+    ViewWriter(ShardRuntime runtime, Store store, ViewGate gate, IntFunction<GateState> gateStateSupplier) {
+        this.runtime = runtime;
+        this.store = store;
+        this.gate = gate;
+        this.gateStateSupplier = gateStateSupplier;
+        this.dispatcher = new CoalescedTask(runtime.loop(), this::startWrite);
+    }
+
+    void addMutations(List<RowMutation> mutations) {
+        for (RowMutation mutation : mutations) {
+            mutation.addTo(writes);
+        }
+        dispatcher.requestRun();
+    }
+
+    /** Stores the feed's record with the next batch. */
+    void markFeedChanged(IncomingFeed feed) {
+        changedFeeds.add(feed);
+        dispatcher.requestRun();
+    }
+
+    /** Publishes the view's gate state with the next batch. */
+    void markGateChanged(int viewId) {
+        changedGateViewIds.add(viewId);
+        dispatcher.requestRun();
+    }
+
+    /** Runs {@code callback} once the store holds everything that was added before this call. */
+    void runAfterWrite(Runnable callback) {
+        callbacks.add(callback);
+        dispatcher.requestRun();
+    }
+
+    long getQueuedBytes() {
+        return writes.getByteCount();
+    }
+
+    /** Returns for how long the running write has delayed the next batch. */
+    long getBacklogNanos() {
+        return isWriting ? runtime.getNowNanos() - writeStartNanos : 0;
+    }
+
+    private void startWrite() {
+        if (isWriting
+                || (writes.isEmpty()
+                        && changedFeeds.isEmpty()
+                        && changedGateViewIds.isEmpty()
+                        && callbacks.isEmpty())) {
+            return;
+        }
+        WriteSet batch = writes;
+        List<Runnable> batchCallbacks = callbacks;
+        writes = new WriteSet();
+        callbacks = new ArrayList<>();
+        changedFeeds.forEach(feed -> feed.writeRecord(batch));
+        changedFeeds.clear();
+        Map<Integer, GateState> gateStates = prepareGateStates();
+        isWriting = true;
+        writeStartNanos = runtime.getNowNanos();
+        if (batch.isEmpty()) {
+            finishWrite(gateStates, batchCallbacks);
+        } else {
+            runtime.foregroundWorkers().run(() -> store.write(batch), () -> finishWrite(gateStates, batchCallbacks));
+        }
+    }
+
+    private Map<Integer, GateState> prepareGateStates() {
+        Map<Integer, GateState> gateStates = new TreeMap<>();
+        for (int viewId : changedGateViewIds) {
+            GateState state = gateStateSupplier.apply(viewId);
+            gate.prepareState(viewId, runtime.shardIndex(), state);
+            gateStates.put(viewId, state);
+        }
+        changedGateViewIds.clear();
+        return gateStates;
+    }
+
+    private void finishWrite(Map<Integer, GateState> gateStates, List<Runnable> batchCallbacks) {
+        isWriting = false;
+        gateStates.forEach((viewId, state) -> gate.publishState(viewId, runtime.shardIndex(), state));
+        batchCallbacks.forEach(Runnable::run);
+        dispatcher.requestRun();
+    }
+}
