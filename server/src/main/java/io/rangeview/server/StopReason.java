@@ -5,7 +5,7 @@ import io.rangeview.storage.CorruptionException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Why a node stops serving. The supervisor decides what follows. */
+/** Why a node stops serving. {@link NodeSupervisor} decides what follows. */
 public sealed interface StopReason {
     /** A signal asked for it. */
     record Requested() implements StopReason {}

@@ -1,0 +1,74 @@
+package io.rangeview.server;
+
+import io.rangeview.cluster.ClusterIdentity;
+import io.rangeview.cluster.DiskUsage;
+import io.rangeview.cluster.NodeInfo;
+import io.rangeview.cluster.metadata.MetadataOptions;
+import io.rangeview.node.NodeEnvironment;
+import io.rangeview.node.NodeOptions;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.server.config.NodeConfiguration;
+import io.rangeview.server.directory.DataDirectory;
+import io.rangeview.server.directory.NodeIdentity;
+import io.rangeview.storage.ChecksummedFile;
+import io.rangeview.storage.RocksStores;
+import io.rangeview.transport.Transport;
+import java.util.List;
+
+/** Translates a node's configuration into the options of its protocol logic. */
+final class NodeEnvironmentFactory {
+    private final NodeConfiguration configuration;
+    private final ClusterIdentity clusterIdentity;
+    private final DataDirectory directory;
+
+    NodeEnvironmentFactory(NodeConfiguration configuration, ClusterIdentity clusterIdentity, DataDirectory directory) {
+        this.configuration = configuration;
+        this.clusterIdentity = clusterIdentity;
+        this.directory = directory;
+    }
+
+    /** Blocks until {@code storage} is open. */
+    NodeEnvironment createEnvironment(
+            NodeIdentity identity, List<ShardRuntime> shards, List<Transport> transports, NodeStorage storage) {
+        RocksStores stores = storage.awaitStores();
+        return new NodeEnvironment(
+                createMetadataOptions(identity, stores),
+                shards,
+                transports,
+                storage.awaitLog(),
+                stores.getBaseStore(),
+                stores.getViewStore(),
+                new ChecksummedFile(directory.getMetadataFile()),
+                createNodeOptions());
+    }
+
+    private MetadataOptions createMetadataOptions(NodeIdentity identity, RocksStores stores) {
+        NodeInfo self = new NodeInfo(
+                identity.nodeId(),
+                configuration.rack(),
+                configuration.machine(),
+                configuration.address().getHostAddress(),
+                configuration.internodePort(),
+                configuration.cqlPort(),
+                configuration.adminPort());
+        return MetadataOptions.createDefault(clusterIdentity, self, identity.isFounder(), configuration.seeds())
+                .withNodeDownTimeout(configuration.nodeDownTimeout())
+                .withBackgroundRepairInterval(configuration.backgroundRepairInterval())
+                .withDiskUsageSupplier(() -> measureDiskUsage(stores));
+    }
+
+    private NodeOptions createNodeOptions() {
+        return new NodeOptions(
+                configuration.requestTimeout(),
+                configuration.changeLogRetention(),
+                configuration.changeLogMaxBytes(),
+                Math.min(
+                        NodeOptions.DEFAULT.queueBytes(), configuration.memory().getHeapBytes() / 8));
+    }
+
+    private DiskUsage measureDiskUsage(RocksStores stores) {
+        long usedBytes =
+                stores.getBaseStore().getDiskBytes() + stores.getViewStore().getDiskBytes();
+        return new DiskUsage(directory.getPath().toFile().getUsableSpace(), usedBytes);
+    }
+}

@@ -1,0 +1,256 @@
+package io.rangeview.server;
+
+import io.rangeview.admin.service.AdminServer;
+import io.rangeview.admin.service.StatusExchange;
+import io.rangeview.cluster.ClusterIdentity;
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.RemovedNode;
+import io.rangeview.node.Node;
+import io.rangeview.node.NodeEnvironment;
+import io.rangeview.protocol.CqlServer;
+import io.rangeview.protocol.CqlServerOptions;
+import io.rangeview.runtime.netty.FailStop;
+import io.rangeview.runtime.netty.NettyEventLoop;
+import io.rangeview.runtime.netty.NettyRuntime;
+import io.rangeview.runtime.netty.SocketProvider;
+import io.rangeview.server.config.ConfigurationException;
+import io.rangeview.server.config.NodeConfiguration;
+import io.rangeview.server.directory.ClusterDirectory;
+import io.rangeview.server.directory.DataDirectory;
+import io.rangeview.server.directory.NodeIdentity;
+import io.rangeview.server.security.NodeSecurity;
+import io.rangeview.transport.netty.InternodeServer;
+import io.rangeview.transport.netty.TransportOptions;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One start of one node id: it assembles the node, serves until the first {@link StopReason}, and closes everything in
+ * reverse order. The CQL port opens only when the node is a member of a cluster whose ranges are placed, so that no
+ * driver sees an empty ring.
+ */
+final class NodeInstance {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeInstance.class);
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration THREAD_EXIT_TIMEOUT = Duration.ofSeconds(20);
+
+    private final NodeConfiguration configuration;
+    private final ClusterIdentity clusterIdentity;
+    private final DataDirectory directory;
+    private final CompletableFuture<StopReason> stopSignal = new CompletableFuture<>();
+    private final CompletableFuture<Void> memberSignal = new CompletableFuture<>();
+    private final FailStop failStop = new FailStop(this::handleFailure);
+    private final ArrayDeque<AutoCloseable> openResources = new ArrayDeque<>();
+    private boolean isClosedCompletely = true;
+
+    NodeInstance(NodeConfiguration configuration, ClusterIdentity clusterIdentity, DataDirectory directory) {
+        this.configuration = configuration;
+        this.clusterIdentity = clusterIdentity;
+        this.directory = directory;
+    }
+
+    StopReason runUntilStopped() {
+        try {
+            startAndServe();
+        } catch (RuntimeException | Error failure) {
+            failStop.reportFailure(failure);
+        }
+        StopReason reason = stopSignal.join();
+        try {
+            if (reason instanceof StopReason.UntrustedData(String detail)) {
+                LOGGER.error("This node cannot trust its data and stops serving it: {}", detail);
+                directory.markUntrusted(detail);
+            }
+        } finally {
+            closeResources();
+        }
+        return reason;
+    }
+
+    /** Thread-safe. Only the first reason counts. */
+    void requestStop(StopReason reason) {
+        stopSignal.complete(reason);
+        if (!(reason instanceof StopReason.Requested) && !(reason instanceof StopReason.Removed)) {
+            failStop.stopTasks();
+        }
+    }
+
+    /** Returns whether all threads have ended and all files are closed. */
+    boolean isClosedCompletely() {
+        return isClosedCompletely;
+    }
+
+    private void startAndServe() {
+        NodeIdentity identity = directory.loadIdentity(clusterIdentity.clusterId());
+        LOGGER.info(
+                "Starting node {} of cluster '{}' at {}",
+                identity.nodeId(),
+                clusterIdentity.clusterName(),
+                configuration.address().getHostAddress());
+        NodeStorage storage = addResource(NodeStorage.startOpening(directory, configuration.memory()));
+        NodeSecurity security = configuration.requiresCredentials()
+                ? new ClusterDirectory(configuration.clusterDirectory()).createNodeSecurity(configuration.address())
+                : null;
+        NettyRuntime runtime = new NettyRuntime(
+                identity.nodeId(), clusterIdentity.shardCount(), SocketProvider.selectFastest(), failStop);
+        openResources.push(() -> shutDownRuntime(runtime));
+        InternodeServer internodeServer = bindInternodeServer(runtime, security);
+
+        NodeEnvironment environment = new NodeEnvironmentFactory(configuration, clusterIdentity, directory)
+                .createEnvironment(identity, runtime.getShards(), internodeServer.getTransports(), storage);
+        directory.markStarted(identity);
+        CompletableFuture<Node> startedNode = Node.start(environment);
+        if (awaitUnlessStopped(startedNode)) {
+            serveUntilStopped(startedNode.join(), identity, runtime, internodeServer, security);
+        }
+    }
+
+    private void serveUntilStopped(
+            Node node,
+            NodeIdentity identity,
+            NettyRuntime runtime,
+            InternodeServer internodeServer,
+            @Nullable NodeSecurity security) {
+        StatusExchange statusExchange = new StatusExchange(
+                runtime.getShards().getFirst(), internodeServer.getTransports().getFirst(), node::getLocalStatus);
+        statusExchange.start();
+        internodeServer.start();
+        node.getMetadataService()
+                .addListener(runtime.getLoops().getFirst(), metadata -> observeMembership(identity, metadata));
+        AdministeredNodeAdapter adapter =
+                new AdministeredNodeAdapter(identity, configuration.address(), node, statusExchange, internodeServer);
+        startAdminServer(adapter, security);
+        if (awaitUnlessStopped(memberSignal)) {
+            startCqlServer(node, runtime, security);
+            adapter.setServing(true);
+        }
+        StopReason reason = stopSignal.join();
+        adapter.setServing(false);
+        if (reason instanceof StopReason.Requested) {
+            LOGGER.info("Handing over leadership and stopping");
+            node.handOverLeadership()
+                    .orTimeout(HANDOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .exceptionally(_ -> null)
+                    .join();
+        }
+    }
+
+    /** Returns whether {@code future} completed before a stop. */
+    private boolean awaitUnlessStopped(CompletableFuture<?> future) {
+        CompletableFuture.anyOf(future, stopSignal).join();
+        return !stopSignal.isDone();
+    }
+
+    private InternodeServer bindInternodeServer(NettyRuntime runtime, @Nullable NodeSecurity security) {
+        InetSocketAddress address = getAddress(configuration.internodePort());
+        TransportOptions options = new TransportOptions(
+                clusterIdentity.clusterId(),
+                address,
+                configuration.memory().getDirectBytes() / 2,
+                security == null ? null : security.internode());
+        InternodeServer server = new InternodeServer(runtime, options);
+        try {
+            server.bindPort();
+        } catch (IOException exception) {
+            throw createBindFailure("internode_port", address, exception);
+        }
+        return server;
+    }
+
+    private void startAdminServer(AdministeredNodeAdapter adapter, @Nullable NodeSecurity security) {
+        InetSocketAddress address = getAddress(configuration.adminPort());
+        try {
+            addResource(new AdminServer(
+                    address,
+                    adapter,
+                    security == null ? null : security.admin(),
+                    configuration.isFaultInjectionEnabled()));
+        } catch (IOException exception) {
+            throw createBindFailure("admin_port", address, exception);
+        }
+    }
+
+    private void startCqlServer(Node node, NettyRuntime runtime, @Nullable NodeSecurity security) {
+        InetSocketAddress address = getAddress(configuration.cqlPort());
+        CqlServerOptions options = CqlServerOptions.createDefault(address);
+        if (security != null) {
+            options = options.withSslContext(security.cql())
+                    .withLoginRequired(true)
+                    .withSuperuser(
+                            security.admin().superuserName(), security.admin().superuserPassword());
+        }
+        CqlServer server = addResource(new CqlServer(
+                node.getDatabase(),
+                runtime.getLoops().stream().map(NettyEventLoop::getNettyLoop).toList(),
+                runtime.getLoops().getFirst().getSocketProvider().serverChannelFactory(),
+                options));
+        try {
+            server.start();
+        } catch (IOException exception) {
+            throw createBindFailure("cql_port", address, exception);
+        }
+        LOGGER.info("Serving CQL on {}:{}", configuration.address().getHostAddress(), address.getPort());
+    }
+
+    private void observeMembership(NodeIdentity identity, ClusterMetadata metadata) {
+        RemovedNode removal = metadata.findRemovedNode(identity.nodeId());
+        if (removal != null && removal.wasAlive()) {
+            requestStop(new StopReason.Removed());
+        } else if (removal != null) {
+            requestStop(new StopReason.UntrustedData("the cluster removed node " + removal.id() + " in its absence"));
+        } else if (metadata.findMember(identity.nodeId()) != null
+                && !metadata.ranges().isEmpty()) {
+            memberSignal.complete(null);
+        }
+    }
+
+    private void handleFailure(Throwable failure) {
+        StopReason reason = StopReason.classifyFailure(failure);
+        if (reason instanceof StopReason.Failure) {
+            LOGGER.error("Stopping after {}", failure.toString());
+        }
+        stopSignal.complete(reason);
+    }
+
+    private void shutDownRuntime(NettyRuntime runtime) throws InterruptedException {
+        if (!runtime.shutDown(THREAD_EXIT_TIMEOUT)) {
+            // Closing the stores would block on the same task. The end of the process releases them.
+            openResources.clear();
+            throw new IllegalStateException("a task was still running after " + THREAD_EXIT_TIMEOUT.toSeconds() + " s");
+        }
+    }
+
+    private void closeResources() {
+        while (!openResources.isEmpty()) {
+            try {
+                openResources.pop().close();
+            } catch (Exception exception) {
+                LOGGER.warn("Incomplete shutdown: {}", exception.toString());
+                isClosedCompletely = false;
+            }
+        }
+    }
+
+    private <T extends AutoCloseable> T addResource(T resource) {
+        openResources.push(resource);
+        return resource;
+    }
+
+    private InetSocketAddress getAddress(int port) {
+        return new InetSocketAddress(configuration.address(), port);
+    }
+
+    private static ConfigurationException createBindFailure(String key, InetSocketAddress address, IOException cause) {
+        return new ConfigurationException(
+                "cannot listen on " + address.getHostString() + ":" + address.getPort() + " (" + key + "): "
+                        + cause.getMessage(),
+                cause);
+    }
+}

@@ -1,0 +1,99 @@
+package io.rangeview.server;
+
+import io.rangeview.cluster.ClusterIdentity;
+import io.rangeview.server.config.NodeConfiguration;
+import io.rangeview.server.directory.ClusterDirectory;
+import io.rangeview.server.directory.DataDirectory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one node until it stops for good. It holds the lock of the data directory throughout. When the data cannot be
+ * trusted, it sets the data aside and starts a new {@link NodeInstance} with a new id in the same process.
+ */
+public final class NodeSupervisor {
+    public static final int EXIT_STOPPED = 0;
+    public static final int EXIT_FAILURE = 1;
+    public static final int EXIT_INVALID_CONFIGURATION = 2;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeSupervisor.class);
+
+    /** A disk that damages every new copy would otherwise fill with set-aside data. */
+    private static final int MAX_SHORT_RUN_COUNT = 5;
+
+    private static final Duration SHORT_RUN_DURATION = Duration.ofHours(1);
+
+    private final NodeConfiguration configuration;
+    private final CompletableFuture<StopReason> externalStop = new CompletableFuture<>();
+
+    public NodeSupervisor(NodeConfiguration configuration) {
+        this.configuration = configuration;
+    }
+
+    /** Blocks until the node has stopped, and returns the exit code of the process. */
+    public int runNode() {
+        try {
+            ClusterIdentity identity = new ClusterDirectory(configuration.clusterDirectory()).readIdentity();
+            try (DataDirectory directory = DataDirectory.lockDirectory(configuration.dataDirectory())) {
+                return reportStop(runInstances(identity, directory));
+            }
+        } catch (RuntimeException | Error failure) {
+            return reportStop(StopReason.classifyFailure(failure));
+        }
+    }
+
+    /** Makes {@link #runNode} hand over leadership and return. Thread-safe. */
+    public void requestStop() {
+        externalStop.complete(new StopReason.Requested());
+    }
+
+    /** Stops the node after an exception on a thread that the runtime does not own. Thread-safe. */
+    public void reportFailure(Throwable failure) {
+        externalStop.complete(StopReason.classifyFailure(failure));
+    }
+
+    private StopReason runInstances(ClusterIdentity identity, DataDirectory directory) {
+        int shortRunCount = 0;
+        while (true) {
+            long startNanos = System.nanoTime();
+            NodeInstance instance = new NodeInstance(configuration, identity, directory);
+            externalStop.thenAccept(instance::requestStop);
+            StopReason reason = instance.runUntilStopped();
+            if (!(reason instanceof StopReason.UntrustedData(String detail))) {
+                return reason;
+            }
+            shortRunCount = System.nanoTime() - startNanos < SHORT_RUN_DURATION.toNanos() ? shortRunCount + 1 : 1;
+            if (!instance.isClosedCompletely() || externalStop.isDone() || shortRunCount > MAX_SHORT_RUN_COUNT) {
+                return reason;
+            }
+            Path target = directory.setDataAside(detail);
+            LOGGER.warn("Moved the untrusted data to {}; joining the cluster as an empty node", target);
+        }
+    }
+
+    private int reportStop(StopReason reason) {
+        switch (reason) {
+            case StopReason.Requested _ -> LOGGER.info("Stopped");
+            case StopReason.Removed _ ->
+                LOGGER.info("Stopped, because an operator removed this node; empty its data directory to join again");
+            case StopReason.UntrustedData(String detail) ->
+                LOGGER.error("Stopped; check the disk. The next start sets the data aside, because {}", detail);
+            case StopReason.FullDisk(String detail) ->
+                LOGGER.error(
+                        "Stopped, because the disk of {} is full. No acknowledged write is lost; free some space and"
+                                + " start the node again ({})",
+                        configuration.dataDirectory(),
+                        detail);
+            case StopReason.InvalidConfiguration(String detail) -> LOGGER.error("Cannot start: {}", detail);
+            case StopReason.Failure(Throwable cause) -> LOGGER.error("Stopped after an unexpected exception", cause);
+        }
+        return switch (reason) {
+            case StopReason.Requested _, StopReason.Removed _ -> EXIT_STOPPED;
+            case StopReason.InvalidConfiguration _ -> EXIT_INVALID_CONFIGURATION;
+            case StopReason.UntrustedData _, StopReason.FullDisk _, StopReason.Failure _ -> EXIT_FAILURE;
+        };
+    }
+}
