@@ -97,7 +97,7 @@ final class HostedGroup implements RaftGroup {
             throw new IllegalArgumentException(
                     "command must have at most " + RaftHost.MAX_COMMAND_BYTES + " bytes, got " + command.length);
         }
-        schedule();
+        scheduleFlush();
         return isOpen ? node.proposeCommand(command) : -1;
     }
 
@@ -112,7 +112,7 @@ final class HostedGroup implements RaftGroup {
         if (!isOpen) {
             reads.failReads();
         }
-        schedule();
+        scheduleFlush();
     }
 
     @Override
@@ -150,24 +150,25 @@ final class HostedGroup implements RaftGroup {
             durableIndex = position.index();
             notifier.handleRestore();
             maintainLog();
+            scheduleFlush();
         }
     }
 
     @Override
     public void setEligibleForLeadership(boolean isEligible) {
         node.setEligibleForLeadership(isEligible);
-        schedule();
+        scheduleFlush();
     }
 
     @Override
     public boolean changeMembership(Membership target) {
-        schedule();
+        scheduleFlush();
         return isOpen && node.changeMembership(target);
     }
 
     @Override
     public boolean transferLeadership(long nodeId) {
-        schedule();
+        scheduleFlush();
         return isOpen && node.transferLeadership(nodeId);
     }
 
@@ -179,15 +180,20 @@ final class HostedGroup implements RaftGroup {
     void handleMessage(long senderId, int messageEpoch, Message message) {
         if (messageEpoch == epoch) {
             node.handleMessage(senderId, message);
-            schedule();
+            scheduleFlush();
         }
     }
 
     void handleTick(long tickNumber) {
-        node.handleTick(tickNumber);
-        reads.handleTick();
-        verification.handleTick();
-        schedule();
+        boolean isFlushRequired = node.handleTick(tickNumber);
+        boolean hasExpiredReads = reads.handleTick();
+        boolean isUnverified = !node.isVerified();
+        if (isUnverified) {
+            verification.handleTick();
+        }
+        if (isFlushRequired || hasExpiredReads || isUnverified) {
+            scheduleFlush();
+        }
     }
 
     void handleReachabilityChange(long nodeId, boolean isReachable) {
@@ -197,13 +203,13 @@ final class HostedGroup implements RaftGroup {
         } else {
             node.handleDisconnection(nodeId);
         }
-        schedule();
+        scheduleFlush();
     }
 
     void handleSync(SyncPoint point) {
         if (isOpen) {
             node.handleSync(point);
-            schedule();
+            scheduleFlush();
         }
     }
 
@@ -211,7 +217,7 @@ final class HostedGroup implements RaftGroup {
     void requireFlush() {
         if (appliedIndex > durableIndex) {
             notifier.requireFlush();
-            schedule();
+            scheduleFlush();
         }
     }
 
@@ -221,8 +227,8 @@ final class HostedGroup implements RaftGroup {
         node.compactTo(log.getBaseIndex());
         if (appliedIndex < Math.min(node.getBaseIndex(), node.getFirstCachedIndex() - 1)) {
             notifier.requireSnapshot(node.getBaseIndex());
+            scheduleFlush();
         }
-        schedule();
     }
 
     @Nullable
@@ -235,23 +241,24 @@ final class HostedGroup implements RaftGroup {
         notifier.notifyChanges(node);
     }
 
-    void close() {
-        isOpen = false;
-        reads.failReads();
-        schedule();
-    }
-
-    private void schedule() {
+    void scheduleFlush() {
         if (!isScheduled) {
             isScheduled = true;
             host.scheduler().scheduleGroup(this);
         }
     }
 
+    void close() {
+        isOpen = false;
+        reads.failReads();
+        scheduleFlush();
+    }
+
     private void handleLoadedCommits() {
         if (isOpen) {
             notifier.repeatCommit();
             maintainLog();
+            scheduleFlush();
         }
     }
 
@@ -286,7 +293,7 @@ final class HostedGroup implements RaftGroup {
                 if (isOpen) {
                     node.compactTo(log.getBaseIndex());
                     node.handleLoadedEntries(load, entries);
-                    schedule();
+                    scheduleFlush();
                 }
             });
         }

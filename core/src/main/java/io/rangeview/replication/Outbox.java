@@ -22,6 +22,9 @@ final class Outbox {
         long entryBytes;
         boolean isPending;
 
+        /** Whether the batch holds anything besides commit indexes. */
+        boolean isUrgent;
+
         Batch(long peerId) {
             this.peerId = peerId;
         }
@@ -39,7 +42,7 @@ final class Outbox {
 
     /** Sends the peer a batch in this turn, even if it has no message. */
     void addHeader(long peerId) {
-        openBatch(peerId);
+        openBatch(peerId).isUrgent = true;
     }
 
     void addMessage(long peerId, int groupId, int epoch, Message message) {
@@ -50,14 +53,19 @@ final class Outbox {
         }
         batch.messages.add(new GroupMessage(groupId, epoch, message));
         batch.entryBytes += entryBytes;
+        batch.isUrgent |= !(message instanceof Message.Commit);
     }
 
-    void sendBatches() {
+    /** Sends the batches. With {@code mayDeferCommits}, one of only commit indexes stays for a later call. */
+    void sendBatches(boolean mayDeferCommits) {
         for (Batch batch : pendingBatches) {
-            sendBatch(batch);
-            batch.isPending = false;
+            if (batch.isUrgent || !mayDeferCommits) {
+                sendBatch(batch);
+                batch.isPending = false;
+                batch.isUrgent = false;
+            }
         }
-        pendingBatches.clear();
+        pendingBatches.removeIf(batch -> !batch.isPending);
     }
 
     private Batch openBatch(long peerId) {

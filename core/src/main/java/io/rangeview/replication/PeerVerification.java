@@ -35,10 +35,8 @@ final class PeerVerification {
         }
     }
 
+    /** Advances the wait of a replica that is not verified. */
     void handleTick() {
-        if (node.isVerified()) {
-            return;
-        }
         boolean hasMajority = node.canBeVerifiedBy(nodeId -> transport.isReachable(nodeId) && audit.hasVouched(nodeId));
         waitedTicks = hasMajority ? waitedTicks + 1 : 0;
         if (waitedTicks >= SILENT_NODE_TICKS

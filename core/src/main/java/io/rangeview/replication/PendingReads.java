@@ -41,11 +41,13 @@ final class PendingReads {
         completeReads(Long.MAX_VALUE, FAILED);
     }
 
-    void handleTick() {
+    /** Returns whether there are callbacks to run. */
+    boolean handleTick() {
         tickCount++;
         while (!waitingReads.isEmpty() && waitingReads.getFirst().deadlineTick < tickCount) {
             finishedReads.addLast(waitingReads.removeFirst());
         }
+        return !finishedReads.isEmpty();
     }
 
     void runCallbacks() {

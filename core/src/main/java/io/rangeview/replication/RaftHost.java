@@ -81,6 +81,7 @@ public final class RaftHost {
         HostedGroup group = new HostedGroup(context, groupId, epoch, log, applied, stateMachine);
         groups.put(groupId, group);
         group.maintainLog();
+        group.scheduleFlush();
         return group;
     }
 
@@ -149,6 +150,7 @@ public final class RaftHost {
 
     private void handleTick() {
         tickNumber++;
+        scheduler.requestTurnWithCommits();
         for (HostedGroup group : groups.values()) {
             group.handleTick(tickNumber);
         }
@@ -190,6 +192,5 @@ public final class RaftHost {
                 }
             }
         }
-        scheduler.requestTurn();
     }
 }

@@ -10,6 +10,9 @@ import java.util.List;
 /**
  * Runs once per loop turn, after the pending input, for the groups that have work: flushes them, sends one batch per
  * peer, requests one log sync, and only then calls their state machines.
+ *
+ * <p>While a sync is in progress, another turn is certain to follow soon. Commit indexes then wait for other messages to
+ * the same peer, until the next sync or tick at the latest. That saves a system call and a wake-up without a timer.
  */
 final class TurnScheduler {
     private record PendingSync(HostedGroup group, SyncPoint point) {}
@@ -21,6 +24,8 @@ final class TurnScheduler {
     private final CoalescedTask turnTask;
     private List<HostedGroup> scheduledGroups = new ArrayList<>();
     private List<HostedGroup> runningGroups = new ArrayList<>();
+    private int unfinishedSyncCount;
+    private boolean areCommitsDue;
 
     TurnScheduler(EventLoop loop, RaftLog raftLog, Outbox outbox, DiskAudit audit) {
         this.loop = loop;
@@ -37,6 +42,12 @@ final class TurnScheduler {
     }
 
     void requestTurn() {
+        turnTask.requestRun();
+    }
+
+    /** Requests a turn that also sends the deferred commit indexes. */
+    void requestTurnWithCommits() {
+        areCommitsDue = true;
         turnTask.requestRun();
     }
 
@@ -61,13 +72,17 @@ final class TurnScheduler {
                 pendingSyncs.add(new PendingSync(group, point));
             }
         }
-        outbox.sendBatches();
+        outbox.sendBatches(unfinishedSyncCount > 0 && !areCommitsDue);
+        areCommitsDue = false;
         if (!pendingSyncs.isEmpty()) {
+            unfinishedSyncCount++;
             raftLog.requestSync(loop, () -> handleSync(pendingSyncs));
         }
     }
 
     private void handleSync(List<PendingSync> pendingSyncs) {
+        unfinishedSyncCount--;
+        requestTurnWithCommits();
         audit.handleSync(); // First, so that the acknowledgements carry the count of their own sync.
         for (PendingSync pendingSync : pendingSyncs) {
             pendingSync.group().handleSync(pendingSync.point());

@@ -61,7 +61,7 @@ final class Candidate implements Role {
     }
 
     @Override
-    public void handleTick(boolean isHeartbeatDue) {
+    public boolean handleTick(boolean isHeartbeatDue) {
         remainingYieldTicks = Math.max(remainingYieldTicks - 1, 0);
         if (isHeartbeatDue) {
             repeatRequests();
@@ -69,6 +69,7 @@ final class Candidate implements Role {
         if (replica.isHardStateDurable() && --remainingTicks <= 0) {
             replica.becomeFollower(replica.getTerm(), Replica.NO_NODE).shortenElectionTimeout(0);
         }
+        return true;
     }
 
     @Override

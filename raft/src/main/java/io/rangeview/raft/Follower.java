@@ -97,12 +97,14 @@ final class Follower implements Role {
     }
 
     @Override
-    public void handleTick(boolean isHeartbeatDue) {
+    public boolean handleTick(boolean isHeartbeatDue) {
         isVerificationRequestDue |= isHeartbeatDue;
         // While a vote waits for a slow disk, its candidate cannot have won yet.
         if (leaderId != Replica.NO_NODE || replica.isHardStateDurable()) {
             silentTicks = Math.min(silentTicks + 1, 2 * replica.options.maxElectionTicks());
         }
+        return silentTicks >= electionTicks
+                || (isHeartbeatDue && (!replica.isVerified() || replica.reads.isRequestDue()));
     }
 
     @Override

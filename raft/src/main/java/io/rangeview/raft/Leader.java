@@ -100,19 +100,22 @@ final class Leader implements Role {
     }
 
     @Override
-    public void handleTick(boolean isHeartbeatTick) {
+    public boolean handleTick(boolean isHeartbeatTick) {
         members.handleTick();
         transfer.handleTick(isHeartbeatTick);
-        if (isHeartbeatTick) {
-            isHeartbeatDue = true;
-            recentCommitIndex = commitIndexAtLastHeartbeat;
-            commitIndexAtLastHeartbeat = replica.log.getCommitIndex();
-            replica.setReplicatedIndex(members.computeReplicatedIndex());
+        if (!isHeartbeatTick) {
+            return false;
         }
-        boolean isHandOverOverdue = isRemoved() && ++removedTicks > replica.options.minElectionTicks();
-        if (isHandOverOverdue || members.computeTicksWithoutQuorum() > replica.options.quorumTimeoutTicks()) {
+        isHeartbeatDue = true;
+        recentCommitIndex = commitIndexAtLastHeartbeat;
+        commitIndexAtLastHeartbeat = replica.log.getCommitIndex();
+        replica.setReplicatedIndex(members.computeReplicatedIndex());
+        removedTicks += isRemoved() ? replica.options.heartbeatTicks() : 0;
+        if (removedTicks > replica.options.minElectionTicks()
+                || members.computeTicksWithoutQuorum() > replica.options.quorumTimeoutTicks()) {
             replica.becomeFollower(replica.getTerm(), Replica.NO_NODE);
         }
+        return true;
     }
 
     @Override

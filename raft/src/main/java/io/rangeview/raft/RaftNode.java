@@ -192,13 +192,17 @@ public final class RaftNode {
         }
     }
 
-    /** Advances time. Replicas that get the same {@code tickNumber} send their heartbeats at the same tick. */
-    public void handleTick(long tickNumber) {
+    /**
+     * Advances time. Replicas that get the same {@code tickNumber} send their heartbeats at the same tick.
+     *
+     * @return whether the tick needs a {@link #flush}; most ticks of an idle replica do not
+     */
+    public boolean handleTick(long tickNumber) {
         boolean isHeartbeatDue = tickNumber % replica.options.heartbeatTicks() == 0;
         if (isHeartbeatDue) {
             replica.reads.retryUnanswered();
         }
-        replica.getRole().handleTick(isHeartbeatDue);
+        return replica.getRole().handleTick(isHeartbeatDue);
     }
 
     /** Reports that the writes up to a point returned by {@link #flush} are durable. Points are reported in order. */

@@ -19,7 +19,8 @@ sealed interface Role permits Follower, Candidate, Leader {
 
     void handleMessage(long senderId, Message message);
 
-    void handleTick(boolean isHeartbeatDue);
+    /** Returns whether {@link #flush} has work as a result. */
+    boolean handleTick(boolean isHeartbeatDue);
 
     /** Acts on everything that happened since the last call, so that one message covers many events. */
     void flush();

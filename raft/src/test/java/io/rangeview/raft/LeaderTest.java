@@ -120,7 +120,7 @@ class LeaderTest {
     void stepsDownWithoutResponsesFromQuorum() {
         replica.runTicks(SMALL_WINDOW.quorumTimeoutTicks());
         assertThat(node.isLeader()).isTrue();
-        replica.runTicks(1);
+        replica.runTicks(SMALL_WINDOW.heartbeatTicks());
         assertThat(node.isLeader()).isFalse();
     }
 

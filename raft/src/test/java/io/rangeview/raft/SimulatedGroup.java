@@ -175,7 +175,7 @@ final class SimulatedGroup {
     }
 
     private void tickRepeatedly(SimulatedReplica replica, long tickNumber) {
-        replica.handleInput(node -> node.handleTick(tickNumber));
+        replica.handleTick(tickNumber);
         schedule(TICK_MILLIS, () -> tickRepeatedly(replica, tickNumber + 1));
     }
 }

@@ -94,6 +94,12 @@ final class SimulatedReplica implements RaftOutput {
         }
     }
 
+    void handleTick(long tickNumber) {
+        if (isRunning() && node.handleTick(tickNumber)) {
+            scheduleFlush();
+        }
+    }
+
     void setEligible(boolean newIsEligible) {
         isEligible = newIsEligible;
         handleInput(raftNode -> raftNode.setEligibleForLeadership(newIsEligible));
