@@ -1,0 +1,216 @@
+package io.rangeview.simulation.cluster;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.coordinator.Database;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
+import io.rangeview.simulation.SimulatedProcess;
+import io.rangeview.simulation.Simulator;
+import io.rangeview.simulation.model.History;
+import io.rangeview.simulation.model.ModelRead;
+import io.rangeview.simulation.model.ModelRow;
+import io.rangeview.simulation.model.ModelWrite;
+import io.rangeview.simulation.model.Shipments;
+import io.rangeview.table.ReadRequest;
+import io.rangeview.table.RequestException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Sends random writes and reads to random nodes through {@link Database}, and records them in the history. */
+final class Clients {
+    private static final int MAX_UNKNOWN_WRITES_PER_ROW = 3;
+    private static final int MAX_PENDING_REQUESTS = 24;
+
+    /** A request that is not answered yet. It is lost if its node's process ends. */
+    private record PendingRequest(SimulatedProcess process, String description) {}
+
+    private final SimulatedCluster cluster;
+    private final Simulator simulator;
+    private final History history;
+    private final SplittableRandom random;
+    private final WriteGenerator generator;
+    private final List<PendingRequest> pendingRequests = new ArrayList<>();
+    private final long meanIntervalNanos;
+    private List<Integer> guaranteedTableIds = List.of();
+    private boolean isStopped;
+    private long failureCount;
+
+    Clients(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.simulator = cluster.getSimulator();
+        this.history = cluster.getHistory();
+        this.random = simulator.getRandom().split();
+        this.generator = new WriteGenerator(simulator);
+        this.meanIntervalNanos = simulator.drawDelayNanos(10_000_000, 100_000_000);
+    }
+
+    void start() {
+        simulator.schedule(random.nextLong(2 * meanIntervalNanos), () -> {
+            if (!isStopped) {
+                // Bursts make requests share batches and overlap on one row.
+                for (int count = random.nextInt(10) == 0 ? 10 : 1; count > 0; count--) {
+                    sendRequest();
+                }
+                start();
+            }
+        });
+    }
+
+    void stop() {
+        isStopped = true;
+    }
+
+    /** Makes every later refusal or timeout of a request for these tables a failure of the run. */
+    void requireAvailability(List<Integer> tableIds) {
+        guaranteedTableIds = tableIds;
+    }
+
+    /** Returns the requests that live nodes have not answered. */
+    List<String> getPendingRequests() {
+        pendingRequests.removeIf(request -> !request.process().isAlive());
+        return pendingRequests.stream().map(PendingRequest::description).toList();
+    }
+
+    long getFailureCount() {
+        return failureCount;
+    }
+
+    /** Reads every range of every table through a random node, half of them serially. */
+    void readEverything() {
+        ClusterMetadata metadata = cluster.getLatestMetadata();
+        for (Table table : metadata.schema().tables()) {
+            for (int range = 0; range < metadata.identity().rangeCount(); range++) {
+                KeyRange keys = RowKeys.getKeyRange(table.id(), metadata.getLayout(), range);
+                long version = metadata.schema().version();
+                ReadRequest request =
+                        ModelRow.createRequest(table, version, keys, false, Integer.MAX_VALUE, range % 2 == 0);
+                sendRead(cluster.drawMachine(), table, request);
+            }
+        }
+    }
+
+    private void sendRequest() {
+        Machine machine = cluster.drawMachine();
+        pendingRequests.removeIf(request -> !request.process().isAlive());
+        if (!machine.isRunning() || pendingRequests.size() >= MAX_PENDING_REQUESTS) {
+            return;
+        }
+        ClusterMetadata metadata = machine.getMetadata();
+        if (metadata.schema().findTable(Shipments.TABLE.id()) == null) {
+            return;
+        }
+        if (random.nextInt(3) > 0) {
+            sendWrite(
+                    machine,
+                    generator.drawWrite(
+                            history.getNextWriteId(), metadata.schema().version()));
+        } else {
+            Table table = cluster.drawElement(metadata.schema().tables());
+            sendRead(machine, table, drawRead(metadata, table));
+        }
+    }
+
+    private ReadRequest drawRead(ClusterMetadata metadata, Table table) {
+        boolean isScan = random.nextBoolean();
+        int keyValue = random.nextInt(table.isView() ? Shipments.KEY_VALUE_COUNT : Shipments.PARTITION_COUNT);
+        KeyRange keys = isScan
+                ? RowKeys.getKeyRange(
+                        table.id(),
+                        metadata.getLayout(),
+                        random.nextInt(metadata.identity().rangeCount()))
+                : KeyRange.ofPrefix(RowKeys.encodeRowKey(table, List.of(Values.encodeInt(keyValue)), List.of()));
+        int rowLimit = random.nextInt(4) == 0 ? random.nextInt(1, 5) : 1_000;
+        boolean isReversed = !isScan && random.nextInt(3) == 0;
+        return ModelRow.createRequest(
+                table, metadata.schema().version(), keys, isReversed, rowLimit, random.nextInt(3) == 0);
+    }
+
+    private void sendWrite(Machine machine, WriteGenerator.GeneratedWrite write) {
+        ModelWrite model = write.model();
+        if (model.getRowNumbers().stream()
+                .anyMatch(row -> history.countUnknownWrites(row) >= MAX_UNKNOWN_WRITES_PER_ROW)) {
+            return;
+        }
+        history.addWrite(model);
+        send(
+                machine,
+                Shipments.TABLE.id(),
+                "write " + model.getId(),
+                database -> database.write(write.request()),
+                _ -> model.complete(ModelWrite.Outcome.APPLIED, simulator.getNowNanos()),
+                failure -> {
+                    if (failure.getKind() != RequestException.Kind.TIMEOUT) {
+                        model.complete(ModelWrite.Outcome.NOT_APPLIED, simulator.getNowNanos());
+                    }
+                    return write.isRefusable() && failure.getKind() == RequestException.Kind.INVALID;
+                });
+    }
+
+    private void sendRead(Machine machine, Table table, ReadRequest request) {
+        long startNanos = simulator.getNowNanos();
+        send(
+                machine,
+                table.id(),
+                (request.isSerial() ? "serial read of " : "read of ") + table.name(),
+                database -> database.read(request),
+                result -> {
+                    if (!cluster.wasDamagedSince(startNanos)) {
+                        history.addRead(ModelRead.of(
+                                table, request, result, startNanos, simulator.getNowNanos(), machine.toString()));
+                    }
+                },
+                failure -> failure.getKind() == RequestException.Kind.STALE_SCHEMA
+                        && cluster.getLatestMetadata().schema().findTable(table.id()) == null);
+    }
+
+    /** Records a failure, and returns whether it is the right answer to its request. */
+    private interface FailureHandler {
+        boolean handleFailure(RequestException failure);
+    }
+
+    private <T> void send(
+            Machine machine,
+            int tableId,
+            String name,
+            Function<Database, CompletableFuture<T>> request,
+            Consumer<T> resultHandler,
+            FailureHandler failureHandler) {
+        boolean isGuaranteed = guaranteedTableIds.contains(tableId);
+        PendingRequest pending = new PendingRequest(
+                machine.getProcess(), name + " sent to " + machine + " at " + simulator.getNowNanos() / 1e9 + " s");
+        pendingRequests.add(pending);
+        // The handlers run as their own event, because a future would swallow what they throw.
+        BiConsumer<T, Throwable> answerHandler = (result, error) -> simulator.schedule(0, () -> {
+            pendingRequests.remove(pending);
+            if (error == null) {
+                resultHandler.accept(result);
+            } else {
+                handleError(pending, error, failureHandler, isGuaranteed);
+            }
+        });
+        machine.callNode(node -> request.apply(node.getDatabase()).whenComplete(answerHandler));
+    }
+
+    private void handleError(PendingRequest request, Throwable error, FailureHandler handler, boolean isGuaranteed) {
+        Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+        if (!(cause instanceof RequestException failure)) {
+            throw new AssertionError(request.description() + " failed with another exception type", cause);
+        }
+        if (handler.handleFailure(failure)) {
+            return;
+        }
+        failureCount++;
+        RequestException.Kind kind = failure.getKind();
+        if (isGuaranteed || kind == RequestException.Kind.INVALID || kind == RequestException.Kind.STALE_SCHEMA) {
+            throw new AssertionError(request.description() + " failed with " + kind + ": " + failure.getMessage());
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.rangeview.simulation.cluster;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.Job;
+import io.rangeview.cluster.JobState;
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.node.NodeStatus;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Judges from metadata and node statuses whether a cluster has recovered. Methods return a problem, or null. */
+final class ClusterHealth {
+    private ClusterHealth() {}
+
+    /** Requires that the members are exactly the machines, and that each serves all its base and view replicas. */
+    static @Nullable String findReplicaProblem(SimulatedCluster cluster) {
+        ClusterMetadata metadata = cluster.getLatestMetadata();
+        List<Long> machineIds = cluster.getMachines().stream()
+                .map(machine -> machine.getDisk().getNodeId())
+                .sorted()
+                .toList();
+        List<Long> memberIds =
+                metadata.members().stream().map(Member::getId).sorted().toList();
+        if (!memberIds.equals(machineIds) || !metadata.members().stream().allMatch(Member::isActive)) {
+            return "the machines have ids " + machineIds + ", the members are " + metadata.members()
+                    + " and the ranges are " + metadata.ranges();
+        }
+        if (metadata.ranges().isEmpty()) {
+            return "no range is assigned";
+        }
+        for (RangePlacement placement : metadata.ranges()) {
+            if (placement.move() != null || placement.replicas().size() != RangePlacement.REPLICA_COUNT) {
+                return "range " + metadata.ranges().indexOf(placement) + " has " + placement;
+            }
+        }
+        for (Machine machine : cluster.getMachines()) {
+            if (!isServing(machine, metadata)) {
+                return machine + " does not serve all its replicas: " + machine.getStatus();
+            }
+        }
+        return null;
+    }
+
+    /** Requires in addition that every job that an operator or a new view started has ended, and none has failed. */
+    static @Nullable String findProblem(SimulatedCluster cluster) {
+        String problem = findReplicaProblem(cluster);
+        for (Job job : cluster.getLatestMetadata().jobs()) {
+            boolean isUnfinished = !job.state().isTerminal() && !job.isAutomatic();
+            if (problem == null && (isUnfinished || job.state() == JobState.FAILED)) {
+                problem = "a job is " + job.state() + ": " + job;
+            }
+        }
+        return problem;
+    }
+
+    private static boolean isServing(Machine machine, ClusterMetadata metadata) {
+        NodeStatus status = machine.getStatus();
+        if (!machine.isRunning() || status == null) {
+            return false;
+        }
+        List<Integer> heldRanges = IntStream.range(0, metadata.ranges().size())
+                .filter(range -> metadata.ranges().get(range).isHeldBy(status.nodeId()))
+                .boxed()
+                .toList();
+        return machine.getMetadata().schema().version() == metadata.schema().version()
+                && status.replicas().stream()
+                        .map(NodeStatus.Replica::range)
+                        .toList()
+                        .equals(heldRanges)
+                && status.replicas().stream().allMatch(replica -> replica.isServing() && replica.leaderId() != 0)
+                && (heldRanges.isEmpty()
+                        || status.views().size() == metadata.schema().getViews().size())
+                && status.views().stream()
+                        .allMatch(view -> view.readableRanges().size() == heldRanges.size());
+    }
+}

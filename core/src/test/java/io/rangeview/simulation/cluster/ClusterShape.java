@@ -1,0 +1,31 @@
+package io.rangeview.simulation.cluster;
+
+import io.rangeview.cluster.ClusterIdentity;
+import io.rangeview.node.NodeOptions;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.UUID;
+
+/** The size and settings of one run's cluster. Short timeouts and small limits make rare paths common. */
+record ClusterShape(
+        ClusterIdentity identity, NodeOptions options, Duration nodeDownTimeout, Duration backgroundRepairInterval) {
+    static ClusterShape draw(SplittableRandom random) {
+        ClusterIdentity identity = new ClusterIdentity(
+                new UUID(random.nextLong(), random.nextLong()),
+                "simulation",
+                2 << random.nextInt(3),
+                random.nextInt(1, 3),
+                random.nextInt(3, 7));
+        NodeOptions defaults = NodeOptions.DEFAULT;
+        NodeOptions options = new NodeOptions(
+                defaults.requestTimeout(),
+                random.nextInt(4) == 0 ? Duration.ofSeconds(3) : defaults.changeLogRetention(),
+                defaults.changeLogMaxBytes(),
+                random.nextInt(4) == 0 ? 256 << 10 : defaults.queueBytes());
+        return new ClusterShape(
+                identity,
+                options,
+                Duration.ofSeconds(random.nextInt(10, 30)),
+                random.nextInt(4) == 0 ? Duration.ofSeconds(20) : Duration.ofDays(1));
+    }
+}

@@ -1,0 +1,159 @@
+package io.rangeview.simulation.cluster;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.schema.Table;
+import io.rangeview.simulation.Simulator;
+import io.rangeview.simulation.model.History;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a cluster of production nodes: it forms, builds two views under writes, takes 40 s of traffic and faults,
+ * and must then converge. It checks:
+ *
+ * <ul>
+ *   <li>every answer against the model in {@link History}: P1, P2, P5, I1 to I4 and I8; after a repair, P3 and I10;
+ *   <li>every write to a view store with {@link ViewOrderChecker}: P4 and I6;
+ *   <li>that no node reports drift or discards its disk unless that fault was injected, which exposes a break of I5 or
+ *       I7 even if the cluster heals it;
+ *   <li>in the scenarios that promise it, that no request is refused: P6;
+ *   <li>that all jobs and moves end (I9), and that every stored replica then equals the model and its peers.
+ * </ul>
+ */
+final class ClusterSimulation {
+    private static final Duration FAULT_DURATION = Duration.ofSeconds(40);
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+    /** What a successful run did. Equal seeds give equal results. */
+    record Result(long traceHash, long eventCount, long writeCount, long readCount, long failedRequestCount) {}
+
+    private final Scenario scenario;
+    private final Simulator simulator;
+    private final SimulatedCluster cluster;
+    private final Clients clients;
+
+    ClusterSimulation(Scenario scenario, long seed) {
+        this.scenario = scenario;
+        this.simulator = new Simulator(seed);
+        this.cluster = new SimulatedCluster(simulator);
+        this.clients = new Clients(cluster);
+    }
+
+    /** Runs to the end, or throws an {@link AssertionError} whose message starts with the command that replays it. */
+    Result run() {
+        History history = cluster.getHistory();
+        try {
+            try {
+                startCluster();
+                runFaults();
+                checkConvergence();
+            } finally {
+                // A wrong answer explains more than the failure that follows it, so it replaces that failure.
+                history.check();
+            }
+        } catch (RuntimeException | AssertionError failure) {
+            throw new AssertionError(describeFailure(failure), failure);
+        }
+        return new Result(
+                simulator.getTraceHash(),
+                simulator.getEventCount(),
+                history.countAppliedWrites(),
+                history.getReadCount(),
+                clients.getFailureCount());
+    }
+
+    SimulatedCluster getCluster() {
+        return cluster;
+    }
+
+    private void startCluster() {
+        cluster.logEvent(cluster.getShape().toString());
+        cluster.getMachines().forEach(Machine::start);
+        waitUntilSolved("start", START_TIMEOUT, () -> ClusterHealth.findProblem(cluster));
+        Operator operator = new Operator(cluster);
+        operator.createTable();
+        waitForTables(1);
+        clients.start();
+        simulator.runFor(Duration.ofSeconds(2));
+        operator.createPermanentViews();
+        waitForTables(Operator.PERMANENT_TABLE_IDS.size());
+    }
+
+    private void runFaults() {
+        if (scenario.isFullyAvailable()) {
+            clients.requireAvailability(Operator.PERMANENT_TABLE_IDS);
+        }
+        FaultSchedule faults = new FaultSchedule(cluster, scenario);
+        faults.start();
+        simulator.runFor(FAULT_DURATION);
+        faults.stop();
+        // Longer than the delay of any fault that is still to come, such as the return of an old disk.
+        simulator.runFor(Duration.ofSeconds(12));
+        waitUntilSolved("faults", RECOVERY_TIMEOUT, () -> faults.hasActiveFault() ? "a fault is active" : null);
+        waitUntilSolved("recovery", RECOVERY_TIMEOUT, this::findRecoveryProblem);
+    }
+
+    private void checkConvergence() {
+        clients.stop();
+        simulator.runFor(Duration.ofSeconds(10));
+        checkAllRequestsAnswered();
+        waitUntilSolved("recovery", RECOVERY_TIMEOUT, this::findRecoveryProblem);
+        ClusterMetadata metadata = cluster.getLatestMetadata();
+        clients.requireAvailability(
+                metadata.schema().tables().stream().map(Table::id).toList());
+        clients.readEverything();
+        simulator.runFor(Duration.ofSeconds(2));
+        checkAllRequestsAnswered();
+        waitUntilSolved("cleanup", RECOVERY_TIMEOUT, () -> StoredRows.findLeftover(cluster));
+        StoredRows.addToHistory(cluster);
+        StoredRows.checkReplicasAreEqual(cluster);
+    }
+
+    private @Nullable String findRecoveryProblem() {
+        String problem = ClusterHealth.findProblem(cluster);
+        return problem == null && cluster.wasDamagedSince(simulator.getNowNanos()) ? "no repair is done" : problem;
+    }
+
+    private void checkAllRequestsAnswered() {
+        List<String> pendingRequests = clients.getPendingRequests();
+        if (!pendingRequests.isEmpty()) {
+            throw new AssertionError("requests outlived their timeout: " + pendingRequests);
+        }
+    }
+
+    private void waitForTables(int tableCount) {
+        waitUntilSolved(
+                "schema change",
+                START_TIMEOUT,
+                () -> cluster.getLatestMetadata().schema().tables().size() < tableCount
+                        ? "expected " + tableCount + " tables"
+                        : ClusterHealth.findProblem(cluster));
+    }
+
+    private void waitUntilSolved(String phase, Duration timeout, Supplier<@Nullable String> problemFinder) {
+        long deadlineNanos = simulator.getNowNanos() + timeout.toNanos();
+        for (String problem = problemFinder.get(); problem != null; problem = problemFinder.get()) {
+            if (simulator.getNowNanos() > deadlineNanos) {
+                throw new AssertionError(phase + " timeout of " + timeout.toSeconds() + " s: " + problem);
+            }
+            simulator.runFor(POLL_INTERVAL);
+        }
+    }
+
+    private String describeFailure(Throwable failure) {
+        String location = simulator.getCurrentAddress() == null ? "" : " on " + simulator.getCurrentAddress();
+        return String.format(
+                Locale.ROOT,
+                "replay with: scripts/simulate --scenario %s --seed %d%nat %.6f s%s: %s",
+                scenario.name().toLowerCase(Locale.ROOT),
+                simulator.getSeed(),
+                simulator.getNowNanos() / 1e9,
+                location,
+                failure);
+    }
+}

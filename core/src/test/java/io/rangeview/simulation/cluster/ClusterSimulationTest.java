@@ -1,0 +1,69 @@
+package io.rangeview.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.Values;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.WriteSet;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.slf4j.LoggerFactory;
+
+/** A quick fixed set of seeds. scripts/simulate runs more. */
+final class ClusterSimulationTest {
+    private final Logger rootLogger = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
+    private final Level originalLevel = rootLogger.getLevel();
+
+    @BeforeEach
+    void disableLogging() {
+        rootLogger.setLevel(Level.OFF);
+    }
+
+    @AfterEach
+    void restoreLogging() {
+        rootLogger.setLevel(originalLevel);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Scenario.class)
+    void keepsEveryPromise(Scenario scenario) {
+        ClusterSimulation.Result result = new ClusterSimulation(scenario, scenario.ordinal()).run();
+
+        assertThat(result.writeCount()).isPositive();
+        assertThat(result.readCount()).isPositive();
+    }
+
+    @Test
+    void oneSeedGivesOneTrace() {
+        ClusterSimulation.Result result = new ClusterSimulation(Scenario.MIXED, 1).run();
+
+        assertThat(new ClusterSimulation(Scenario.MIXED, 1).run()).isEqualTo(result);
+    }
+
+    @Test
+    void failsWithReplayCommandWhenViewRowsVanish() {
+        ClusterSimulation simulation = new ClusterSimulation(Scenario.FAULT_FREE, 0);
+        SimulatedCluster cluster = simulation.getCluster();
+        KeyRange viewKeys = KeyRange.ofPrefix(Values.encodeInt(2));
+        WriteSet writes = new WriteSet();
+        writes.deleteRange(Family.ROWS, viewKeys.start(), viewKeys.end());
+        cluster.getSimulator()
+                .schedule(
+                        Duration.ofSeconds(30).toNanos(),
+                        () -> cluster.getMachines()
+                                .forEach(machine ->
+                                        machine.getDisk().getViewStore().write(writes)));
+
+        assertThatThrownBy(simulation::run)
+                .hasMessageStartingWith("replay with: scripts/simulate --scenario fault_free --seed 0")
+                .hasMessageContaining("read of by_driver_2");
+    }
+}

@@ -1,0 +1,34 @@
+package io.rangeview.simulation.cluster;
+
+/** A failure or an operator's action that {@link FaultSchedule} can cause. */
+enum Fault {
+    /** SIGKILL or power loss of one node, which restarts later. */
+    CRASH,
+    CRASH_ALL,
+    PAUSE,
+    CLOCK_JUMP,
+    SLOW_DISK,
+    WRITE_STALL,
+    PARTITION,
+    ONE_WAY_PARTITION,
+    MESSAGE_LOSS,
+    /** One node receives nothing on one channel. */
+    CHANNEL_LOSS,
+    DUPLICATION,
+    DELAY,
+    CONNECTION_RESET,
+    /** A view is created on existing rows, or such a view is dropped. */
+    SCHEMA_CHANGE,
+    REBUILD,
+    REPAIR,
+    ADD_NODE,
+    REMOVE_NODE,
+    /** A node never returns, and a new machine joins. */
+    DEAD_NODE,
+    EMPTY_DISK,
+    OLD_DISK,
+    /** One replica silently applies a write as if it changed nothing. */
+    SKIPPED_WRITE,
+    /** Stored base or view rows of a stopped node are damaged, and a repair follows. */
+    STORED_DRIFT
+}

@@ -1,0 +1,171 @@
+package io.rangeview.simulation.cluster;
+
+import io.rangeview.cluster.JobKind;
+import io.rangeview.simulation.SimulatedDisk;
+import io.rangeview.simulation.SimulatedNetwork;
+import io.rangeview.simulation.SimulatedProcess;
+import io.rangeview.simulation.SimulatedStore;
+import io.rangeview.simulation.Simulator;
+import io.rangeview.transport.Channel;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Causes random overlapping faults. Each ends by itself, some only after the views' staleness bound. */
+final class FaultSchedule {
+    private static final long MILLISECOND = 1_000_000;
+    private static final long MAX_DURATION_NANOS = 16_000 * MILLISECOND;
+
+    private final SimulatedCluster cluster;
+    private final Simulator simulator;
+    private final SimulatedNetwork network;
+    private final SplittableRandom random;
+    private final Operator operator;
+    private final ReplicaFaults replicaFaults;
+    private final List<Fault> faults;
+    private final long meanGapNanos;
+    private int activeFaultCount;
+    private boolean isStopped;
+
+    FaultSchedule(SimulatedCluster cluster, Scenario scenario) {
+        this.cluster = cluster;
+        this.simulator = cluster.getSimulator();
+        this.network = cluster.getNetwork();
+        this.random = simulator.getRandom().split();
+        this.operator = new Operator(cluster);
+        this.replicaFaults = new ReplicaFaults(cluster);
+        this.faults = scenario.drawFaults(random);
+        this.meanGapNanos = simulator.drawDelayNanos(500 * MILLISECOND, 4_000 * MILLISECOND);
+    }
+
+    void start() {
+        simulator.schedule((long) (random.nextExponential() * meanGapNanos), () -> {
+            if (!isStopped && !faults.isEmpty()) {
+                cause(cluster.drawElement(faults), cluster.drawMachine());
+                start();
+            }
+        });
+    }
+
+    /** Causes no more faults. */
+    void stop() {
+        isStopped = true;
+    }
+
+    boolean hasActiveFault() {
+        return activeFaultCount > 0;
+    }
+
+    private void cause(Fault fault, Machine machine) {
+        SimulatedProcess process = machine.getProcess();
+        SimulatedDisk disk = machine.getDisk();
+        switch (fault) {
+            case CRASH -> crash(machine);
+            case CRASH_ALL -> {
+                if (random.nextInt(3) == 0) {
+                    cluster.getMachines().forEach(this::crash);
+                }
+            }
+            case PAUSE -> {
+                process.pause();
+                undoLater("pause of " + machine, process::resume);
+            }
+            case CLOCK_JUMP -> {
+                long offsetMicros = (random.nextBoolean() ? 1 : -1) * simulator.drawDelayNanos(1_000, 600_000_000);
+                process.getClock().setWallClockOffsetMicros(offsetMicros);
+                undoLater(
+                        "clock offset of " + offsetMicros + " us on " + machine,
+                        () -> process.getClock().setWallClockOffsetMicros(0));
+            }
+            case SLOW_DISK -> {
+                disk.setMaxLatencyNanos(simulator.drawDelayNanos(20 * MILLISECOND, 500 * MILLISECOND));
+                undoLater("slow disk on " + machine, () -> disk.setMaxLatencyNanos(2 * MILLISECOND));
+            }
+            case WRITE_STALL -> {
+                SimulatedStore store = random.nextBoolean() ? disk.getBaseStore() : disk.getViewStore();
+                store.setNearWriteStall(true);
+                undoLater("write stall on " + machine, () -> store.setNearWriteStall(false));
+            }
+            case PARTITION, ONE_WAY_PARTITION -> partition(machine, fault == Fault.ONE_WAY_PARTITION);
+            case MESSAGE_LOSS -> {
+                network.setLossProbability(random.nextDouble(0.3));
+                undoLater("message loss", () -> network.setLossProbability(0));
+            }
+            case CHANNEL_LOSS -> {
+                Channel lostChannel = cluster.drawElement(List.of(Channel.values()));
+                network.setFilter(
+                        (_, receiverId, channel, _) -> receiverId == disk.getNodeId() && channel == lostChannel);
+                undoLater("loss of " + lostChannel + " to " + machine, () -> network.setFilter((_, _, _, _) -> false));
+            }
+            case DUPLICATION -> {
+                network.setDuplicationProbability(random.nextDouble(0.3));
+                undoLater("duplication", () -> network.setDuplicationProbability(0));
+            }
+            case DELAY -> {
+                network.setMaxDelayNanos(simulator.drawDelayNanos(10 * MILLISECOND, 1_000 * MILLISECOND));
+                undoLater("message delay", () -> network.setMaxDelayNanos(MILLISECOND));
+            }
+            case CONNECTION_RESET -> resetConnection(machine, cluster.drawMachine());
+            case SCHEMA_CHANGE -> operator.createOrDropView();
+            case REBUILD -> operator.startJob(JobKind.REBUILD);
+            case REPAIR -> operator.startJob(JobKind.REPAIR);
+            case ADD_NODE -> replicaFaults.addNode();
+            case REMOVE_NODE -> replicaFaults.removeNode(machine);
+            case DEAD_NODE -> replicaFaults.destroyNode(machine);
+            case EMPTY_DISK -> replicaFaults.emptyDisk(machine);
+            case OLD_DISK -> replicaFaults.restoreOldDisk(machine);
+            case SKIPPED_WRITE -> replicaFaults.skipWrite(machine);
+            case STORED_DRIFT -> replicaFaults.damageRows(machine);
+        }
+    }
+
+    private void crash(Machine machine) {
+        if (machine.isAlive()) {
+            machine.crash();
+            undoLater("outage of " + machine, machine::start);
+        }
+    }
+
+    private void partition(Machine machine, boolean isOneWay) {
+        List<InetSocketAddress> side = new ArrayList<>();
+        List<InetSocketAddress> otherSide = new ArrayList<>();
+        for (Machine other : cluster.getMachines()) {
+            if (other.equals(machine) || random.nextInt(4) == 0) {
+                side.add(other.getAddress());
+            } else if (random.nextInt(6) > 0) {
+                otherSide.add(other.getAddress());
+            }
+        }
+        boolean isSwapped = random.nextBoolean();
+        List<InetSocketAddress> sources = isSwapped ? otherSide : side;
+        List<InetSocketAddress> destinations = isSwapped ? side : otherSide;
+        if (isOneWay) {
+            sources.forEach(source -> destinations.forEach(destination -> network.blockLink(source, destination)));
+        } else {
+            network.partition(sources, destinations);
+        }
+        undoLater("partition " + sources + (isOneWay ? " -> " : " <-> ") + destinations, network::healPartitions);
+    }
+
+    private void resetConnection(Machine machine, Machine peer) {
+        cluster.logEvent("reset a connection between " + machine + " and " + peer);
+        int shardIndex = random.nextInt(cluster.getShape().identity().shardCount());
+        machine.getProcess()
+                .getTransport(shardIndex)
+                .resetConnection(peer.getDisk().getNodeId());
+    }
+
+    private void undoLater(String description, Runnable undo) {
+        cluster.logEvent("begin " + description);
+        long durationNanos = random.nextBoolean()
+                ? random.nextLong(MAX_DURATION_NANOS)
+                : simulator.drawDelayNanos(10 * MILLISECOND, MAX_DURATION_NANOS);
+        activeFaultCount++;
+        simulator.schedule(durationNanos, () -> {
+            cluster.logEvent("end " + description);
+            activeFaultCount--;
+            undo.run();
+        });
+    }
+}

@@ -1,0 +1,185 @@
+package io.rangeview.simulation.cluster;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.NodeInfo;
+import io.rangeview.cluster.RemovedNode;
+import io.rangeview.cluster.metadata.MetadataOptions;
+import io.rangeview.node.Node;
+import io.rangeview.node.NodeEnvironment;
+import io.rangeview.node.NodeStatus;
+import io.rangeview.simulation.SimulatedDisk;
+import io.rangeview.simulation.SimulatedNetwork;
+import io.rangeview.simulation.SimulatedProcess;
+import io.rangeview.simulation.Simulator;
+import io.rangeview.storage.CorruptionException;
+import java.net.InetSocketAddress;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One address and its disk, on which a production {@link Node} runs. It does what the server does around a node: after
+ * finding an old disk or its own removal, it starts again on an empty disk or stops for good.
+ */
+final class Machine {
+    private static final long POLL_INTERVAL_NANOS = 250_000_000;
+
+    private final SimulatedCluster cluster;
+    private final Simulator simulator;
+    private final int index;
+    private SimulatedDisk disk;
+    private SimulatedProcess process;
+    private Node node;
+    private @Nullable NodeStatus status;
+    private boolean isNodeStarted;
+    private boolean isDiskOld;
+    private boolean isRetired;
+
+    Machine(SimulatedCluster cluster, int index, SimulatedDisk disk) {
+        this.cluster = cluster;
+        this.simulator = cluster.getSimulator();
+        this.index = index;
+        this.disk = disk;
+    }
+
+    /** Starts the node unless it is alive or retired. */
+    void start() {
+        if (isRetired || isAlive()) {
+            return;
+        }
+        cluster.logEvent("start " + this + " as node " + disk.getNodeId());
+        ClusterShape shape = cluster.getShape();
+        process = new SimulatedProcess(
+                cluster.getNetwork(), getAddress(), disk, shape.identity().shardCount());
+        process.setCorruptionHandler(this::handleCorruption);
+        disk.getViewStore().setWriteListener(new ViewOrderChecker(cluster, this)::checkWrites);
+        status = null;
+        isNodeStarted = false;
+        NodeEnvironment environment = new NodeEnvironment(
+                createMetadataOptions(shape),
+                process.getShards(),
+                process.getTransports(),
+                process.getRaftLog(),
+                disk.getBaseStore(),
+                disk.getViewStore(),
+                disk.getMetadataFile(),
+                shape.options());
+        Node.start(environment).thenAccept(startedNode -> {
+            node = startedNode;
+            isNodeStarted = true;
+            process.getShard(0).loop().scheduleRepeatedly(POLL_INTERVAL_NANOS, this::pollNode);
+        });
+    }
+
+    /** Passes the node to {@code call} on its event loop. The call is lost unless the node is up until then. */
+    void callNode(Consumer<Node> call) {
+        if (isNodeStarted) {
+            process.schedule(0, () -> call.accept(node));
+        }
+    }
+
+    /** Returns whether the node has started and is neither dead nor paused. */
+    boolean isRunning() {
+        return isNodeStarted && process.isRunning();
+    }
+
+    /** Ends the process by SIGKILL or power loss, at random. */
+    void crash() {
+        if (!isAlive()) {
+            return;
+        }
+        boolean isPowerLoss = simulator.drawBoolean(0.5);
+        cluster.logEvent((isPowerLoss ? "cut the power of " : "kill ") + this);
+        if (isPowerLoss) {
+            process.cutPower();
+        } else {
+            process.kill();
+        }
+    }
+
+    void retire() {
+        crash();
+        isRetired = true;
+    }
+
+    /** Crashes the node and swaps its disk. The caller starts it again. */
+    void replaceDisk(SimulatedDisk newDisk) {
+        crash();
+        isDiskOld = newDisk.getNodeId() == disk.getNodeId();
+        disk = newDisk;
+    }
+
+    boolean isAlive() {
+        return process != null && process.isAlive();
+    }
+
+    boolean isRetired() {
+        return isRetired;
+    }
+
+    InetSocketAddress getAddress() {
+        return SimulatedNetwork.getAddress(index);
+    }
+
+    SimulatedDisk getDisk() {
+        return disk;
+    }
+
+    /** Returns the current or last process. */
+    SimulatedProcess getProcess() {
+        return process;
+    }
+
+    /** Returns the metadata of the current or last node. */
+    ClusterMetadata getMetadata() {
+        return node == null
+                ? ClusterMetadata.createEmpty(cluster.getShape().identity())
+                : node.getDatabase().getMetadata();
+    }
+
+    /** Returns the latest polled status of this start of the node. */
+    @Nullable
+    NodeStatus getStatus() {
+        return status;
+    }
+
+    @Override
+    public String toString() {
+        return getAddress().getAddress().getHostAddress();
+    }
+
+    private MetadataOptions createMetadataOptions(ClusterShape shape) {
+        long nodeId = disk.getNodeId();
+        NodeInfo self = new NodeInfo(
+                nodeId, "rack" + index % 3, "machine" + index, toString(), SimulatedNetwork.PORT, 9042, 7180);
+        return MetadataOptions.createDefault(
+                        shape.identity(), self, nodeId == cluster.getFounderId(), cluster.getSeedAddresses())
+                .withNodeDownTimeout(shape.nodeDownTimeout())
+                .withBackgroundRepairInterval(shape.backgroundRepairInterval());
+    }
+
+    private void pollNode() {
+        RemovedNode removal = getMetadata().findRemovedNode(disk.getNodeId());
+        if (removal == null) {
+            node.getLocalStatus().thenAccept(newStatus -> status = newStatus);
+            cluster.checkStatus(this);
+        } else if (removal.wasAlive()) {
+            cluster.logEvent(this + " was removed and stops");
+            retire();
+        } else {
+            restartOnEmptyDisk("it was removed in its absence");
+        }
+    }
+
+    private void handleCorruption(CorruptionException exception) {
+        if (!isDiskOld) {
+            throw new AssertionError(this + " discards an intact disk", exception);
+        }
+        restartOnEmptyDisk(exception.getMessage());
+    }
+
+    private void restartOnEmptyDisk(String reason) {
+        cluster.logEvent(this + " sets its data aside: " + reason);
+        replaceDisk(new SimulatedDisk(simulator));
+        simulator.schedule(POLL_INTERVAL_NANOS, this::start);
+    }
+}

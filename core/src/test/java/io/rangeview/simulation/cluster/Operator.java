@@ -1,0 +1,110 @@
+package io.rangeview.simulation.cluster;
+
+import io.rangeview.cluster.Job;
+import io.rangeview.cluster.JobKind;
+import io.rangeview.cluster.JobSpecification;
+import io.rangeview.cluster.JobState;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.schema.Keyspace;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import io.rangeview.simulation.Simulator;
+import io.rangeview.simulation.model.Shipments;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+
+/** Changes the schema, starts jobs and removes nodes through random nodes. A request to a failed node is lost. */
+final class Operator {
+    /** The base table and the two views that are never dropped. */
+    static final List<Integer> PERMANENT_TABLE_IDS = List.of(1, 2, 3);
+
+    private static final int MAX_TABLE_COUNT = 5;
+    private static final long RETRY_INTERVAL_NANOS = 1_000_000_000;
+
+    private final SimulatedCluster cluster;
+    private final Simulator simulator;
+
+    Operator(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.simulator = cluster.getSimulator();
+    }
+
+    void createTable() {
+        List<Keyspace> keyspaces = List.of(new Keyspace(Shipments.KEYSPACE, Map.of(), true));
+        changeSchema(schema -> schema.withContent(keyspaces, List.of(Shipments.TABLE)));
+    }
+
+    void createPermanentViews() {
+        List<Table> tables = List.of(Shipments.TABLE, Shipments.createDriverView(2), Shipments.createDepotView(3));
+        changeSchema(schema -> schema.withTables(tables));
+    }
+
+    void createOrDropView() {
+        boolean isDropPreferred = simulator.drawBoolean(0.3);
+        boolean isVersionView = simulator.drawBoolean(0.5);
+        changeSchema(schema -> {
+            int tableCount = schema.tables().size();
+            if (tableCount >= MAX_TABLE_COUNT || (isDropPreferred && tableCount > PERMANENT_TABLE_IDS.size())) {
+                return schema.withTables(schema.tables().subList(0, tableCount - 1));
+            }
+            int id = schema.nextTableId();
+            return schema.withTable(isVersionView ? Shipments.createVersionView(id) : Shipments.createDriverView(id));
+        });
+    }
+
+    /** Starts a job on random base ranges. */
+    void startJob(JobKind kind) {
+        int rangeCount = cluster.getShape().identity().rangeCount();
+        int firstRange = simulator.drawBoolean(0.5) ? 0 : simulator.getRandom().nextInt(rangeCount);
+        int viewId = kind == JobKind.REPAIR
+                ? JobSpecification.ALL_VIEWS
+                : simulator.getRandom().nextInt(2, 4);
+        submit(new MetadataCommand.StartJob(new JobSpecification(kind, viewId, firstRange, rangeCount - 1, false)));
+    }
+
+    void removeNode(long nodeId) {
+        submit(new MetadataCommand.RemoveNode(nodeId));
+    }
+
+    /** Repairs everything with a job that starts after this call, and runs {@code callback} once that job is done. */
+    void repairEverything(Runnable callback) {
+        int rangeCount = cluster.getShape().identity().rangeCount();
+        var specification = new JobSpecification(JobKind.REPAIR, JobSpecification.ALL_VIEWS, 0, rangeCount - 1, false);
+        AtomicLong jobId = new AtomicLong();
+        cluster.drawMachine()
+                .callNode(node -> node.getMetadataService()
+                        .submit(new MetadataCommand.StartJob(specification))
+                        .thenAccept(result -> jobId.set(result.jobId())));
+        simulator.schedule(RETRY_INTERVAL_NANOS, () -> waitForRepair(jobId.get(), callback));
+    }
+
+    private void waitForRepair(long jobId, Runnable callback) {
+        Job job = cluster.getLatestMetadata().findJob(jobId);
+        if (job == null) {
+            repairEverything(callback);
+        } else if (job.state() == JobState.DONE) {
+            callback.run();
+        } else {
+            simulator.schedule(RETRY_INTERVAL_NANOS / 20, () -> waitForRepair(jobId, callback));
+        }
+    }
+
+    private void submit(MetadataCommand command) {
+        cluster.drawMachine()
+                .callNode(node -> node.getMetadataService()
+                        .submit(command)
+                        .thenAccept(result -> cluster.logEvent(command + ": " + result)));
+    }
+
+    private void changeSchema(UnaryOperator<Schema> change) {
+        cluster.drawMachine()
+                .callNode(node -> node.getDatabase().changeSchema(change).thenRun(this::logTables));
+    }
+
+    private void logTables() {
+        List<Table> tables = cluster.getLatestMetadata().schema().tables();
+        cluster.logEvent("the tables are " + tables.stream().map(Table::name).toList());
+    }
+}

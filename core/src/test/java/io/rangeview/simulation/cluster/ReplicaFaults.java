@@ -1,0 +1,138 @@
+package io.rangeview.simulation.cluster;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.repair.DriftInjector;
+import io.rangeview.repair.DriftKind;
+import io.rangeview.schema.Table;
+import io.rangeview.simulation.SimulatedDisk;
+import io.rangeview.simulation.Simulator;
+import java.util.List;
+
+/**
+ * The faults that add, remove or damage a copy of the data. The promises cover one lost copy at a time, so each loss
+ * waits until the cluster has recovered from the one before. Crashes and network faults may overlap with all of them.
+ */
+final class ReplicaFaults {
+    private static final long SECOND = 1_000_000_000;
+    private static final int MAX_MACHINE_COUNT = 7;
+
+    private final SimulatedCluster cluster;
+    private final Simulator simulator;
+    private final Operator operator;
+    private boolean isCopyLost;
+
+    ReplicaFaults(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.simulator = cluster.getSimulator();
+        this.operator = new Operator(cluster);
+    }
+
+    void addNode() {
+        if (cluster.getMachines().size() < MAX_MACHINE_COUNT) {
+            cluster.addMachine().start();
+        }
+    }
+
+    void removeNode(Machine machine) {
+        if (cluster.getMachines().size() > RangePlacement.REPLICA_COUNT && beginLoss("remove " + machine)) {
+            operator.removeNode(machine.getDisk().getNodeId());
+            // The command times out after 10 s, so its outcome is settled by then.
+            simulator.schedule(12 * SECOND, this::endLossOnceHealthy);
+        }
+    }
+
+    void destroyNode(Machine machine) {
+        if (beginLoss("destroy " + machine)) {
+            machine.retire();
+            cluster.addMachine().start();
+            if (simulator.drawBoolean(0.5)) {
+                simulator.schedule(
+                        2 * SECOND, () -> operator.removeNode(machine.getDisk().getNodeId()));
+            }
+            endLossOnceHealthy();
+        }
+    }
+
+    void emptyDisk(Machine machine) {
+        if (beginLoss("empty the disk of " + machine)) {
+            swapDisk(machine, new SimulatedDisk(simulator));
+        }
+    }
+
+    /** The copy is older than the last second, which is what peers may not have recorded yet. */
+    void restoreOldDisk(Machine machine) {
+        if (beginLoss("copy the disk of " + machine)) {
+            SimulatedDisk copy = machine.getDisk().copy();
+            simulator.schedule(simulator.getRandom().nextLong(3 * SECOND, 8 * SECOND), () -> {
+                if (machine.getDisk().getNodeId() == copy.getNodeId()) {
+                    cluster.logEvent("restore the old disk of " + machine);
+                    swapDisk(machine, copy);
+                } else {
+                    endLossOnceHealthy();
+                }
+            });
+        }
+    }
+
+    /** The skip happens at an unknown later time, so it is the run's last loss. */
+    void skipWrite(Machine machine) {
+        if (beginLoss("skip a write on " + machine)) {
+            cluster.markDriftInjected();
+            machine.callNode(node -> node.getFaultInjector().skipWrites(1));
+        }
+    }
+
+    /** Reads count again from the moment that the repair is done, which checks P3 and I10. */
+    void damageRows(Machine machine) {
+        ClusterMetadata metadata = machine.getMetadata();
+        if (metadata.schema().tables().isEmpty()) {
+            return;
+        }
+        Table table = cluster.drawElement(metadata.schema().tables());
+        DriftKind kind = cluster.drawElement(List.of(DriftKind.values()));
+        if (beginLoss("inject " + kind + " rows into " + table.name() + " on " + machine)) {
+            machine.crash();
+            cluster.markDriftInjected();
+            cluster.markDamaged();
+            SimulatedDisk disk = machine.getDisk();
+            int rowCount = simulator.getRandom().nextInt(1, 4);
+            DriftInjector.injectDrift(disk.getBaseStore(), disk.getViewStore(), metadata, table, kind, rowCount);
+            disk.getBaseStore().flush();
+            disk.getViewStore().flush();
+            machine.start();
+            operator.repairEverything(() -> {
+                cluster.logEvent("the repair is done");
+                cluster.markRepaired();
+                endLossOnceHealthy();
+            });
+        }
+    }
+
+    private void swapDisk(Machine machine, SimulatedDisk disk) {
+        machine.replaceDisk(disk);
+        simulator.schedule(simulator.drawDelayNanos(SECOND / 100, 3 * SECOND), () -> {
+            machine.start();
+            simulator.schedule(5 * SECOND, this::endLossOnceHealthy);
+        });
+    }
+
+    private boolean beginLoss(String description) {
+        if (isCopyLost || ClusterHealth.findReplicaProblem(cluster) != null) {
+            return false;
+        }
+        cluster.logEvent(description);
+        isCopyLost = true;
+        return true;
+    }
+
+    private void endLossOnceHealthy() {
+        simulator.schedule(SECOND, () -> {
+            if (ClusterHealth.findReplicaProblem(cluster) == null) {
+                isCopyLost = false;
+            } else {
+                endLossOnceHealthy();
+            }
+        });
+    }
+}

@@ -1,0 +1,50 @@
+package io.rangeview.simulation.cluster;
+
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/** The faults of a run. */
+@SuppressWarnings("ImmutableEnumChecker") // Only the constructor changes the set.
+enum Scenario {
+    /** No request may fail. */
+    FAULT_FREE(),
+    /** Views are built, rebuilt and repaired, and nodes come and go. No request may fail. */
+    OPERATIONS(Fault.SCHEMA_CHANGE, Fault.REBUILD, Fault.REPAIR, Fault.ADD_NODE, Fault.REMOVE_NODE),
+    /** One node dies for good and its share is restored. No request to another node may fail (P6). */
+    DEAD_NODE(Fault.DEAD_NODE),
+    CRASHES(Fault.CRASH, Fault.CRASH_ALL, Fault.SCHEMA_CHANGE, Fault.REBUILD, Fault.REPAIR),
+    NETWORK(
+            Fault.PARTITION,
+            Fault.ONE_WAY_PARTITION,
+            Fault.MESSAGE_LOSS,
+            Fault.CHANNEL_LOSS,
+            Fault.DUPLICATION,
+            Fault.DELAY,
+            Fault.CONNECTION_RESET,
+            Fault.SCHEMA_CHANGE,
+            Fault.REBUILD),
+    TIMING(Fault.PAUSE, Fault.CLOCK_JUMP, Fault.SLOW_DISK, Fault.WRITE_STALL, Fault.SCHEMA_CHANGE, Fault.REPAIR),
+    MEMBERSHIP(Fault.ADD_NODE, Fault.REMOVE_NODE, Fault.DEAD_NODE, Fault.CRASH, Fault.SCHEMA_CHANGE),
+    DISK_LOSS(Fault.EMPTY_DISK, Fault.OLD_DISK, Fault.CRASH),
+    DRIFT(Fault.SKIPPED_WRITE, Fault.STORED_DRIFT, Fault.CRASH),
+    /** A random subset of all faults, because some bugs need the absence of a fault. */
+    MIXED(Fault.values());
+
+    private final Set<Fault> faults = EnumSet.noneOf(Fault.class);
+
+    Scenario(Fault... faults) {
+        this.faults.addAll(List.of(faults));
+    }
+
+    List<Fault> drawFaults(SplittableRandom random) {
+        return faults.stream()
+                .filter(_ -> this != MIXED || random.nextInt(3) == 0)
+                .toList();
+    }
+
+    boolean isFullyAvailable() {
+        return this == FAULT_FREE || this == OPERATIONS || this == DEAD_NODE;
+    }
+}

@@ -1,0 +1,118 @@
+package io.rangeview.simulation.cluster;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.AppenderBase;
+import io.rangeview.simulation.Simulator;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.LoggerFactory;
+
+/** The program behind scripts/simulate: it replays one seed with its log, or runs many seeds on many threads. */
+final class SimulationMain {
+    private static final String USAGE = """
+            usage: scripts/simulate --scenario NAME --seed N [--log-level debug]
+                   scripts/simulate [--scenario NAME] [--first-seed N] [--count N] [--threads N]""";
+    private static final Set<String> OPTION_NAMES =
+            Set.of("--scenario", "--seed", "--log-level", "--first-seed", "--count", "--threads");
+
+    private final LongAdder runCount = new LongAdder();
+    private final LongAdder failedRunCount = new LongAdder();
+    private final LongAdder writeCount = new LongAdder();
+    private final LongAdder readCount = new LongAdder();
+    private final LongAdder failedRequestCount = new LongAdder();
+
+    private SimulationMain() {}
+
+    public static void main(String[] arguments) {
+        Map<String, String> options = new HashMap<>();
+        for (int index = 0; index < arguments.length; index += 2) {
+            if (index + 1 == arguments.length || !OPTION_NAMES.contains(arguments[index])) {
+                System.err.println(USAGE + "\nscenarios: "
+                        + List.of(Scenario.values()).toString().toLowerCase(Locale.ROOT));
+                System.exit(2);
+            }
+            options.put(arguments[index], arguments[index + 1]);
+        }
+        List<Scenario> scenarios = options.containsKey("--scenario")
+                ? List.of(Scenario.valueOf(options.get("--scenario").toUpperCase(Locale.ROOT)))
+                : List.of(Scenario.values());
+        Logger rootLogger = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
+        rootLogger.detachAndStopAllAppenders();
+        if (options.containsKey("--seed")) {
+            ClusterSimulation simulation =
+                    new ClusterSimulation(scenarios.getFirst(), Long.parseLong(options.get("--seed")));
+            printLog(
+                    rootLogger,
+                    options.getOrDefault("--log-level", "info"),
+                    simulation.getCluster().getSimulator());
+            System.out.println(simulation.run());
+        } else {
+            rootLogger.setLevel(Level.OFF);
+            System.exit(new SimulationMain().runSeeds(scenarios, options) ? 0 : 1);
+        }
+    }
+
+    /** Runs each seed in one of {@code scenarios}, in turn, and returns whether all passed. */
+    private boolean runSeeds(List<Scenario> scenarios, Map<String, String> options) {
+        AtomicLong nextSeed = new AtomicLong(Long.parseLong(options.getOrDefault("--first-seed", "0")));
+        long endSeed = nextSeed.get() + Long.parseLong(options.getOrDefault("--count", "100"));
+        int threadCount = Integer.parseInt(options.getOrDefault(
+                "--threads", String.valueOf(Runtime.getRuntime().availableProcessors())));
+        try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+            for (int thread = 0; thread < threadCount; thread++) {
+                executor.execute(() -> {
+                    for (long seed = nextSeed.getAndIncrement(); seed < endSeed; seed = nextSeed.getAndIncrement()) {
+                        runSeed(scenarios.get(Math.floorMod(seed, scenarios.size())), seed);
+                    }
+                });
+            }
+        }
+        System.out.printf(
+                "%d runs, %d failed; the others had %d acknowledged writes, %d checked reads, %d refusals and timeouts%n",
+                runCount.sum(), failedRunCount.sum(), writeCount.sum(), readCount.sum(), failedRequestCount.sum());
+        return failedRunCount.sum() == 0;
+    }
+
+    private void runSeed(Scenario scenario, long seed) {
+        runCount.increment();
+        try {
+            ClusterSimulation.Result result = new ClusterSimulation(scenario, seed).run();
+            writeCount.add(result.writeCount());
+            readCount.add(result.readCount());
+            failedRequestCount.add(result.failedRequestCount());
+        } catch (AssertionError | OutOfMemoryError | StackOverflowError failure) {
+            failedRunCount.increment();
+            System.out.println("FAILED " + scenario + " " + seed + ", " + failure.getMessage());
+        }
+    }
+
+    /** Prints the nodes' log with simulated times and addresses. */
+    private static void printLog(Logger rootLogger, String level, Simulator simulator) {
+        AppenderBase<ILoggingEvent> appender = new AppenderBase<>() {
+            @Override
+            protected void append(ILoggingEvent event) {
+                InetSocketAddress address = simulator.getCurrentAddress();
+                System.out.printf(
+                        Locale.ROOT,
+                        "%10.6f %-10s %s: %s%n",
+                        simulator.getNowNanos() / 1e9,
+                        address == null ? "-" : address.getAddress().getHostAddress(),
+                        event.getLoggerName().substring(event.getLoggerName().lastIndexOf('.') + 1),
+                        event.getFormattedMessage());
+            }
+        };
+        appender.start();
+        rootLogger.addAppender(appender);
+        rootLogger.setLevel(Level.toLevel(level));
+    }
+}

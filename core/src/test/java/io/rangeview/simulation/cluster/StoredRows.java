@@ -1,0 +1,137 @@
+package io.rangeview.simulation.cluster;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Table;
+import io.rangeview.simulation.SimulatedStore;
+import io.rangeview.simulation.model.ModelRead;
+import io.rangeview.simulation.model.ModelRow;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.Store;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.table.ReadRequest;
+import io.rangeview.table.ReadResult;
+import io.rangeview.table.RowReader;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Inspects the stores of a cluster that takes no writes, bypassing the nodes. */
+final class StoredRows {
+    private static final List<Family> ROW_FAMILIES = List.of(Family.ROWS, Family.LARGE_CELLS);
+
+    private StoredRows() {}
+
+    /** Adds every replica's rows to the history as a current read, so that the model judges them (P1, P3). */
+    static void addToHistory(SimulatedCluster cluster) {
+        ClusterMetadata metadata = cluster.getLatestMetadata();
+        for (Table table : metadata.schema().tables()) {
+            for (int range = 0; range < metadata.ranges().size(); range++) {
+                KeyRange keys = RowKeys.getKeyRange(table.id(), metadata.getLayout(), range);
+                ReadRequest request = ModelRow.createRequest(table, 0, keys, false, Integer.MAX_VALUE, true);
+                for (Machine machine : findHolders(cluster, metadata, range)) {
+                    cluster.getSimulator().runFor(Duration.ofNanos(1_000));
+                    long nowNanos = cluster.getSimulator().getNowNanos();
+                    ReadResult result = RowReader.readRows(getStore(machine, table.isView()), request, List.of());
+                    cluster.getHistory()
+                            .addRead(
+                                    ModelRead.of(table, request, result, nowNanos, nowNanos, "the disk of " + machine));
+                }
+            }
+        }
+    }
+
+    /** Fails unless the replicas of each range of each table hold the same bytes. */
+    static void checkReplicasAreEqual(SimulatedCluster cluster) {
+        ClusterMetadata metadata = cluster.getLatestMetadata();
+        for (Table table : metadata.schema().tables()) {
+            for (int range = 0; range < metadata.ranges().size(); range++) {
+                KeyRange keys = RowKeys.getKeyRange(table.id(), metadata.getLayout(), range);
+                List<Machine> holders = findHolders(cluster, metadata, range);
+                List<List<String>> contents = holders.stream()
+                        .map(machine -> listRecords(getStore(machine, table.isView()), keys))
+                        .toList();
+                if (contents.stream().distinct().count() > 1) {
+                    throw new AssertionError("range " + range + " of " + table.name() + " differs on " + holders + ": "
+                            + contents.stream()
+                                    .map(records -> findUnshared(records, contents))
+                                    .toList());
+                }
+            }
+        }
+    }
+
+    /** Describes a record of a dropped table or of a range that its node does not hold, or returns null. */
+    static @Nullable String findLeftover(SimulatedCluster cluster) {
+        ClusterMetadata metadata = cluster.getLatestMetadata();
+        for (Machine machine : cluster.getMachines()) {
+            for (boolean isView : new boolean[] {false, true}) {
+                for (Family family : ROW_FAMILIES) {
+                    byte[] key = findLeftoverKey(metadata, machine, getStore(machine, isView), family);
+                    if (key != null) {
+                        return machine + " keeps " + family + " of table " + RowKeys.getTableId(key) + " in range "
+                                + metadata.getLayout().getRange(RowKeys.getToken(key));
+                    }
+                }
+                if (getStore(machine, isView).getOpenHandleCount() > 0) {
+                    return machine + " keeps a snapshot or iterator of its " + (isView ? "view" : "base") + " store";
+                }
+            }
+        }
+        return null;
+    }
+
+    private static byte @Nullable [] findLeftoverKey(
+            ClusterMetadata metadata, Machine machine, Store store, Family family) {
+        try (StoreIterator iterator = store.openIterator(family, new byte[0], new byte[] {-1}, false, true)) {
+            while (iterator.next()) {
+                byte[] key = iterator.getKey();
+                int range = metadata.getLayout().getRange(RowKeys.getToken(key));
+                if (metadata.schema().findTable(RowKeys.getTableId(key)) == null
+                        || !metadata.ranges()
+                                .get(range)
+                                .isHeldBy(machine.getDisk().getNodeId())) {
+                    return key;
+                }
+            }
+        }
+        return null;
+    }
+
+    private static List<Machine> findHolders(SimulatedCluster cluster, ClusterMetadata metadata, int range) {
+        return cluster.getMachines().stream()
+                .filter(machine -> metadata.ranges()
+                        .get(range)
+                        .replicas()
+                        .contains(machine.getDisk().getNodeId()))
+                .toList();
+    }
+
+    private static List<String> findUnshared(List<String> records, List<List<String>> contents) {
+        return records.stream()
+                .filter(record -> !contents.stream().allMatch(content -> content.contains(record)))
+                .limit(3)
+                .toList();
+    }
+
+    private static List<String> listRecords(Store store, KeyRange keys) {
+        List<String> records = new ArrayList<>();
+        for (Family family : ROW_FAMILIES) {
+            try (StoreIterator iterator = store.openIterator(family, keys.start(), keys.end(), false, true)) {
+                while (iterator.next()) {
+                    records.add(family + " " + HexFormat.of().formatHex(iterator.getKey()) + " with value hash "
+                            + Arrays.hashCode(iterator.getValue()));
+                }
+            }
+        }
+        return records;
+    }
+
+    private static SimulatedStore getStore(Machine machine, boolean isView) {
+        return isView ? machine.getDisk().getViewStore() : machine.getDisk().getBaseStore();
+    }
+}

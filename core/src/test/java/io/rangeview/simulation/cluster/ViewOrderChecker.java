@@ -1,0 +1,66 @@
+package io.rangeview.simulation.cluster;
+
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Table;
+import io.rangeview.simulation.model.ModelRow;
+import io.rangeview.simulation.model.ModelWrite;
+import io.rangeview.simulation.model.Shipments;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.table.ReadRequest;
+import io.rangeview.table.RowReader;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Watches one process's view store for P4 and I6: the row under a key never goes back to an older version, even if it
+ * was deleted in between. A range deletion drops a whole replica, so what follows it is a new one.
+ */
+final class ViewOrderChecker {
+    private final SimulatedCluster cluster;
+    private final Machine machine;
+    private final NavigableMap<byte[], ModelWrite> lastWritesByKey = new TreeMap<>(Arrays::compareUnsigned);
+
+    ViewOrderChecker(SimulatedCluster cluster, Machine machine) {
+        this.cluster = cluster;
+        this.machine = machine;
+    }
+
+    void checkWrites(WriteSet writes) {
+        if (cluster.wasDamagedSince(cluster.getSimulator().getNowNanos())) {
+            lastWritesByKey.clear();
+            return;
+        }
+        for (WriteSet.Operation operation : writes.getOperations()) {
+            if (operation instanceof WriteSet.DeleteRange range && range.family() == Family.ROWS) {
+                lastWritesByKey.subMap(range.start(), range.end()).clear();
+            } else if (operation instanceof WriteSet.Put put && put.family() == Family.ROWS) {
+                checkRow(put.key());
+            }
+        }
+    }
+
+    private void checkRow(byte[] key) {
+        Table view = machine.getMetadata().schema().findTable(RowKeys.getTableId(key));
+        if (view == null) {
+            return;
+        }
+        KeyRange keys = new KeyRange(key, KeyRange.getSuccessor(key));
+        ReadRequest request = ModelRow.createRequest(view, 0, keys, false, 1, false);
+        for (ModelRow row :
+                ModelRow.decodeRows(view, RowReader.readRows(machine.getDisk().getViewStore(), request, List.of()))) {
+            ModelWrite write = cluster.getHistory().findWrite(row.values().getOrDefault(Shipments.VERSION, -1));
+            if (write == null) {
+                throw new AssertionError(machine + " stored " + row + " in " + view.name() + ", which nobody wrote");
+            }
+            ModelWrite replaced = lastWritesByKey.put(key, write);
+            if (replaced != null && write.precedes(replaced)) {
+                throw new AssertionError(machine + " replaced " + replaced + " with the older " + write + " in "
+                        + view.name() + ": " + row);
+            }
+        }
+    }
+}
