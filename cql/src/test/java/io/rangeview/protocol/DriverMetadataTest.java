@@ -101,6 +101,14 @@ class DriverMetadataTest {
     }
 
     @Test
+    void readsASchemaChangeThatTheControlNodeHasNotSeenYet() {
+        cluster.database.unseenSchema = cluster.database.getMetadata().schema().withTables(List.of());
+        try (CqlSession session = cluster.createSessionBuilder().build()) {
+            assertThat(getShopKeyspace(session).getTables()).isEmpty();
+        }
+    }
+
+    @Test
     void connectsAndAgreesOnTheSchemaWhileANodeAndTheMetadataGroupAreDown() {
         cluster.getServer(NODE_COUNT).close();
         cluster.database.isMetadataGroupDown = true;

@@ -31,6 +31,8 @@ final class FakeDatabase {
     volatile Function<ReadRequest, CompletableFuture<ReadResult>> readHandler =
             _ -> CompletableFuture.completedFuture(new ReadResult(0, new byte[0], null, List.of()));
     volatile boolean isMetadataGroupDown;
+    /** A schema that is committed, but that the nodes see only after they refresh. */
+    volatile Schema unseenSchema;
 
     private final List<Consumer<ClusterMetadata>> listeners = new CopyOnWriteArrayList<>();
     private volatile ClusterMetadata metadata;
@@ -86,6 +88,10 @@ final class FakeDatabase {
 
         @Override
         public CompletableFuture<ClusterMetadata> refreshMetadata() {
+            Schema schema = unseenSchema;
+            if (schema != null) {
+                applySchemaChange(_ -> schema);
+            }
             return isMetadataGroupDown ? new CompletableFuture<>() : CompletableFuture.completedFuture(metadata);
         }
 

@@ -23,6 +23,7 @@ import io.rangeview.cluster.Grant;
 import io.rangeview.cluster.PasswordHash;
 import io.rangeview.cluster.Permission;
 import io.rangeview.cluster.Role;
+import io.rangeview.codec.ByteWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -31,6 +32,7 @@ import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -110,9 +112,10 @@ class LoginTest {
             for (Message request : requests) {
                 assertError(client.exchangeMessage(request), ErrorCode.PROTOCOL_ERROR, "expected AUTH_RESPONSE");
             }
-            cluster.database.isMetadataGroupDown = true; // Lengthens the check.
-            client.sendRequest(1, createLogin("|dispatcher|wrong"));
-            client.sendRequest(2, new Query(INSERT));
+            client.sendBytes(new ByteWriter()
+                    .writeRaw(RawClient.encodeRequest(1, createLogin("|dispatcher|wrong")))
+                    .writeRaw(RawClient.encodeRequest(2, new Query(INSERT)))
+                    .toByteArray());
             assertError(client.readFrame().message, ErrorCode.PROTOCOL_ERROR, "during the login");
         }
         assertThat(cluster.database.writes).isEmpty();
@@ -130,6 +133,18 @@ class LoginTest {
         try (RawClient client = connectUntilLogin()) {
             assertError(client.exchangeMessage(createLogin("|dispatcher|secret")), ErrorCode.AUTH_ERROR, "incorrect");
         }
+    }
+
+    @Test
+    void refusesLoginsBeyondTheQueueLimit() {
+        startCluster(null);
+        List<CompletableFuture<Authenticator.Outcome>> checks = new ArrayList<>();
+        try (Authenticator authenticator = new Authenticator(cluster.database.createNodeView(1), null)) {
+            for (int index = 0; index < 10 * Authenticator.MAX_QUEUED_LOGINS; index++) {
+                checks.add(authenticator.checkCredentials(new Credentials("dispatcher", "wrong")));
+            }
+        }
+        assertThat(checks).anyMatch(check -> check.getNow(null) == Authenticator.Outcome.OVERLOADED);
     }
 
     private void startCluster(SslContext sslContext) {
