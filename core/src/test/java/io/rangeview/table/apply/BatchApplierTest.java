@@ -1,0 +1,125 @@
+package io.rangeview.table.apply;
+
+import static io.rangeview.table.apply.TestRange.DEPOT;
+import static io.rangeview.table.apply.TestRange.NOTE;
+import static io.rangeview.table.apply.TestRange.NOW_MICROS;
+import static io.rangeview.table.apply.TestRange.deleteRow;
+import static io.rangeview.table.apply.TestRange.deleteStops;
+import static io.rangeview.table.apply.TestRange.dumpFamily;
+import static io.rangeview.table.apply.TestRange.update;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangeview.storage.Family;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.table.RequestException;
+import io.rangeview.table.RowOperation;
+import io.rangeview.table.WriteTimestamp;
+import io.rangeview.table.changelog.WriteOutcome;
+import io.rangeview.table.row.DriftException;
+import io.rangeview.table.row.LargeCells;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class BatchApplierTest {
+    private final TestRange range = new TestRange();
+
+    @Test
+    void appliesRetryOnlyOnceAcrossRestart() {
+        byte[] firstWrite = range.encodeWrite(WriteTimestamp.NONE, update(1, DEPOT, "first"));
+        range.apply(firstWrite);
+        range.write(WriteTimestamp.NONE, update(1, DEPOT, "second"));
+        range.state = RangeState.load(range.baseStore, TestRange.KEYSPACE);
+        assertThat(range.apply(firstWrite))
+                .singleElement()
+                .extracting(WriteOutcome::failure)
+                .isNull();
+        assertThat(range.readValue(1, DEPOT)).isEqualTo("second");
+    }
+
+    @Test
+    void producesEqualRowsAndChainWhateverTheBatchSize() {
+        Random random = new Random(1);
+        TestRange batchedRange = new TestRange();
+        int largeCellCount = 0;
+        for (int round = 0; round < 30; round++) {
+            List<byte[]> commands = Stream.generate(() -> range.encodeRandomWrite(random))
+                    .limit(50)
+                    .toList();
+            commands.forEach(range::apply);
+            batchedRange.apply(commands.toArray(byte[][]::new));
+            assertThat(batchedRange.state.getChain()).isEqualTo(range.state.getChain());
+            for (Family family : List.of(Family.ROWS, Family.LARGE_CELLS)) {
+                assertThat(dumpFamily(batchedRange.baseStore, family)).isEqualTo(dumpFamily(range.baseStore, family));
+                assertThat(dumpFamily(batchedRange.viewStore, family)).isEqualTo(dumpFamily(range.viewStore, family));
+            }
+            largeCellCount += dumpFamily(range.viewStore, Family.LARGE_CELLS).size();
+        }
+        assertThat(largeCellCount).isPositive();
+    }
+
+    @Test
+    void loadsTheSameStateFromCheckpointAndChangeLog() {
+        Random random = new Random(2);
+        for (int count = 0; count < 2500; count++) {
+            range.apply(range.encodeRandomWrite(random));
+        }
+        RangeState loaded = RangeState.load(range.baseStore, TestRange.KEYSPACE);
+        assertThat(loaded.getCheckpointIndex()).isBetween(2L, range.getAppliedIndex() - 1);
+        assertThat(loaded.encodeCheckpoint()).isEqualTo(range.state.encodeCheckpoint());
+    }
+
+    @Test
+    void deletesLargePartitionInBoundedStepsAndAnswersAfterTheLast() {
+        int rowCount = 2 * PartitionEditor.MAX_DELETED_ROWS_PER_ENTRY + 1;
+        range.write(
+                WriteTimestamp.NONE,
+                IntStream.range(0, rowCount)
+                        .mapToObj(stop -> update(stop, DEPOT, "north"))
+                        .toArray(RowOperation[]::new));
+        assertThat(range.apply(range.encodeWrite(WriteTimestamp.NONE, deleteStops(0, rowCount))))
+                .isEmpty();
+        range.state = RangeState.load(range.baseStore, TestRange.KEYSPACE);
+        assertThat(range.apply(Command.encodeContinueDelete(NOW_MICROS))).isEmpty();
+        assertThat(dumpFamily(range.viewStore, Family.ROWS)).hasSize(1);
+        assertThat(range.apply(Command.encodeContinueDelete(NOW_MICROS))).hasSize(1);
+        assertThat(dumpFamily(range.viewStore, Family.ROWS)).isEmpty();
+        assertThat(range.state.hasPendingDeletes()).isFalse();
+    }
+
+    @Test
+    void purgesTombstonesOnlyAfterTheyExpire() {
+        range.write(WriteTimestamp.NONE, deleteRow(1), deleteStops(2, 3));
+        List<byte[]> keys = dumpFamily(range.baseStore, Family.ROWS).keySet().stream()
+                .map(HexFormat.of()::parseHex)
+                .toList();
+        range.apply(Command.encodePurgeTombstones(NOW_MICROS + TimeUnit.DAYS.toMicros(9), keys));
+        assertThat(dumpFamily(range.baseStore, Family.ROWS)).hasSize(2);
+        range.apply(Command.encodePurgeTombstones(NOW_MICROS + TimeUnit.DAYS.toMicros(10), keys));
+        assertThat(dumpFamily(range.baseStore, Family.ROWS)).isEmpty();
+        assertThat(range.state.getTableDigest(TestRange.TABLE_ID)).isZero();
+    }
+
+    @Test
+    void refusesValueThatIsTooLongForViewKey() {
+        RequestException failure =
+                range.write(WriteTimestamp.NONE, update(1, NOTE, "a"), update(1, DEPOT, "x".repeat(65_536)));
+        assertThat(failure).hasMessageContaining("fleet.stops_by_depot");
+        assertThat(dumpFamily(range.baseStore, Family.ROWS)).isEmpty();
+    }
+
+    @Test
+    void reportsDriftWhenMovedRowLacksItsLargeCell() {
+        range.write(WriteTimestamp.NONE, update(1, DEPOT, "north"), update(1, NOTE, "x".repeat(2000)));
+        WriteSet damage = new WriteSet();
+        damage.delete(Family.LARGE_CELLS, LargeCells.encodeKey(TestRange.getRowKey(1), NOTE));
+        range.baseStore.write(damage);
+        assertThatThrownBy(() -> range.write(WriteTimestamp.NONE, update(1, DEPOT, "south")))
+                .isInstanceOf(DriftException.class);
+    }
+}

@@ -1,0 +1,41 @@
+package io.rangeview.view.gate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.view.feed.ProbeStamp;
+import java.util.BitSet;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ViewGateTest {
+    private static final int VIEW_ID = 5;
+    private static final GateStatus BUILDING = new GateStatus(GateStatus.Condition.BUILDING, 3, null, false);
+
+    private final ViewGate gate = new ViewGate(2);
+
+    @Test
+    void opensRangeOnlyWhenEveryShardIsReadyAndReportsTheOldestProof() {
+        gate.publishState(VIEW_ID, 0, createState(200, Map.of()));
+        assertThat(gate.getStatus(VIEW_ID, 0).isReady()).isFalse();
+        gate.publishState(VIEW_ID, 1, createState(100, Map.of()));
+        assertThat(gate.getStatus(VIEW_ID, 0).oldestProof()).isEqualTo(new ProbeStamp(100, 100));
+    }
+
+    @Test
+    void closesRangeBeforeTheWriteAndOpensAnotherOnlyAfterIt() {
+        gate.publishState(VIEW_ID, 0, createState(100, Map.of()));
+        gate.publishState(VIEW_ID, 1, createState(100, Map.of(0, BUILDING)));
+        GateState nextState = createState(100, Map.of(1, BUILDING));
+        gate.prepareState(VIEW_ID, 1, nextState);
+        assertThat(gate.getCloseCount()).isEqualTo(1);
+        assertThat(gate.getStatus(VIEW_ID, 0).isReady()).isFalse();
+        assertThat(gate.getStatus(VIEW_ID, 1).isReady()).isFalse();
+        gate.publishState(VIEW_ID, 1, nextState);
+        assertThat(gate.getStatus(VIEW_ID, 0).isReady()).isTrue();
+    }
+
+    private static GateState createState(long proofTime, Map<Integer, GateStatus> exceptions) {
+        GateStatus ready = new GateStatus(GateStatus.Condition.READY, 0, new ProbeStamp(proofTime, proofTime), true);
+        return new GateState(BitSet.valueOf(new long[] {0b11}), ready, exceptions);
+    }
+}

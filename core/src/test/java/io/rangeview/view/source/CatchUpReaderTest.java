@@ -1,0 +1,58 @@
+package io.rangeview.view.source;
+
+import static io.rangeview.table.apply.TestRange.dumpFamily;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.simulation.SimulatedStore;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.table.apply.TestRange;
+import io.rangeview.table.changelog.ChangeLog;
+import io.rangeview.table.row.ViewFunction;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class CatchUpReaderTest {
+    private final TestRange range = new TestRange();
+    private final Random random = new Random(3);
+
+    @Test
+    void bringsViewFromAnyEarlierIndexToTheResultOfLiveFrames() {
+        for (int round = 0; round < 100; round++) {
+            range.viewStore.flush();
+            SimulatedStore laggingStore = range.viewStore.copy();
+            long cursor = range.getAppliedIndex();
+            applyRandomWrites(1 + random.nextInt(40));
+            CatchUpReader.Chunk chunk = readChunk(cursor).orElseThrow();
+            WriteSet writes = new WriteSet();
+            chunk.mutations().forEach(mutation -> mutation.addTo(writes));
+            laggingStore.write(writes);
+            assertThat(chunk.position().cursor()).isEqualTo(range.getAppliedIndex());
+            assertThat(dumpFamily(laggingStore, Family.ROWS)).isEqualTo(dumpFamily(range.viewStore, Family.ROWS));
+            assertThat(dumpFamily(laggingStore, Family.LARGE_CELLS))
+                    .isEqualTo(dumpFamily(range.viewStore, Family.LARGE_CELLS));
+        }
+    }
+
+    @Test
+    void returnsNothingWhenChangeLogIsTrimmedPastTheCursor() {
+        applyRandomWrites(10);
+        range.baseStore.write(new ChangeLog(range.baseStore, TestRange.KEYSPACE).planTrim(6, Long.MAX_VALUE, 0));
+        assertThat(readChunk(4)).isEmpty();
+        assertThat(readChunk(5)).isPresent();
+    }
+
+    private void applyRandomWrites(int writeCount) {
+        for (int count = 0; count < writeCount; count++) {
+            range.apply(range.encodeRandomWrite(random));
+        }
+    }
+
+    private Optional<CatchUpReader.Chunk> readChunk(long cursor) {
+        BitSet allRanges = BitSet.valueOf(new long[] {1});
+        return new CatchUpReader(TestRange.KEYSPACE, new ViewFunction(TestRange.VIEW), allRanges, cursor)
+                .readChunk(range.baseStore);
+    }
+}
