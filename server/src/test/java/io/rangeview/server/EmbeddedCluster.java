@@ -1,0 +1,162 @@
+package io.rangeview.server;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
+import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
+import io.rangeview.admin.AdminClient;
+import io.rangeview.admin.AdminException;
+import io.rangeview.admin.ClientCredentials;
+import io.rangeview.server.config.NodeConfiguration;
+import io.rangeview.server.directory.ClusterDirectory;
+import io.rangeview.server.directory.ClusterSettings;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** Nodes 1 to N on a random loopback prefix, each on its own thread of this JVM. */
+final class EmbeddedCluster implements AutoCloseable {
+    private static final int RANGE_COUNT = 4;
+    private static final int SHARD_COUNT = 2;
+
+    private record RunningNode(NodeSupervisor supervisor, CompletableFuture<Integer> exitCode) {}
+
+    private final Path root;
+    private final Map<String, Object> extraSettings;
+    private final ClusterDirectory clusterDirectory;
+    private final String addressPrefix;
+    private final Map<Integer, RunningNode> nodesByNumber = new TreeMap<>();
+
+    private EmbeddedCluster(Path root, Map<String, Object> extraSettings) {
+        Random random = new Random();
+        this.root = root;
+        this.extraSettings = extraSettings;
+        this.clusterDirectory = new ClusterDirectory(root.resolve("cluster"));
+        this.addressPrefix = "127." + random.nextInt(64, 255) + "." + random.nextInt(256) + ".";
+    }
+
+    static EmbeddedCluster startCluster(Path root, int nodeCount, Map<String, Object> extraSettings)
+            throws InterruptedException {
+        EmbeddedCluster cluster = new EmbeddedCluster(root, extraSettings);
+        ClusterSettings settings = new ClusterSettings("test", RANGE_COUNT, SHARD_COUNT, nodeCount);
+        cluster.clusterDirectory.initializeCluster(settings, cluster.getDataDirectory(1));
+        for (int number = 1; number <= nodeCount; number++) {
+            cluster.startNode(number);
+        }
+        try {
+            cluster.waitUntilHealthy();
+        } catch (InterruptedException | RuntimeException exception) {
+            cluster.close();
+            throw exception;
+        }
+        return cluster;
+    }
+
+    NodeConfiguration createConfiguration(int number, Path dataDirectory) {
+        Map<String, Object> settings = new HashMap<>(extraSettings);
+        settings.put("address", getAddress(number));
+        settings.put("rack", "rack" + number % 3);
+        settings.put("data_directory", dataDirectory.toString());
+        settings.put("seeds", List.of(getAddress(1), getAddress(2)));
+        settings.put("memory", "384m");
+        return NodeConfiguration.parseSettings(settings, root);
+    }
+
+    void startNode(int number) {
+        NodeSupervisor supervisor = new NodeSupervisor(createConfiguration(number, getDataDirectory(number)));
+        CompletableFuture<Integer> exitCode = CompletableFuture.supplyAsync(
+                supervisor::runNode,
+                task -> Thread.ofPlatform().name("node" + number).daemon().start(task));
+        nodesByNumber.put(number, new RunningNode(supervisor, exitCode));
+    }
+
+    int stopNode(int number) {
+        nodesByNumber.get(number).supervisor().requestStop();
+        return awaitExit(number);
+    }
+
+    int awaitExit(int number) {
+        int exitCode = nodesByNumber.get(number).exitCode().join();
+        nodesByNumber.remove(number);
+        return exitCode;
+    }
+
+    void waitUntilHealthy() throws InterruptedException {
+        for (int number : nodesByNumber.keySet()) {
+            AdminClient client = getClient(number);
+            waitUntil(
+                    () -> client.describeNode().serving() && client.getStatus().healthy());
+        }
+    }
+
+    /** Polls {@code condition} until the test's timeout. A node that does not answer yet counts as false. */
+    void waitUntil(BooleanSupplier condition) throws InterruptedException {
+        while (!testCondition(condition)) {
+            nodesByNumber.forEach((number, node) -> {
+                if (node.exitCode().isDone()) {
+                    throw new IllegalStateException(
+                            "node " + number + " exited with " + node.exitCode().join());
+                }
+            });
+            Thread.sleep(50);
+        }
+    }
+
+    String getAddress(int number) {
+        return addressPrefix + number;
+    }
+
+    Path getDataDirectory(int number) {
+        return root.resolve("data" + number);
+    }
+
+    ClientCredentials getCredentials() {
+        return clusterDirectory.readClientCredentials();
+    }
+
+    AdminClient getClient(int number) {
+        ClientCredentials credentials = extraSettings.containsKey("require_credentials") ? getCredentials() : null;
+        return new AdminClient(getAddress(number), NodeConfiguration.DEFAULT_ADMIN_PORT, credentials);
+    }
+
+    /** Connects over TLS as the superuser. */
+    CqlSession openSession(String password) {
+        Duration timeout = Duration.ofSeconds(30);
+        DriverConfigLoader options = DriverConfigLoader.programmaticBuilder()
+                .withString(DefaultDriverOption.LOAD_BALANCING_POLICY_CLASS, "DcInferringLoadBalancingPolicy")
+                .withDuration(DefaultDriverOption.CONNECTION_INIT_QUERY_TIMEOUT, timeout)
+                .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, timeout)
+                .withInt(DefaultDriverOption.NETTY_IO_SHUTDOWN_QUIET_PERIOD, 0)
+                .withInt(DefaultDriverOption.NETTY_ADMIN_SHUTDOWN_QUIET_PERIOD, 0)
+                .build();
+        return CqlSession.builder()
+                .withConfigLoader(options)
+                .addContactPoint(new InetSocketAddress(getAddress(1), NodeConfiguration.DEFAULT_CQL_PORT))
+                .withSslContext(getCredentials().sslContext())
+                .withAuthCredentials(getCredentials().userName(), password)
+                .build();
+    }
+
+    @Override
+    public void close() {
+        nodesByNumber.values().forEach(node -> node.supervisor().requestStop());
+        nodesByNumber.values().forEach(node -> node.exitCode().join());
+    }
+
+    private static boolean testCondition(BooleanSupplier condition) {
+        try {
+            return condition.getAsBoolean();
+        } catch (AdminException exception) {
+            if (!exception.isTransient()) {
+                throw exception;
+            }
+            return false;
+        }
+    }
+}
