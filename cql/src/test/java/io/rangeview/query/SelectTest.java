@@ -58,7 +58,7 @@ class SelectTest {
 
     @Test
     void countsAllRowsWhateverTheLimitAndPageSize() {
-        assertThat(fixture.selectAllPages("SELECT count(*), COUNT(1), count(author) FROM loans LIMIT 1", 1))
+        assertThat(fixture.selectAllPages("SELECT count(*), COUNT(2), count(author) FROM loans LIMIT 1", 1))
                 .containsExactly(createRow(4L, 4L, 3L));
         assertThat(fixture.selectValues("SELECT count(*) FROM loans WHERE branch IN ()"))
                 .containsExactly(0L);

@@ -23,9 +23,9 @@ class SyntaxTest {
     @Test
     void acceptsCommentsAnyCaseAndUnreservedWordsAsNames() {
         fixture.executeQuery(
-                "/* é */ insert INTO Library.T (KEY, json, type, \"a\"\"é\") // x\n VALUES (1,2,3,4); -- y");
+                "/* é */ insert INTO Library.T (KEY, json, type, \"a\"\"é\") // x\n VALUES (1,2,3,4) USING TTL 0; -- y");
 
-        assertThat(fixture.selectRows("SELECT json, type AS user, \"a\"\"é\" FROM t WHERE key=1 AND (json) IN ((2))"))
+        assertThat(fixture.selectRows("SELECT json, type AS user, \"a\"\"é\" FROM t WHERE (key=1) AND (json) IN ((2))"))
                 .containsExactly(createRow(2, 3, 4));
         assertThat(fixture.selectValues("SELECT json AS distinct FROM t")).containsExactly(2);
     }
@@ -119,6 +119,7 @@ class SyntaxTest {
         fixture.assertInvalid(select + "IN (" + "1,".repeat(40_000) + "1)", "token count");
         fixture.assertInvalid(select + "IN (" + "1,".repeat(10_000) + "1)", "size of an IN list");
         fixture.assertInvalid(select + "= " + "(".repeat(60_000), "nesting depth");
+        fixture.assertInvalid("SELECT * FROM t WHERE " + "(".repeat(60_000), "nesting depth");
         fixture.assertInvalid(select + "= " + "f([{".repeat(10_000), "nesting depth");
         fixture.assertInvalid(select + "= " + "9".repeat(1_000_000), "length of a literal");
         fixture.assertInvalid("CREATE TABLE u (a " + "list<".repeat(30_000), "nesting depth");

@@ -1,7 +1,7 @@
 /*
  * The CQL that Rangeview executes, and enough of the rest to refuse it by name.
  *
- * Every parser decision needs at most five tokens of lookahead. That keeps parsing linear and ANTLR's shared prediction
+ * Every parser decision needs at most six tokens of lookahead. That keeps parsing linear and ANTLR's shared prediction
  * cache bounded, whatever clients send. The lexer sees each non-ASCII character as U+007F; see StatementCharStream.
  */
 grammar Cql;
@@ -65,8 +65,9 @@ condition : IF (NOT? EXISTS | relation (AND relation)*) ;
 
 where : WHERE relation (AND relation)* ;
 relation
-    : columnReference (operator expression | IS NOT NULL | CONTAINS KEY? expression | LIKE expression)
+    : columnReference (operator expression | IS NOT NULL | (CONTAINS KEY? | LIKE) (constant | marker))
     | TOKEN? '(' identifiers ')' operator expression
+    | '(' relation ')'
     ;
 operator : '=' | '!=' | '<' | '<=' | '>' | '>=' | IN ;
 
@@ -77,11 +78,12 @@ operand
     | marker                                                    # markerOperand
     | '(' identifier ')' (constant | marker)                    # typeHintOperand
     | '(' expressions? ')'                                      # tupleOperand
-    | ('[' expressions? ']' | '{' (expression ((',' | ':') expression)*)? '}')  # collectionOperand
+    | ('[' expressions? ']' | '{' (element (',' element)*)? '}')  # collectionOperand
     | (keyspace=identifier '.')? (name=identifier | TOKEN)
       '(' (wildcard='*' | expressions (AS type)?)? ')'          # functionOperand
     | columnReference                                           # columnOperand
     ;
+element : ((constant | identifier | '?') ':')? expression ;
 columnReference : identifier columnSuffix* ;
 columnSuffix : '[' expression ']' | '.' identifier ;
 constant : STRING | INTEGER | FLOAT | '-'? (NAN | INFINITY) | BOOLEAN | UUID | HEX | DURATION | NULL ;
@@ -211,7 +213,6 @@ VIEW : 'view' ;
 WHERE : 'where' ;
 WITH : 'with' ;
 
-QUESTION_MARK : '?' ;
 BOOLEAN : 'true' | 'false' ;
 STRING : '\'' (~'\'' | '\'\'')* '\'' | '$$' .*? '$$' ;
 INTEGER : '-'? DIGIT+ ;

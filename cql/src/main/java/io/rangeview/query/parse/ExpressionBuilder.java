@@ -171,6 +171,9 @@ final class ExpressionBuilder {
     }
 
     private Relation buildRelation(CqlParser.RelationContext context) {
+        if (context.relation() != null) {
+            return buildRelation(context.relation());
+        }
         if (context.columnReference() == null) {
             return new Relation(
                     context.TOKEN() != null ? Relation.Kind.TOKEN : Relation.Kind.COLUMN_TUPLE,

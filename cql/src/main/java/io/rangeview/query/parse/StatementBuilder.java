@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds a {@link Statement} from a parse tree. Reads and writes are built here, the rest by the other builders. */
 final class StatementBuilder {
+    private static final Expression NO_EXPIRY = new Expression.Literal(Expression.LiteralKind.INTEGER, "0");
+
     private final ExpressionBuilder expressions;
 
     StatementBuilder(ExpressionBuilder expressions) {
@@ -110,17 +112,20 @@ final class StatementBuilder {
         if (context == null) {
             return null;
         }
-        List<CqlParser.UsingOptionContext> options = context.usingOption();
-        for (CqlParser.UsingOptionContext option : options) {
-            if (option.TTL() != null) {
-                throw createUnsupported("USING TTL");
+        Expression timestamp = null;
+        for (CqlParser.UsingOptionContext option : context.usingOption()) {
+            Expression value = expressions.buildValue(option.constant(), option.marker());
+            if (option.TTL() != null && !value.equals(NO_EXPIRY)) {
+                throw createUnsupported("USING TTL, other than the literal 0");
+            }
+            if (option.TIMESTAMP() != null) {
+                if (timestamp != null) {
+                    throw createInvalid("USING has more than one TIMESTAMP");
+                }
+                timestamp = value;
             }
         }
-        if (options.size() > 1) {
-            throw createInvalid("USING has more than one TIMESTAMP");
-        }
-        return expressions.buildValue(
-                options.getFirst().constant(), options.getFirst().marker());
+        return timestamp;
     }
 
     private static void refuseCondition(CqlParser.@Nullable ConditionContext condition) {

@@ -134,7 +134,7 @@ public final class StatementParser {
         @Override
         public void enterRule(ParserRuleContext context, int state, int ruleIndex) {
             super.enterRule(context, state, ruleIndex);
-            if (ruleIndex == RULE_expression || ruleIndex == RULE_type) {
+            if (ruleIndex == RULE_expression || ruleIndex == RULE_relation || ruleIndex == RULE_type) {
                 int depth = 0;
                 for (ParserRuleContext ancestor = context; ancestor != null; ancestor = ancestor.getParent()) {
                     depth += ancestor.getRuleIndex() == ruleIndex ? 1 : 0;

@@ -104,9 +104,12 @@ final class SelectionCompiler implements TermCompiler.RowSource {
 
     private static boolean isRowCount(Expression.FunctionCall call) {
         List<Expression> arguments = call.arguments();
-        return call.name().equals("count")
-                && (arguments.equals(List.of(new Expression.Wildcard()))
-                        || arguments.equals(List.of(new Expression.Literal(Expression.LiteralKind.INTEGER, "1"))));
+        if (!call.name().equals("count") || arguments.size() != 1) {
+            return false;
+        }
+        return arguments.getFirst() instanceof Expression.Wildcard
+                || (arguments.getFirst() instanceof Expression.Literal literal
+                        && literal.kind() != Expression.LiteralKind.NULL);
     }
 
     /** Returns the name that Cassandra gives the result column. */

@@ -1,0 +1,30 @@
+# Scans, paging and prepared statement ids
+
+These were reasoned and tested on an in-memory database, not measured on a cluster.
+
+## Scanning many token ranges
+
+One read covers one token range. With 1,024 ranges at about 1 ms each, a scan of a small table in sequence takes half of
+the Java driver's 2 s timeout.
+
+| Option | Outcome |
+| --- | --- |
+| Return a short page after a time budget | Rejected: a Node application that reads one page of a small table silently misses rows |
+| Read all ranges at once | Rejected: a large table fills the page from its first range, and 1,023 results are discarded |
+| Read ahead in a window that doubles from 1 to 32 while ranges end early | Chosen: a large table costs one read a page, and an empty one about 36 round trips |
+
+Rows pass through in the native protocol's encoding, without keys, so a result with too many rows cannot be cut. It is
+read again with the exact limit.
+
+## Paging state
+
+A signed state needs a secret shared by all nodes. Instead, the state holds only a range index and a key, which is
+intersected with the ranges that the statement selects. A forged state can then skip or repeat rows that the client may
+read anyway, and nothing else.
+
+## Prepared ids after a table is created again
+
+If `DROP` and `CREATE` change a column from `int` to `float`, a client's prepared metadata is wrong. The first idea was to
+hash the types into the id. It was dropped, because drivers expect a second `PREPARE` to return the same id. So the id
+hashes only text and keyspace, a change of variable types answers `Unprepared` as Cassandra does, and every result carries
+its column metadata, even when the client asks to skip it.
