@@ -39,7 +39,9 @@ final class CheckedReader {
     enum ReadResult {
         EMPTY,
         NOT_EMPTY,
-        FAILED
+        FAILED,
+        /** Not sent, because reads are suspended. */
+        SKIPPED
     }
 
     private final ShipmentClient client;
@@ -92,6 +94,9 @@ final class CheckedReader {
 
     private CompletableFuture<ReadResult> executeRead(
             BoundStatement statement, String requestKind, boolean isBuilding, Consumer<List<ObservedRow>> checker) {
+        if (!state.getReadGate().tryBeginRead()) {
+            return CompletableFuture.completedFuture(ReadResult.SKIPPED);
+        }
         long startNanos = System.nanoTime();
         return client.getSession()
                 .executeAsync(statement)
@@ -112,6 +117,7 @@ final class CheckedReader {
                     state.recordClientFailure(RequestErrors.unwrapError(failure));
                     return ReadResult.FAILED;
                 })
+                .whenComplete((_, _) -> state.getReadGate().endRead())
                 .toCompletableFuture();
     }
 

@@ -128,6 +128,16 @@ public final class NiloWorkload implements Workload {
     }
 
     @Override
+    public void suspendReads() {
+        state.getReadGate().suspendReads();
+    }
+
+    @Override
+    public void resumeReads() {
+        state.getReadGate().resumeReads();
+    }
+
+    @Override
     public void stopTraffic() {
         if (generators.isEmpty()) {
             return;

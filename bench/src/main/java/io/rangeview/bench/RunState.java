@@ -9,6 +9,7 @@ final class RunState {
     private final WriteRecord record;
     private final StatisticsCollector statistics = new StatisticsCollector();
     private final ViolationCollector violations = new ViolationCollector(null);
+    private final ReadGate readGate = new ReadGate();
     private final Set<ShipmentView> readViews = ConcurrentHashMap.newKeySet();
     private final Set<ShipmentView> builtViews = ConcurrentHashMap.newKeySet();
     private final AtomicReference<Throwable> clientFailure = new AtomicReference<>();
@@ -27,6 +28,10 @@ final class RunState {
 
     ViolationCollector getViolations() {
         return violations;
+    }
+
+    ReadGate getReadGate() {
+        return readGate;
     }
 
     void startReadingView(ShipmentView view) {

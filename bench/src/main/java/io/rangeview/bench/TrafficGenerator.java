@@ -1,6 +1,7 @@
 package io.rangeview.bench;
 
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
+import io.rangeview.bench.CheckedReader.ReadResult;
 import io.rangeview.bench.CheckedReader.ViewReadKind;
 import io.rangeview.bench.StatisticsCollector.Counter;
 import io.rangeview.bench.StatisticsCollector.Latency;
@@ -175,8 +176,10 @@ final class TrafficGenerator {
     private void sendPageRead(ShipmentView view, long scheduledNanos) {
         if (state.isViewBuilt(view)) {
             long startNanos = acquirePermit(scheduledNanos);
-            reader.readView(ViewReadKind.PAGE, drawPageQuery(view)).thenRun(() -> {
-                statistics.recordLatency(Latency.PAGE_READ, System.nanoTime() - startNanos);
+            reader.readView(ViewReadKind.PAGE, drawPageQuery(view)).thenAccept(result -> {
+                if (result != ReadResult.SKIPPED) {
+                    statistics.recordLatency(Latency.PAGE_READ, System.nanoTime() - startNanos);
+                }
                 inFlight.release();
             });
         } else if (state.isViewRead(view) && buildingViewReads.tryAcquire()) {

@@ -34,6 +34,14 @@ public interface Workload extends AutoCloseable {
     /** Starts writes, reads and their checks in the background. May be called again after {@link #stopTraffic}. */
     void startTraffic(TrafficOptions options);
 
+    /**
+     * Stops every read and lag probe of the traffic while the writes go on, and returns when none is in flight. For
+     * repair drills, in which a replica is wrong on purpose.
+     */
+    void suspendReads();
+
+    void resumeReads();
+
     /** Stops the traffic, and returns when every request and lag probe has completed. */
     void stopTraffic();
 

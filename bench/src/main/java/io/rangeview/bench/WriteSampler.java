@@ -83,13 +83,18 @@ final class WriteSampler {
         }
         long earliestNanos = acknowledgementNanos - MAX_PROBE_BACKLOG.toNanos();
         nextProbeNanos.updateAndGet(nanos -> (nanos - earliestNanos < 0 ? earliestNanos : nanos) + probeIntervalNanos);
-        CompletableFuture<Void> probe = CompletableFuture.allOf(
-                pollUntil(ReadResult.NOT_EMPTY, PageQuery.ofRow(view, newKey, row), acknowledgementNanos),
-                pollUntil(ReadResult.EMPTY, PageQuery.ofRow(view, oldKey, row), acknowledgementNanos));
-        releaseOnCompletion(probe.thenRun(() -> {
-            state.getStatistics().recordLatency(Latency.VIEW_LAG, System.nanoTime() - acknowledgementNanos);
-            record.releaseRow(row);
-        }));
+        CompletableFuture<Boolean> newKeyPoll =
+                pollUntil(ReadResult.NOT_EMPTY, PageQuery.ofRow(view, newKey, row), acknowledgementNanos);
+        CompletableFuture<Boolean> oldKeyPoll =
+                pollUntil(ReadResult.EMPTY, PageQuery.ofRow(view, oldKey, row), acknowledgementNanos);
+        releaseOnCompletion(newKeyPoll
+                .thenCombine(oldKeyPoll, Boolean::logicalAnd)
+                .thenAccept(isMeasured -> {
+                    if (isMeasured) {
+                        state.getStatistics().recordLatency(Latency.VIEW_LAG, System.nanoTime() - acknowledgementNanos);
+                    }
+                    record.releaseRow(row);
+                }));
         return true;
     }
 
@@ -99,18 +104,25 @@ final class WriteSampler {
         }
         long startNanos = System.nanoTime();
         releaseOnCompletion(reader.readView(ViewReadKind.SERIAL, PageQuery.ofRow(view, key, row))
-                .thenRun(() ->
-                        state.getStatistics().recordLatency(Latency.SERIAL_READ, System.nanoTime() - startNanos)));
+                .thenAccept(result -> {
+                    if (result != ReadResult.SKIPPED) {
+                        state.getStatistics().recordLatency(Latency.SERIAL_READ, System.nanoTime() - startNanos);
+                    }
+                }));
     }
 
-    private CompletableFuture<Void> pollUntil(ReadResult expected, PageQuery query, long acknowledgementNanos) {
+    /** Completes with false if the probe was abandoned because reads are suspended. */
+    private CompletableFuture<Boolean> pollUntil(ReadResult expected, PageQuery query, long acknowledgementNanos) {
         if (query.key() == ShipmentModel.NO_KEY) {
-            return CompletableFuture.completedFuture(null);
+            return CompletableFuture.completedFuture(true);
         }
         return reader.readView(ViewReadKind.LAG_PROBE, query).thenCompose(result -> {
+            if (result == ReadResult.SKIPPED) {
+                return CompletableFuture.completedFuture(false);
+            }
             long lagNanos = System.nanoTime() - acknowledgementNanos;
             if (result == expected || lagNanos > PROBE_TIMEOUT.toNanos()) {
-                return CompletableFuture.completedFuture(null);
+                return CompletableFuture.completedFuture(true);
             }
             Duration minDelay = result == ReadResult.FAILED ? POLL_DELAY_AFTER_ERROR : MIN_POLL_DELAY;
             long delayNanos = Math.max(minDelay.toNanos(), lagNanos / LAG_PER_POLL_DELAY);
