@@ -16,6 +16,7 @@ import io.rangeview.query.parse.StatementParser;
 import io.rangeview.query.plan.Execution;
 import io.rangeview.query.plan.Failures;
 import io.rangeview.query.plan.Plan;
+import io.rangeview.query.plan.ResultMemory;
 import io.rangeview.query.role.Authorizer;
 import io.rangeview.query.role.PasswordHasher;
 import io.rangeview.query.term.Scope;
@@ -42,7 +43,10 @@ public final class QueryProcessor {
     /** More than one, because the table may be truncated again while the metadata is refreshed. */
     private static final int MAX_REFRESH_COUNT = 3;
 
+    private static final int RESULT_HEAP_DIVISOR = 4;
+
     private final Database database;
+    private final ResultMemory resultMemory;
     private final Clock clock;
     private final ValueGenerator generator;
     private final Planner planner;
@@ -51,13 +55,24 @@ public final class QueryProcessor {
 
     /** With {@code isLoginRequired}, every statement is checked against the client's role. */
     public QueryProcessor(Database database, List<VirtualTable> virtualTables, boolean isLoginRequired) {
-        this(database, virtualTables, isLoginRequired, new SystemClock());
+        this(
+                database,
+                virtualTables,
+                isLoginRequired,
+                new SystemClock(),
+                Runtime.getRuntime().maxMemory() / RESULT_HEAP_DIVISOR);
     }
 
-    QueryProcessor(Database database, List<VirtualTable> virtualTables, boolean isLoginRequired, Clock clock) {
+    QueryProcessor(
+            Database database,
+            List<VirtualTable> virtualTables,
+            boolean isLoginRequired,
+            Clock clock,
+            long maxResultMemoryBytes) {
         SecureRandom random = new SecureRandom();
         this.database = database;
         this.clock = clock;
+        this.resultMemory = new ResultMemory(maxResultMemoryBytes);
         this.generator = new ValueGenerator(clock, random);
         this.planner = new Planner(virtualTables, new PasswordHasher(ForkJoinPool.commonPool(), random));
         this.authorizer = new Authorizer(isLoginRequired, planner.getVirtualKeyspaces());
@@ -119,7 +134,8 @@ public final class QueryProcessor {
         Plan plan = statement.getPlan(metadata.schema(), planner);
         Scope scope = Scope.bindValues(plan.getVariables(), options, generator);
         long schemaVersion = metadata.schema().version();
-        return plan.executeStatement(new Execution(database, clock, schemaVersion, scope, options, client));
+        return plan.executeStatement(
+                new Execution(database, clock, schemaVersion, scope, options, client, resultMemory));
     }
 
     private <T> CompletableFuture<T> runWithRefresh(

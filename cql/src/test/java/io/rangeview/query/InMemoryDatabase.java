@@ -40,7 +40,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
- * A database on one sorted map. Reads and writes complete in random order when the test calls {@link #runPendingTask},
+ * A database on one sorted map. Reads and writes complete in random order when the test calls {@link #runPendingTasks},
  * and reads are short. Writes apply in arrival order, whatever their timestamps. Views are computed by each read.
  */
 final class InMemoryDatabase implements Database {
@@ -74,12 +74,10 @@ final class InMemoryDatabase implements Database {
         localMetadata = metadata;
     }
 
-    boolean runPendingTask() {
-        if (pendingTasks.isEmpty()) {
-            return false;
+    void runPendingTasks() {
+        while (!pendingTasks.isEmpty()) {
+            pendingTasks.remove(random.nextInt(pendingTasks.size())).run();
         }
-        pendingTasks.remove(random.nextInt(pendingTasks.size())).run();
-        return true;
     }
 
     @Override

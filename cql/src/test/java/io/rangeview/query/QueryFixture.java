@@ -41,10 +41,12 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 final class QueryFixture implements Clock {
     static final Instant NOW = Instant.parse("2030-05-06T07:08:09.123Z");
     static final long WRITER_ID = 77;
+    static final long RESULT_MEMORY_BYTES = 80 << 20;
     static final ClientState SUPERUSER = new ClientState("library", WRITER_ID, null).withSuperuser("admin");
 
     final InMemoryDatabase database = new InMemoryDatabase();
-    final QueryProcessor processor = new QueryProcessor(database, List.of(new NumberTable()), true, this);
+    final QueryProcessor processor =
+            new QueryProcessor(database, List.of(new NumberTable()), true, this, RESULT_MEMORY_BYTES);
     ClientState client = SUPERUSER;
     long monotonicNanos;
 
@@ -128,10 +130,7 @@ final class QueryFixture implements Clock {
     }
 
     <T> T waitForResult(CompletableFuture<T> future) {
-        boolean hasRunTask = true;
-        while (hasRunTask) {
-            hasRunTask = database.runPendingTask();
-        }
+        database.runPendingTasks();
         try {
             return future.join();
         } catch (CompletionException exception) {

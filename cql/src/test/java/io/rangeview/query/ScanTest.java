@@ -9,6 +9,7 @@ import io.rangeview.codec.ByteWriter;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryException.Kind;
 import io.rangeview.query.api.QueryLimits;
+import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Tokens;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -89,6 +91,24 @@ class ScanTest {
     }
 
     @Test
+    void shortensPagesAndRefusesUnpagedResultsWhileMemoryIsExhausted() {
+        for (int page = 0; page < 12; page++) {
+            fixture.executeQuery(
+                    "UPDATE pages SET image = ? WHERE book = 1 AND page = " + page, bindValues(new byte[1 << 20]));
+        }
+        fixture.database.maxRowsPerRead = 1;
+        String select = "SELECT image FROM pages WHERE book = 1";
+
+        assertThat(executeConcurrently(select, 100))
+                .anyMatch(future -> ((QueryResult.Rows) future.resultNow()).pagingState() != null);
+        assertThat(executeConcurrently(select, 0))
+                .filteredOn(CompletableFuture::isCompletedExceptionally)
+                .isNotEmpty()
+                .allSatisfy(future -> assertRefused(() -> fixture.waitForResult(future), Kind.OVERLOADED, "no memory"));
+        assertThat(fixture.selectPage(select, 0, null).rowCount()).isEqualTo(12);
+    }
+
+    @Test
     void refusesDamagedPagingState() {
         insertBooks(5);
         byte[] state = fixture.selectPage("SELECT * FROM pages", 2, null).pagingState();
@@ -126,6 +146,15 @@ class ScanTest {
             }
         }
         assertThat(acceptedCount).isPositive();
+    }
+
+    private List<CompletableFuture<QueryResult>> executeConcurrently(String text, int pageSize) {
+        QueryOptions options = QueryOptions.DEFAULT.withPage(pageSize, null);
+        List<CompletableFuture<QueryResult>> futures = IntStream.range(0, 16)
+                .mapToObj(_ -> fixture.processor.executeQuery(text, options, fixture.client))
+                .toList();
+        fixture.database.runPendingTasks();
+        return futures;
     }
 
     private static byte[] forgePagingState(int rangeIndex, byte[] resumeKey) {

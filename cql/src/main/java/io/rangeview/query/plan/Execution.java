@@ -13,4 +13,10 @@ import io.rangeview.runtime.Clock;
  * @param scope the validated values of the plan's variables
  */
 public record Execution(
-        Database database, Clock clock, long schemaVersion, Scope scope, QueryOptions options, ClientState client) {}
+        Database database,
+        Clock clock,
+        long schemaVersion,
+        Scope scope,
+        QueryOptions options,
+        ClientState client,
+        ResultMemory resultMemory) {}

@@ -27,6 +27,7 @@ final class RangeScanner {
     static final long NO_ROW_LIMIT = Long.MAX_VALUE;
 
     private static final int MAX_WINDOW_SIZE = 32;
+    private static final int READ_AHEAD_BYTES = 1 << 20;
     private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(QueryLimits.SCAN_TIMEOUT_MILLIS);
 
     /** What all reads of one execution have in common. {@code startNanos} is on the monotonic clock. */
@@ -102,7 +103,7 @@ final class RangeScanner {
         if (!shouldContinue) {
             completion.complete(Optional.of(nextPosition));
         } else if (isRangeFinished) {
-            growWindow();
+            resizeWindow(result.rows().length);
         } else {
             continueRange(nextPosition);
         }
@@ -113,8 +114,10 @@ final class RangeScanner {
         pendingReads.addFirst(startRead(position));
     }
 
-    private void growWindow() {
-        windowSize = Math.min(windowSize * 2, MAX_WINDOW_SIZE);
+    /** Token ranges hold similar amounts of data, so the last result predicts the size of those read ahead. */
+    private void resizeWindow(int lastResultBytes) {
+        int maxWindowSize = Math.clamp(READ_AHEAD_BYTES / (lastResultBytes + 1), 1, MAX_WINDOW_SIZE);
+        windowSize = Math.min(windowSize * 2, maxWindowSize);
         while (pendingReads.size() < windowSize && nextRangeIndex < ranges.size()) {
             pendingReads.addLast(startRead(new ScanPosition(nextRangeIndex, ranges.get(nextRangeIndex))));
             nextRangeIndex++;

@@ -5,6 +5,7 @@ import io.rangeview.codec.ByteWriter;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.api.QueryResult;
+import io.rangeview.query.plan.ResultMemory;
 import io.rangeview.query.term.Scope;
 import io.rangeview.query.term.Term;
 import io.rangeview.schema.Values;
@@ -39,6 +40,14 @@ final class ResultBuilder {
         if (byteCount > QueryLimits.MAX_RESULT_BYTES) {
             throw QueryException.createInvalid("the result is above the limit of " + QueryLimits.MAX_RESULT_BYTES
                     + " bytes; use paging, a smaller page or a LIMIT");
+        }
+    }
+
+    static void checkMemory(ResultMemory.Reservation reservation) {
+        if (reservation.isExhausted()) {
+            throw new QueryException(
+                    QueryException.Kind.OVERLOADED,
+                    "the node has no memory left for a large result that cannot be paged");
         }
     }
 
@@ -84,8 +93,8 @@ final class ResultBuilder {
         }
     }
 
-    boolean hasFullPage() {
-        return byteCount >= QueryLimits.PAGE_BYTES;
+    long getByteCount() {
+        return byteCount;
     }
 
     int getRowCount() {

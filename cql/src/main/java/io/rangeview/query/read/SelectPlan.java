@@ -1,11 +1,13 @@
 package io.rangeview.query.read;
 
 import io.rangeview.query.api.ColumnSpecification;
+import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.parse.Statement;
 import io.rangeview.query.plan.Execution;
 import io.rangeview.query.plan.Plan;
+import io.rangeview.query.plan.ResultMemory;
 import io.rangeview.query.restriction.KeyRestrictions;
 import io.rangeview.query.restriction.RestrictionCompiler;
 import io.rangeview.query.term.Scope;
@@ -14,6 +16,7 @@ import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
+import io.rangeview.table.ReadResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -105,10 +108,8 @@ public final class SelectPlan implements Plan {
 
         boolean isPaged = options.pageSize() > 0;
         long pageRowLimit = isPaged ? Math.min(remainingRowCount, options.pageSize()) : remainingRowCount;
-        RowSink sink = result -> {
-            builder.addResult(result);
-            return !isPaged || !builder.hasFullPage();
-        };
+        ResultMemory.Reservation reservation = execution.resultMemory().createReservation();
+        RowSink sink = result -> addToPage(result, builder, reservation, isPaged);
         RangeScanner.Source source = new RangeScanner.Source(
                 execution,
                 table.id(),
@@ -117,13 +118,27 @@ public final class SelectPlan implements Plan {
                 execution.clock().getMonotonicNanos());
         return new RangeScanner(source, ranges, pageRowLimit, sink)
                 .scanFrom(start)
+                .whenComplete((_, _) -> reservation.releaseBytes())
                 .thenApply(end -> {
                     if (end.isEmpty() || builder.getRowCount() == remainingRowCount) {
                         return builder.buildResult(null);
                     }
                     long returnedRowCount = totalRowLimit - remainingRowCount + builder.getRowCount();
-                    return builder.buildResult(PagingState.createAt(end.get(), order.isReversed(), returnedRowCount)
-                            .encodeState());
+                    PagingState nextState = PagingState.createAt(end.get(), order.isReversed(), returnedRowCount);
+                    return builder.buildResult(nextState.encodeState());
                 });
+    }
+
+    /** Returns whether the page can take more rows. */
+    private static boolean addToPage(
+            ReadResult result, ResultBuilder builder, ResultMemory.Reservation reservation, boolean isPaged) {
+        long oldByteCount = builder.getByteCount();
+        builder.addResult(result);
+        reservation.addBytes(builder.getByteCount() - oldByteCount);
+        if (isPaged) {
+            return builder.getByteCount() < QueryLimits.PAGE_BYTES && !reservation.isExhausted();
+        }
+        ResultBuilder.checkMemory(reservation);
+        return true;
     }
 }

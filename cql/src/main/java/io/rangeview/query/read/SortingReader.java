@@ -4,6 +4,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.plan.Execution;
+import io.rangeview.query.plan.ResultMemory;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Table;
@@ -26,6 +27,7 @@ final class SortingReader {
     private final RowOrder order;
     private final RangeScanner.Source source;
     private final ResultBuilder builder;
+    private final ResultMemory.Reservation reservation;
     private final int sortKeyOffset;
     private final int pageSize;
 
@@ -43,6 +45,7 @@ final class SortingReader {
             selectors.add(new ReadRequest.Selector(column.id(), false));
         }
         this.order = order;
+        this.reservation = execution.resultMemory().createReservation();
         this.source = new RangeScanner.Source(
                 execution,
                 table.id(),
@@ -61,12 +64,15 @@ final class SortingReader {
             lastScan = lastScan.thenCompose(_ -> new RangeScanner(source, List.of(range), rowLimit, this::addResult)
                     .scanFrom(new ScanPosition(0, range)));
         }
-        return lastScan.thenApply(_ -> buildResult());
+        return lastScan.thenApply(_ -> buildResult()).whenComplete((_, _) -> reservation.releaseBytes());
     }
 
     private boolean addResult(ReadResult result) {
         int valueCount = source.selectors().size();
-        byteCount += result.rows().length + (long) VALUE_OVERHEAD_BYTES * valueCount * result.rowCount();
+        long addedByteCount = result.rows().length + (long) VALUE_OVERHEAD_BYTES * valueCount * result.rowCount();
+        byteCount += addedByteCount;
+        reservation.addBytes(addedByteCount);
+        ResultBuilder.checkMemory(reservation);
         ResultBuilder.checkResultSize(byteCount);
         builder.addWarnings(result.warnings());
         ByteReader reader = new ByteReader(result.rows());

@@ -1,0 +1,47 @@
+package io.rangeview.query.plan;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Bounds the heap that a node's unfinished results take together. Each may hold {@link #UNCOUNTED_BYTES} in any case,
+ * so small reads neither touch the shared counter nor are refused because of large ones. Thread-safe.
+ */
+public final class ResultMemory {
+    private static final long UNCOUNTED_BYTES = 256 << 10;
+
+    private final long maxBytes;
+    private final AtomicLong countedBytes = new AtomicLong();
+
+    public ResultMemory(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    /** The bytes of one result. Calls must not overlap. */
+    public final class Reservation {
+        private long excessBytes = -UNCOUNTED_BYTES;
+
+        public void addBytes(long byteCount) {
+            long newExcessBytes = excessBytes + byteCount;
+            if (newExcessBytes > 0) {
+                countedBytes.addAndGet(newExcessBytes - Math.max(excessBytes, 0));
+            }
+            excessBytes = newExcessBytes;
+        }
+
+        /** Returns whether this result must stop growing. */
+        public boolean isExhausted() {
+            return excessBytes > 0 && countedBytes.get() > maxBytes;
+        }
+
+        public void releaseBytes() {
+            if (excessBytes > 0) {
+                countedBytes.addAndGet(-excessBytes);
+            }
+            excessBytes = -UNCOUNTED_BYTES;
+        }
+    }
+
+    public Reservation createReservation() {
+        return new Reservation();
+    }
+}
