@@ -9,8 +9,8 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 /**
- * Several groups on five two-shard hosts under random faults, with one node that may come back on an old disk. No
- * other node may ever be reported as old. {@code -Draft.seed} and {@code -Draft.seedCount} select the seeds.
+ * Several groups on five two-shard hosts under random faults. One node may come back on an old disk; that node, and no
+ * other, must be reported as old. {@code -Draft.seed} and {@code -Draft.seedCount} select the seeds.
  */
 class HostSimulationTest {
     private static final long FIRST_SEED = Long.getLong("raft.seed", 1);
@@ -120,6 +120,9 @@ class HostSimulationTest {
                 backup = restoredNode.createBackup();
             } else if (!isBackupRestored) {
                 heal();
+                cluster.runForMillis(1000);
+                cluster.commitCommands(-1, 1);
+                cluster.waitUntilApplied(-1);
                 cluster.runForMillis(2000);
                 isBackupRestored = true;
                 stopNode(pickNode());
@@ -149,9 +152,9 @@ class HostSimulationTest {
                         .allMatch(replica -> replica.readResults.size() == replica.startedReadCount);
             }
             for (TestNode node : cluster.nodes) {
-                if (!isBackupRestored || !node.equals(restoredNode)) {
-                    assertThat(node.oldDiskReason).isNull();
-                }
+                assertThat(node.oldDiskReason != null)
+                        .as("node %d is reported as old: %s", node.getId(), node.oldDiskReason)
+                        .isEqualTo(isBackupRestored && node.equals(restoredNode));
             }
         }
 
