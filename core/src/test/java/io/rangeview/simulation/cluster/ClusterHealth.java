@@ -48,11 +48,17 @@ final class ClusterHealth {
         String problem = findReplicaProblem(cluster);
         for (Job job : cluster.getLatestMetadata().jobs()) {
             boolean isUnfinished = !job.state().isTerminal() && !job.isAutomatic();
-            if (problem == null && (isUnfinished || job.state() == JobState.FAILED)) {
+            if (problem == null && (isUnfinished || hasFailedWithoutCause(cluster, job))) {
                 problem = "a job is " + job.state() + ": " + job;
             }
         }
         return problem;
+    }
+
+    /** A job must give up on a node that stays down and cannot be replaced. It may fail for no other reason. */
+    private static boolean hasFailedWithoutCause(SimulatedCluster cluster, Job job) {
+        return job.state() == JobState.FAILED
+                && !(cluster.hadOutage() && job.failure().contains("is down and its replicas cannot be restored"));
     }
 
     private static boolean isServing(Machine machine, ClusterMetadata metadata) {

@@ -19,6 +19,8 @@ enum Fault {
     CONNECTION_RESET,
     /** A view is created on existing rows, or such a view is dropped. */
     SCHEMA_CHANGE,
+    /** One node serves rebuild tasks slowly, so that other faults hit them midway. */
+    SLOW_COPY,
     REBUILD,
     REPAIR,
     ADD_NODE,

@@ -8,6 +8,7 @@ import io.rangeview.simulation.SimulatedStore;
 import io.rangeview.simulation.Simulator;
 import io.rangeview.transport.Channel;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -108,6 +109,11 @@ final class FaultSchedule {
             }
             case CONNECTION_RESET -> resetConnection(machine, cluster.drawMachine());
             case SCHEMA_CHANGE -> operator.createOrDropView();
+            case SLOW_COPY -> {
+                Duration delay = Duration.ofNanos(simulator.drawDelayNanos(10 * MILLISECOND, 500 * MILLISECOND));
+                cluster.logEvent("delay each copy chunk of " + machine + " by " + delay);
+                machine.callNode(node -> node.getFaultInjector().setCopyChunkDelay(delay));
+            }
             case REBUILD -> operator.startJob(JobKind.REBUILD);
             case REPAIR -> operator.startJob(JobKind.REPAIR);
             case ADD_NODE -> replicaFaults.addNode();
@@ -161,6 +167,7 @@ final class FaultSchedule {
         long durationNanos = random.nextBoolean()
                 ? random.nextLong(MAX_DURATION_NANOS)
                 : simulator.drawDelayNanos(10 * MILLISECOND, MAX_DURATION_NANOS);
+        cluster.markOutage();
         activeFaultCount++;
         simulator.schedule(durationNanos, () -> {
             cluster.logEvent("end " + description);

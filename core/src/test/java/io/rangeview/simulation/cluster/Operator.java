@@ -82,7 +82,7 @@ final class Operator {
 
     private void waitForRepair(long jobId, Runnable callback) {
         Job job = cluster.getLatestMetadata().findJob(jobId);
-        if (job == null) {
+        if (job == null || job.state() == JobState.FAILED) {
             repairEverything(callback);
         } else if (job.state() == JobState.DONE) {
             callback.run();

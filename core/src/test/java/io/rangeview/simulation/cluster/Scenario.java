@@ -14,7 +14,7 @@ enum Scenario {
     OPERATIONS(Fault.SCHEMA_CHANGE, Fault.REBUILD, Fault.REPAIR, Fault.ADD_NODE, Fault.REMOVE_NODE),
     /** One node dies for good and its share is restored. No request to another node may fail (P6). */
     DEAD_NODE(Fault.DEAD_NODE),
-    CRASHES(Fault.CRASH, Fault.CRASH_ALL, Fault.SCHEMA_CHANGE, Fault.REBUILD, Fault.REPAIR),
+    CRASHES(Fault.CRASH, Fault.CRASH_ALL, Fault.SCHEMA_CHANGE, Fault.SLOW_COPY, Fault.REBUILD, Fault.REPAIR),
     NETWORK(
             Fault.PARTITION,
             Fault.ONE_WAY_PARTITION,
@@ -23,6 +23,7 @@ enum Scenario {
             Fault.DUPLICATION,
             Fault.DELAY,
             Fault.CONNECTION_RESET,
+ Fault.SLOW_COPY,
             Fault.SCHEMA_CHANGE,
             Fault.REBUILD),
     TIMING(Fault.PAUSE, Fault.CLOCK_JUMP, Fault.SLOW_DISK, Fault.WRITE_STALL, Fault.SCHEMA_CHANGE, Fault.REPAIR),

@@ -23,6 +23,7 @@ final class SimulatedCluster {
     private final long founderId;
     private final List<Machine> machines = new ArrayList<>();
     private final History history = new History();
+    private boolean hadOutage;
     private boolean isDriftInjected;
     private long damageEndNanos = -1;
 
@@ -77,6 +78,15 @@ final class SimulatedCluster {
                         > 0) {
             throw new AssertionError(machine + " found drift, but none was injected: " + status.counters());
         }
+    }
+
+    /** Records a fault that can make a node seem down for longer than the node timeout. */
+    void markOutage() {
+        hadOutage = true;
+    }
+
+    boolean hadOutage() {
+        return hadOutage;
     }
 
     void markDriftInjected() {
