@@ -38,15 +38,26 @@ final class RowBuffer {
         return value == null ? LargeCells.loadValue(store, rowKey, cell) : value;
     }
 
-    /** Returns the lowest keys in {@code keys} that may have a record: {@code maxCount}, unless there are no more. */
+    /**
+     * Returns the lowest keys in {@code keys} that have a record: {@code maxCount}, unless there are no more. It omits
+     * keys deleted in this batch, because the result must not depend on how a replica divides entries into batches.
+     */
     List<byte[]> listKeys(KeyRange keys, int maxCount) {
         NavigableSet<byte[]> candidates = new TreeSet<>(Arrays::compareUnsigned);
         try (StoreIterator iterator = store.openIterator(Family.ROWS, keys.start(), keys.end(), false, false)) {
             while (candidates.size() < maxCount && iterator.next()) {
-                candidates.add(iterator.getKey());
+                byte[] key = iterator.getKey();
+                if (!lastMutations.containsKey(key)) {
+                    candidates.add(key);
+                }
             }
         }
-        candidates.addAll(lastMutations.subMap(keys.start(), keys.end()).keySet());
+        for (RowMutation mutation :
+                lastMutations.subMap(keys.start(), keys.end()).values()) {
+            if (mutation.record() != null) {
+                candidates.add(mutation.key());
+            }
+        }
         return candidates.stream().limit(maxCount).toList();
     }
 

@@ -93,6 +93,25 @@ class BatchApplierTest {
     }
 
     @Test
+    void endsEachDeleteStepAtTheSameRowWhateverTheBatchSize() {
+        int rowCount = PartitionEditor.MAX_DELETED_ROWS_PER_ENTRY + 10;
+        RowOperation[] updates = IntStream.range(0, rowCount)
+                .mapToObj(stop -> update(stop, DEPOT, "north"))
+                .toArray(RowOperation[]::new);
+        byte[][] commands = {
+            range.encodeWrite(WriteTimestamp.NONE, updates),
+            range.encodeWrite(WriteTimestamp.NONE, deleteStops(0, 5)),
+            range.encodeWrite(WriteTimestamp.NONE, deleteStops(0, rowCount))
+        };
+        TestRange batchedRange = new TestRange();
+
+        Stream.of(commands).forEach(range::apply);
+        batchedRange.apply(commands);
+
+        assertThat(batchedRange.state.getChain()).isEqualTo(range.state.getChain());
+    }
+
+    @Test
     void purgesTombstonesOnlyAfterTheyExpire() {
         range.write(WriteTimestamp.NONE, deleteRow(1), deleteStops(2, 3));
         List<byte[]> keys = dumpFamily(range.baseStore, Family.ROWS).keySet().stream()
