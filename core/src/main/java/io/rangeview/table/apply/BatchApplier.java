@@ -123,10 +123,6 @@ public final class BatchApplier {
     }
 
     private @Nullable WriteOutcome applyWrite(Command.Write command) {
-        if (faults.consumeSkippedWrite()) {
-            counters.increment(Counters.Counter.SKIPPED_WRITES);
-            return new WriteOutcome(command.id(), null);
-        }
         PartitionWrite write = command.write();
         Table table = state.getSchema().getSchema().findTable(write.tableId());
         if (table == null) {
@@ -140,6 +136,10 @@ public final class BatchApplier {
             partition.applyWrite(write, order);
         } catch (RequestException refusal) {
             return new WriteOutcome(command.id(), refusal);
+        }
+        if (faults.consumeSkippedWrite()) {
+            counters.increment(Counters.Counter.SKIPPED_WRITES);
+            return new WriteOutcome(command.id(), null);
         }
         return finishStep(command.id(), order, partition);
     }
