@@ -42,8 +42,8 @@ final class ViewRangeScan implements AutoCloseable {
     }
 
     /** Hashes the next rows, and returns whether more remain. */
-    boolean scanChunk() {
-        long endBytes = scannedBytes + ScrubOptions.CHUNK_BYTES;
+    boolean scanChunk(int chunkBytes) {
+        long endBytes = scannedBytes + chunkBytes;
         try (StoreIterator rows = RowStorage.scanRows(snapshot, remainingKeys)) {
             while (rows.next()) {
                 if (scannedBytes >= endBytes) {

@@ -101,7 +101,8 @@ final class ViewRepairUnit implements RepairUnit {
     }
 
     private void scanChunks(ViewRangeScan scan, Runnable callback) {
-        getWorkers().submit(scan::scanChunk, hasMore -> {
+        int chunkBytes = environment.context().getFaults().getChunkSize(ScrubOptions.CHUNK_BYTES);
+        getWorkers().submit(() -> scan.scanChunk(chunkBytes), hasMore -> {
             if (hasMore) {
                 options.scheduleNextChunk(environment.getLoop(), () -> scanChunks(scan, callback));
             } else {

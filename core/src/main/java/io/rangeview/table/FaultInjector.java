@@ -10,6 +10,7 @@ public final class FaultInjector {
     private final AtomicInteger skippedWriteCount = new AtomicInteger();
     private final AtomicIntegerArray droppedMessageCounts = new AtomicIntegerArray(Channel.values().length);
     private volatile long copyChunkDelayNanos;
+    private volatile int chunkDivisor = 1;
 
     /** Makes this node's base replicas apply the next {@code writeCount} writes as if they changed nothing. */
     public void skipWrites(int writeCount) {
@@ -24,6 +25,19 @@ public final class FaultInjector {
     /** Delays each chunk of each rebuild task that this node serves. */
     public void setCopyChunkDelay(Duration delay) {
         copyChunkDelayNanos = delay.toNanos();
+    }
+
+    /** Divides the chunk sizes of copies, catch-ups, snapshots and scans, so that a few rows take many chunks. */
+    public void setChunkDivisor(int divisor) {
+        if (divisor < 1) {
+            throw new IllegalArgumentException("divisor must be positive, got " + divisor);
+        }
+        chunkDivisor = divisor;
+    }
+
+    /** Returns the size of a chunk whose size is normally {@code defaultSize}. */
+    public int getChunkSize(int defaultSize) {
+        return Math.ceilDiv(defaultSize, chunkDivisor);
     }
 
     public long getCopyChunkDelayNanos() {

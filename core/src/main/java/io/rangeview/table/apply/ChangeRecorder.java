@@ -103,7 +103,9 @@ final class ChangeRecorder {
         int viewRange = layout.getRange(RowKeys.getToken(mutation.key()));
         deltas.add(new ViewDelta(index, viewId, viewRange, mutation));
         deltaBytes += mutation.getByteCount();
-        return new SegmentChange(viewId, viewRange, digestDelta, mutation.record() == null ? mutation.key() : null);
+        boolean isRemoving =
+                mutation.record() == null || !mutation.removedLargeColumnIds().isEmpty();
+        return new SegmentChange(viewId, viewRange, digestDelta, isRemoving ? mutation.key() : null);
     }
 
     private void recordMutation(

@@ -8,11 +8,12 @@ import java.util.List;
 
 /** Divides one store snapshot of a base range into chunks. One worker uses it at a time. */
 final class SnapshotChunker {
-    private static final int CHUNK_BYTES = 512 << 10;
+    static final int CHUNK_BYTES = 512 << 10;
     private static final int CHECKED_BYTES_PER_CHUNK = 16 << 20;
 
     private final RangeScan scan;
     private final SnapshotMessage.Request request;
+    private final int chunkBytes;
     private Stage stage;
     private long nextChangeLogIndex;
     private int sequence;
@@ -23,9 +24,10 @@ final class SnapshotChunker {
         CHANGE_LOG
     }
 
-    SnapshotChunker(RangeScan scan, SnapshotMessage.Request request) {
+    SnapshotChunker(RangeScan scan, SnapshotMessage.Request request, int chunkBytes) {
         this.scan = scan;
         this.request = request;
+        this.chunkBytes = chunkBytes;
         this.stage = request.isCheckedFirst() ? Stage.CHECKING : Stage.ROWS;
     }
 
@@ -54,7 +56,7 @@ final class SnapshotChunker {
     private void readRows(List<RowMutation> rows) {
         RangeScan.RowVisitor collector = (key, record, row, loader) ->
                 rows.add(RowMutation.createUpdate(key, record, List.of(), row.cells(), loader));
-        if (!scan.scanChunk(CHUNK_BYTES, collector)) {
+        if (!scan.scanChunk(chunkBytes, collector)) {
             stage = Stage.CHANGE_LOG;
         }
     }
@@ -64,7 +66,7 @@ final class SnapshotChunker {
         int byteCount = 0;
         try (StoreIterator iterator = scan.getChangeLog().openIterator(nextChangeLogIndex, false)) {
             while (iterator.next()) {
-                if (byteCount >= CHUNK_BYTES) {
+                if (byteCount >= chunkBytes) {
                     nextChangeLogIndex =
                             ChangeLogRecord.decode(iterator.getValue()).firstIndex();
                     return true;

@@ -94,7 +94,8 @@ final class SnapshotSender {
                 refuseTransfer(transfer);
                 return;
             }
-            transfer.chunker = new SnapshotChunker(scan, transfer.request);
+            int chunkBytes = context.getFaults().getChunkSize(SnapshotChunker.CHUNK_BYTES);
+            transfer.chunker = new SnapshotChunker(scan, transfer.request, chunkBytes);
             transfer.isBusy = false;
             readNextChunk(transfer);
         });

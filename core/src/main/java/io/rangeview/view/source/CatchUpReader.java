@@ -28,8 +28,8 @@ import java.util.TreeSet;
  * Reads one catch-up chunk from a store snapshot. The change log names the base rows that changed after the cursor and
  * the view keys that they left. The chunk holds each row's view row as of the snapshot, and a delete of each left key.
  */
-record CatchUpReader(RangeKeyspace keyspace, ViewFunction view, BitSet viewRanges, long cursor) {
-    private static final int MAX_CHANGED_ROWS = 1024;
+record CatchUpReader(RangeKeyspace keyspace, ViewFunction view, BitSet viewRanges, long cursor, int maxChangedRows) {
+    static final int MAX_CHANGED_ROWS = 1024;
     private static final int MAX_ENTRIES = 50_000;
 
     /** The mutations that bring a feed to {@code position}. */
@@ -51,7 +51,7 @@ record CatchUpReader(RangeKeyspace keyspace, ViewFunction view, BitSet viewRange
         boolean isReachable = changeLog.visitEntries(cursor, (index, changes) -> {
             changes.rowChanges().forEach(change -> collectChange(change, changedRows));
             newCursor[0] = index;
-            return changedRows.size() < MAX_CHANGED_ROWS && index - cursor < MAX_ENTRIES;
+            return changedRows.size() < maxChangedRows && index - cursor < MAX_ENTRIES;
         });
         if (!isReachable || lastRecord == null) {
             return Optional.empty();

@@ -65,7 +65,8 @@ final class CatchUpScheduler {
                 replica.getKeyspace(),
                 view,
                 feed.getViewRanges(),
-                feed.getPosition().cursor());
+                feed.getPosition().cursor(),
+                context.getFaults().getChunkSize(CatchUpReader.MAX_CHANGED_ROWS));
         runningReadCount++;
         replica.readSnapshot(context.getRuntime().foregroundWorkers(), reader::readChunk, chunk -> {
             runningReadCount--;

@@ -24,13 +24,14 @@ import org.jspecify.annotations.Nullable;
  * I4), and divides their view rows among the destinations.
  */
 final class CopyReader {
-    private static final int CHUNK_BYTES = 1 << 20;
+    static final int CHUNK_BYTES = 1 << 20;
 
     private final RangeKeyspace keyspace;
     private final KeyRange tableKeys;
     private final List<Destination> destinations;
     private final List<ViewFunction> views;
     private final Counters counters;
+    private final int chunkBytes;
     private long byteCount;
 
     /** One feed's share of the chunk: the rows of {@code viewRanges} from base keys of at least {@code startKey}. */
@@ -39,12 +40,18 @@ final class CopyReader {
     /** The snapshot's position, and the first base key after the chunk, or null at the end of the range. */
     record ChunkEnd(long index, long chain, byte @Nullable [] nextKey) {}
 
-    CopyReader(RangeKeyspace keyspace, KeyRange tableKeys, List<Destination> destinations, Counters counters) {
+    CopyReader(
+            RangeKeyspace keyspace,
+            KeyRange tableKeys,
+            List<Destination> destinations,
+            Counters counters,
+            int chunkBytes) {
         this.keyspace = keyspace;
         this.tableKeys = tableKeys;
         this.destinations = destinations;
         this.views = destinations.stream().map(Destination::view).distinct().toList();
         this.counters = counters;
+        this.chunkBytes = chunkBytes;
     }
 
     /** Fills the destinations' lists, from the lowest of their start keys on. */
@@ -61,7 +68,7 @@ final class CopyReader {
         long rowCount = 0;
         try (StoreIterator rows = RowStorage.scanRows(snapshot, tableKeys.withStart(startKey))) {
             while (nextKey == null && rows.next()) {
-                if (byteCount >= CHUNK_BYTES) {
+                if (byteCount >= chunkBytes) {
                     nextKey = rows.getKey();
                 } else {
                     copyRow(snapshot, rows.getKey(), rows.getValue());

@@ -67,7 +67,9 @@ final class CopyTask {
         isBusy = true;
         List<CopyReader.Destination> destinations =
                 activeFeeds.stream().map(this::createDestination).toList();
-        CopyReader reader = new CopyReader(replica.getKeyspace(), tableKeys, destinations, context.getCounters());
+        int chunkBytes = context.getFaults().getChunkSize(CopyReader.CHUNK_BYTES);
+        CopyReader reader =
+                new CopyReader(replica.getKeyspace(), tableKeys, destinations, context.getCounters(), chunkBytes);
         replica.readSnapshot(context.getRuntime().backgroundWorkers(), reader::readChunk, chunkEnd -> {
             for (int index = 0; index < activeFeeds.size(); index++) {
                 OutgoingFeed feed = activeFeeds.get(index);

@@ -92,12 +92,13 @@ final class SegmentCleaner {
     /** Advances {@code scans} by one chunk, on a worker. */
     private List<RowMutation> findRows(ArrayDeque<Scan> scans) {
         List<RowMutation> deletes = new ArrayList<>();
+        int maxRowCount = context.getFaults().getChunkSize(MAX_CHUNK_ROWS);
         int rowCount = 0;
         while (!scans.isEmpty()) {
             Scan scan = scans.removeFirst();
             try (StoreIterator rows = RowStorage.scanRows(store, scan.keys())) {
                 while (rows.next()) {
-                    if (rowCount++ == MAX_CHUNK_ROWS) {
+                    if (rowCount++ == maxRowCount) {
                         scans.addFirst(new Scan(scan.keys().withStart(rows.getKey()), scan.baseRanges()));
                         return deletes;
                     }

@@ -8,7 +8,11 @@ import java.util.UUID;
 
 /** The size and settings of one run's cluster. Short timeouts and small limits make rare paths common. */
 record ClusterShape(
-        ClusterIdentity identity, NodeOptions options, Duration nodeDownTimeout, Duration backgroundRepairInterval) {
+        ClusterIdentity identity,
+        NodeOptions options,
+        Duration nodeDownTimeout,
+        Duration backgroundRepairInterval,
+        int chunkDivisor) {
     static ClusterShape draw(SplittableRandom random) {
         ClusterIdentity identity = new ClusterIdentity(
                 new UUID(random.nextLong(), random.nextLong()),
@@ -26,6 +30,7 @@ record ClusterShape(
                 identity,
                 options,
                 Duration.ofSeconds(random.nextInt(10, 30)),
-                random.nextInt(4) == 0 ? Duration.ofSeconds(20) : Duration.ofDays(1));
+                random.nextInt(4) == 0 ? Duration.ofSeconds(20) : Duration.ofDays(1),
+                random.nextInt(4) == 0 ? 1 : random.nextInt(100, 2_000));
     }
 }

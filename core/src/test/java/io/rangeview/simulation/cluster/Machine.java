@@ -65,6 +65,7 @@ final class Machine {
                 shape.options());
         Node.start(environment).thenAccept(startedNode -> {
             node = startedNode;
+            node.getFaultInjector().setChunkDivisor(shape.chunkDivisor());
             isNodeStarted = true;
             process.getShard(0).loop().scheduleRepeatedly(POLL_INTERVAL_NANOS, this::pollNode);
         });

@@ -23,7 +23,7 @@ enum Scenario {
             Fault.DUPLICATION,
             Fault.DELAY,
             Fault.CONNECTION_RESET,
- Fault.SLOW_COPY,
+            Fault.SLOW_COPY,
             Fault.SCHEMA_CHANGE,
             Fault.REBUILD),
     TIMING(Fault.PAUSE, Fault.CLOCK_JUMP, Fault.SLOW_DISK, Fault.WRITE_STALL, Fault.SCHEMA_CHANGE, Fault.REPAIR),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.simulation.SimulatedStore;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
+import io.rangeview.table.WriteTimestamp;
 import io.rangeview.table.apply.TestRange;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.row.ViewFunction;
@@ -37,6 +38,24 @@ class CatchUpReaderTest {
     }
 
     @Test
+    void deletesLargeCellThatRowLostInAnEarlierChunkThanItsMove() {
+        range.write(WriteTimestamp.NONE, TestRange.update(1, TestRange.DEPOT, "north"));
+        range.write(WriteTimestamp.NONE, TestRange.update(1, TestRange.NOTE, "x".repeat(2000)));
+        SimulatedStore laggingStore = range.viewStore.copy();
+        long cursor = range.getAppliedIndex();
+        range.write(WriteTimestamp.NONE, TestRange.update(1, TestRange.NOTE, "x"));
+        range.write(WriteTimestamp.NONE, TestRange.update(1, TestRange.DEPOT, "south"));
+
+        WriteSet writes = new WriteSet();
+        for (long index = cursor; index < range.getAppliedIndex(); index++) {
+            readChunk(index, 1).orElseThrow().mutations().forEach(mutation -> mutation.addTo(writes));
+        }
+        laggingStore.write(writes);
+
+        assertThat(dumpFamily(laggingStore, Family.LARGE_CELLS)).isEmpty();
+    }
+
+    @Test
     void returnsNothingWhenChangeLogIsTrimmedPastTheCursor() {
         applyRandomWrites(10);
         range.baseStore.write(new ChangeLog(range.baseStore, TestRange.KEYSPACE).planTrim(6, Long.MAX_VALUE, 0));
@@ -51,8 +70,13 @@ class CatchUpReaderTest {
     }
 
     private Optional<CatchUpReader.Chunk> readChunk(long cursor) {
+        return readChunk(cursor, CatchUpReader.MAX_CHANGED_ROWS);
+    }
+
+    private Optional<CatchUpReader.Chunk> readChunk(long cursor, int maxChangedRows) {
         BitSet allRanges = BitSet.valueOf(new long[] {1});
-        return new CatchUpReader(TestRange.KEYSPACE, new ViewFunction(TestRange.VIEW), allRanges, cursor)
+        return new CatchUpReader(
+                        TestRange.KEYSPACE, new ViewFunction(TestRange.VIEW), allRanges, cursor, maxChangedRows)
                 .readChunk(range.baseStore);
     }
 }
