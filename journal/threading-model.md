@@ -81,3 +81,16 @@ tried: a preempted thread can hold RocksDB's write lock while foreground work wa
   and users of the transport must tolerate loss anyway.
 - **An escaped exception stops the node**, because the state it leaves is unknown and peers can replace the node. The
   one case that does not is a message that cannot be decoded, which closes only its connection.
+- **A failed node must close its sockets first.** The first shutdown path always drained CQL requests. When a real disk filled,
+  those requests could never complete, so peers saw over a second of silence instead of a closed socket. A failure now skips
+  the drain.
+- **Many threads cost memory.** With `memory: 1g`, a node reached 1,108 MiB resident after loading 40,000 rows and 20 s at
+  5,000 writes/s, and trimming the native heap released 342 MiB of it: glibc keeps freed memtables in one arena per thread.
+  With `-XX:TrimNativeHeapInterval=2000`, the three nodes of a second run peaked at 770 to 803 MiB. The CPU cost of trimming
+  has not been measured.
+
+## Open question
+
+Task durations are elapsed time, so on an oversubscribed machine a preempted worker looks like a blocked one, and the pool
+activates threads that add no throughput. In the first run above, all 16 foreground threads had started. Sampling thread CPU
+time would tell the two apart, at the price of a system call per sample.

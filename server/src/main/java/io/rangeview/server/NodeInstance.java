@@ -186,11 +186,12 @@ final class NodeInstance {
                     .withSuperuser(
                             security.admin().superuserName(), security.admin().superuserPassword());
         }
-        CqlServer server = addResource(new CqlServer(
+        CqlServer server = new CqlServer(
                 node.getDatabase(),
                 runtime.getLoops().stream().map(NettyEventLoop::getNettyLoop).toList(),
                 runtime.getLoops().getFirst().getSocketProvider().serverChannelFactory(),
-                options));
+                options);
+        openResources.push(() -> drainCqlServer(server));
         try {
             server.start();
         } catch (IOException exception) {
@@ -217,6 +218,13 @@ final class NodeInstance {
             LOGGER.error("Stopping after {}", failure.toString());
         }
         stopSignal.complete(reason);
+    }
+
+    /** After a failure no request can complete, and waiting would only delay the closing of all sockets. */
+    private void drainCqlServer(CqlServer server) {
+        if (!failStop.isStopped()) {
+            server.close();
+        }
     }
 
     private void shutDownRuntime(NettyRuntime runtime) throws InterruptedException {

@@ -52,6 +52,8 @@ public record MemoryBudget(long totalBytes) {
                 "-XX:MaxGCPauseMillis=15",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",
+                // glibc keeps freed memtables in per-thread arenas, which would exceed the budget.
+                "-XX:TrimNativeHeapInterval=2000",
                 // The statistics file is memory-mapped, so a busy disk could block a safepoint.
                 "-XX:+PerfDisableSharedMem",
                 "--enable-native-access=ALL-UNNAMED",
