@@ -10,6 +10,7 @@ import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.ClusterSettings;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +28,9 @@ import picocli.CommandLine.Option;
                     + " are saved in D. Those from --memory on may be changed, and apply to each node at its next start."
         })
 final class ClusterStartCommand extends LocalClusterCommand {
+    private static final List<String> LAYOUT_KEYS = List.of(
+            "address", "seeds", "cql_port", "admin_port", "internode_port", "cluster_directory", "data_directory");
+
     @Option(names = "--nodes", paramLabel = "N", description = "The number of nodes of a new cluster.")
     @Nullable
     Integer nodeCount;
@@ -141,6 +145,9 @@ final class ClusterStartCommand extends LocalClusterCommand {
 
     private LaunchOptions applyArguments(LaunchOptions saved) {
         Map<String, String> settings = new TreeMap<>(saved.nodeSettings());
+        if (!Collections.disjoint(otherSettings.keySet(), LAYOUT_KEYS)) {
+            throw createUsageError("--set cannot change " + LAYOUT_KEYS + ", which a local cluster chooses itself");
+        }
         settings.putAll(otherSettings);
         if (memory != null) {
             settings.put("memory", memory);

@@ -4,6 +4,7 @@ import io.rangeview.admin.ClientCredentials;
 import io.rangeview.cli.client.ClusterClient;
 import io.rangeview.cli.client.TrustedCertificates;
 import io.rangeview.server.config.NodeConfiguration;
+import io.rangeview.server.directory.ClusterDirectory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -97,17 +98,13 @@ final class ConnectionArguments {
             if (passwordFile != null || (trustedCertificateFile != null && clusterDirectory == null)) {
                 throw createUsageError("--password-file and --trusted-certificate need --username");
             }
-            return clusterDirectory == null ? null : readAdminCredentials(clusterDirectory);
+            return clusterDirectory == null ? null : new ClusterDirectory(clusterDirectory).readClientCredentials();
         }
         if (trustedCertificateFile == null) {
             throw createUsageError("--username needs --trusted-certificate, because a password is only sent over TLS");
         }
         String password = readPassword();
         return new ClientCredentials(TrustedCertificates.createContext(trustedCertificateFile), userName, password);
-    }
-
-    private static ClientCredentials readAdminCredentials(Path d) {
-        throw new CommandException(d + " holds no credentials");
     }
 
     private String readPassword() throws IOException {

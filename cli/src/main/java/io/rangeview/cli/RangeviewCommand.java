@@ -22,6 +22,7 @@ import picocli.CommandLine.TypeConversionException;
         sortOptions = false,
         sortSynopsis = false,
         subcommands = {
+            DemoCommand.class,
             ClusterCommand.class,
             InitCommand.class,
             NodeCommand.class,
@@ -30,8 +31,10 @@ import picocli.CommandLine.TypeConversionException;
             RebuildCommand.class,
             JobsCommand.class,
             RemoveNodeCommand.class,
+            RecoverRangeCommand.class,
             ShellCommand.class,
-            BenchCommand.class
+            BenchCommand.class,
+            DebugCommand.class
         })
 public final class RangeviewCommand {
     @Option(

@@ -8,6 +8,7 @@ import io.rangeview.cli.client.CqlSessions;
 import io.rangeview.cli.console.FailureMessages;
 import io.rangeview.cli.shell.CqlShell;
 import io.rangeview.cli.shell.InteractiveConsole;
+import io.rangeview.protocol.CqlServer;
 import java.io.Console;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -95,7 +96,9 @@ final class ShellCommand extends BaseCommand {
     private CqlSession openSession() throws IOException {
         InetSocketAddress address = connection.resolveCqlAddress();
         try {
-            return CqlSessions.openSession(List.of(address), connection.readCredentials(), REQUEST_TIMEOUT);
+            // For this application name the server sends the cause of a refusal in a form that the driver keeps.
+            return CqlSessions.openSession(
+                    List.of(address), connection.readCredentials(), REQUEST_TIMEOUT, CqlServer.SHELL_APPLICATION_NAME);
         } catch (AllNodesFailedException failure) {
             String cause = failure.getAllErrors().values().stream()
                     .flatMap(List::stream)

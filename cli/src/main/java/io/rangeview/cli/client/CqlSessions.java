@@ -20,7 +20,10 @@ public final class CqlSessions {
 
     /** The session loads no schema until asked, so opening it and executing DDL do not wait for a schema refresh. */
     public static CqlSession openSession(
-            List<InetSocketAddress> contactPoints, @Nullable ClientCredentials credentials, Duration requestTimeout) {
+            List<InetSocketAddress> contactPoints,
+            @Nullable ClientCredentials credentials,
+            Duration requestTimeout,
+            @Nullable String applicationName) {
         DriverConfigLoader configuration = DriverConfigLoader.programmaticBuilder()
                 .withString(DefaultDriverOption.PROTOCOL_VERSION, "V4")
                 .withString(DefaultDriverOption.LOAD_BALANCING_POLICY_CLASS, "DcInferringLoadBalancingPolicy")
@@ -34,8 +37,10 @@ public final class CqlSessions {
                 .withInt(DefaultDriverOption.NETTY_IO_SHUTDOWN_QUIET_PERIOD, 0)
                 .withInt(DefaultDriverOption.NETTY_ADMIN_SHUTDOWN_QUIET_PERIOD, 0)
                 .build();
-        CqlSessionBuilder builder =
-                CqlSession.builder().withConfigLoader(configuration).addContactPoints(contactPoints);
+        CqlSessionBuilder builder = CqlSession.builder()
+                .withConfigLoader(configuration)
+                .withApplicationName(applicationName)
+                .addContactPoints(contactPoints);
         if (credentials != null) {
             builder = builder.withSslEngineFactory(new ProgrammaticSslEngineFactory(credentials.sslContext()))
                     .withAuthCredentials(credentials.userName(), credentials.password());

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,9 @@ public final class LocalCluster {
     private record Descriptor(int formatVersion, String addressPrefix, int nodeCount, LaunchOptions launchOptions) {}
 
     private final Path directory;
+
+    /** A process that has just started may not show its command line yet, so its pid file is not enough. */
+    private final List<ProcessHandle> startedProcesses = new ArrayList<>();
 
     private LocalCluster(Path directory) throws IOException {
         this.directory = directory.toRealPath();
@@ -118,8 +122,20 @@ public final class LocalCluster {
         }
     }
 
+    /** Kills every node and deletes the directory. Another thread that is starting a node fails, or its node is killed. */
+    public synchronized void deleteCluster() throws IOException, InterruptedException {
+        List<ProcessHandle> processes = new ArrayList<>(startedProcesses);
+        if (containsCluster(directory)) {
+            for (LocalNode node : listNodes()) {
+                node.findProcess().ifPresent(processes::add);
+            }
+        }
+        Processes.killProcesses(processes);
+        Directories.deleteRecursively(directory);
+    }
+
     /** Starts the nodes that are not running, and returns their processes without waiting for them to serve. */
-    Map<LocalNode, Process> startProcesses(List<LocalNode> nodes) throws IOException {
+    synchronized Map<LocalNode, Process> startProcesses(List<LocalNode> nodes) throws IOException {
         try (FileChannel _ = lockDirectory()) {
             Descriptor descriptor = readDescriptor();
             LaunchOptions options = descriptor.launchOptions();
@@ -128,7 +144,9 @@ public final class LocalCluster {
                 if (node.findProcess().isEmpty()) {
                     writeNodeConfiguration(descriptor, node);
                     List<Integer> cpuIndexes = options.cpus().getShare(node.number(), descriptor.nodeCount());
-                    processes.put(node, node.startProcess(options.jvmOptions(), cpuIndexes));
+                    Process process = node.startProcess(options.jvmOptions(), cpuIndexes);
+                    startedProcesses.add(process.toHandle());
+                    processes.put(node, process);
                 }
             }
             return processes;

@@ -3,7 +3,10 @@ package io.rangeview.cli.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rangeview.admin.AdminClient;
+import io.rangeview.admin.ClientCredentials;
+import io.rangeview.server.config.ConfigurationFile;
 import io.rangeview.server.config.NodeConfiguration;
+import io.rangeview.server.directory.ClusterDirectory;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -50,7 +53,11 @@ public record LocalNode(int number, String address, Path directory) {
     }
 
     public AdminClient createAdminClient() {
-        return new AdminClient(address, NodeConfiguration.DEFAULT_ADMIN_PORT, null);
+        NodeConfiguration configuration = ConfigurationFile.readConfiguration(getConfigurationFile());
+        ClientCredentials credentials = configuration.requiresCredentials()
+                ? new ClusterDirectory(configuration.clusterDirectory()).readClientCredentials()
+                : null;
+        return new AdminClient(address, configuration.adminPort(), credentials);
     }
 
     /** Returns this node's process, or empty if the node is not running. */

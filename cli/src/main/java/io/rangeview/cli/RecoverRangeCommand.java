@@ -1,0 +1,105 @@
+package io.rangeview.cli;
+
+import io.rangeview.admin.ClusterStatus;
+import io.rangeview.admin.ClusterStatus.NodeSummary;
+import io.rangeview.admin.ClusterStatus.RangeSummary;
+import io.rangeview.cli.client.ClusterClient;
+import io.rangeview.cli.console.Poller;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "recover-range",
+        description = {
+            "Make ranges that lost their majority for good available again, from their one surviving replica.",
+            "Acknowledged writes that the survivor had not applied are lost. Without --accept-data-loss, the command"
+                    + " only lists the affected ranges and exits 1."
+        })
+final class RecoverRangeCommand extends BaseCommand {
+    @Option(
+            names = "--ranges",
+            required = true,
+            paramLabel = "A-B",
+            description = "Base range indexes, inclusive. Those that still have a live majority are skipped.")
+    RangeInterval ranges;
+
+    @Option(names = "--accept-data-loss", description = "Confirm that the other replicas will never return.")
+    boolean isDataLossAccepted;
+
+    @Mixin
+    ConnectionArguments connection;
+
+    /** A range without a live majority. */
+    record Recovery(int range, String survivorAddress, List<String> lostAddresses) {}
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        ClusterClient client = connection.createClusterClient();
+        List<Recovery> recoveries = planRecoveries(client.getStatus(), ranges);
+        for (Recovery recovery : recoveries) {
+            getOutput()
+                    .printf(
+                            "Range %d: keeps the copy on %s and discards those on %s.%n",
+                            recovery.range(),
+                            recovery.survivorAddress(),
+                            String.join(" and ", recovery.lostAddresses()));
+        }
+        getOutput()
+                .println("Every acknowledged write that a surviving copy has not applied is lost, and the view rows"
+                        + " of these ranges are rebuilt. If a lost node can be started again, do that instead.");
+        if (!isDataLossAccepted) {
+            throw new CommandException("nothing was changed; add --accept-data-loss to proceed");
+        }
+        for (Recovery recovery : recoveries) {
+            client.connectToLiveNode().overrideRange(recovery.range(), recovery.survivorAddress());
+        }
+        client.waitForStatus(
+                "the ranges have leaders",
+                Poller.NO_TIMEOUT,
+                status -> recoveries.stream()
+                        .filter(recovery ->
+                                status.ranges().get(recovery.range()).leader().isEmpty())
+                        .findFirst()
+                        .map(recovery -> "range " + recovery.range() + " has no leader"));
+        getOutput().println("Recovered " + recoveries.size() + " ranges. Now run remove-node for each lost node.");
+        return ExitCode.OK;
+    }
+
+    static List<Recovery> planRecoveries(ClusterStatus status, RangeInterval interval) {
+        if (interval.lastRange() >= status.ranges().size()) {
+            throw new CommandException(
+                    "--ranges must be within 0-" + (status.ranges().size() - 1) + ", got " + interval.lastRange());
+        }
+        List<String> liveAddresses = status.nodes().stream()
+                .filter(NodeSummary::live)
+                .map(NodeSummary::address)
+                .toList();
+        List<Recovery> recoveries = status.ranges().subList(interval.firstRange(), interval.lastRange() + 1).stream()
+                .flatMap(range -> planRecovery(range, liveAddresses).stream())
+                .toList();
+        if (recoveries.isEmpty()) {
+            throw new CommandException("every range in --ranges has a live majority; use remove-node for a dead node");
+        }
+        return recoveries;
+    }
+
+    private static Optional<Recovery> planRecovery(RangeSummary range, List<String> liveAddresses) {
+        List<String> survivors =
+                range.replicas().stream().filter(liveAddresses::contains).toList();
+        if (2 * survivors.size() > range.replicas().size()) {
+            return Optional.empty();
+        }
+        if (survivors.isEmpty()) {
+            throw new CommandException("range " + range.range() + " has no live replica among " + range.replicas());
+        }
+        List<String> lostAddresses = range.replicas().stream()
+                .filter(address -> !survivors.contains(address))
+                .toList();
+        return Optional.of(new Recovery(range.range(), survivors.getFirst(), lostAddresses));
+    }
+}

@@ -1,0 +1,65 @@
+package io.rangeview.cli.local;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.metadata.MetadataRecovery;
+import io.rangeview.repair.DriftInjector;
+import io.rangeview.repair.DriftKind;
+import io.rangeview.schema.Table;
+import io.rangeview.server.directory.DataDirectory;
+import io.rangeview.storage.ChecksummedFile;
+import io.rangeview.storage.RocksStores;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The files of a node that is not running. The node cannot start until {@link #close}. */
+public final class StoppedNode implements AutoCloseable {
+    private static final long STORE_MEMORY_BYTES = 128L << 20;
+
+    private final DataDirectory directory;
+
+    private StoppedNode(DataDirectory directory) {
+        this.directory = directory;
+    }
+
+    /** Locks {@code dataDirectory}, and fails if a node is using it. */
+    public static StoppedNode openDirectory(Path dataDirectory) {
+        if (!Files.isRegularFile(dataDirectory.resolve("identity"))) {
+            throw new IllegalArgumentException(dataDirectory + " is not the data directory of a node");
+        }
+        return new StoppedNode(DataDirectory.lockDirectory(dataDirectory));
+    }
+
+    public ClusterMetadata readMetadata() {
+        ClusterMetadata metadata = MetadataRecovery.readMetadata(new ChecksummedFile(directory.getMetadataFile()));
+        if (metadata == null) {
+            throw new IllegalArgumentException("the node in " + directory.getPath() + " has not joined a cluster");
+        }
+        return metadata;
+    }
+
+    /** Damages up to {@code rowCount} rows of a table or view, and returns how many it damaged. */
+    public int injectDrift(String keyspace, String tableName, DriftKind kind, int rowCount) {
+        ClusterMetadata metadata = readMetadata();
+        Table table = metadata.schema().findTable(keyspace, tableName);
+        if (table == null) {
+            throw new IllegalArgumentException(
+                    "table or view " + keyspace + "." + tableName + " does not exist in " + directory.getPath());
+        }
+        try (RocksStores stores = RocksStores.open(directory.getPath(), STORE_MEMORY_BYTES)) {
+            return DriftInjector.injectDrift(
+                    stores.getBaseStore(), stores.getViewStore(), metadata, table, kind, rowCount);
+        }
+    }
+
+    /** Makes this node the only voter of the metadata group. See {@link MetadataRecovery}. */
+    public void forceSingleMetadataVoter() {
+        long nodeId =
+                directory.loadIdentity(readMetadata().identity().clusterId()).nodeId();
+        MetadataRecovery.forceSingleVoter(new ChecksummedFile(directory.getMetadataFile()), nodeId);
+    }
+
+    @Override
+    public void close() {
+        directory.close();
+    }
+}
