@@ -29,7 +29,7 @@ public sealed interface MetadataCommand
 
     /**
      * Makes {@code survivorId} the only replica of a range that lost its majority for good, in a new epoch. Writes that
-     * the survivor had not applied are lost. Refused unless the range is in {@code expectedEpoch} and a majority of its
+     * the survivor had not received are lost. Refused unless the range is in {@code expectedEpoch} and a majority of its
      * replicas is unreachable.
      */
     record OverrideRange(int range, int expectedEpoch, long survivorId) implements MetadataCommand {}

@@ -103,6 +103,10 @@ public final class RaftHost {
         raftLog.requestSync(runtime.loop(), audit::handleSync);
     }
 
+    public RaftLog getRaftLog() {
+        return raftLog;
+    }
+
     /** Returns this shard's groups that are in the log and were not removed. Negative ids belong to shard 0. */
     public List<Integer> getStoredGroupIds() {
         return raftLog.getGroupIds().stream()

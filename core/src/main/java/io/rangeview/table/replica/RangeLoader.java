@@ -2,16 +2,23 @@ package io.rangeview.table.replica;
 
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.raft.AppliedPosition;
+import io.rangeview.raft.Entry;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.WriteSet;
+import io.rangeview.storage.log.RaftLog;
+import io.rangeview.table.Counters;
+import io.rangeview.table.FaultInjector;
+import io.rangeview.table.apply.BatchApplier;
 import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.changelog.RangeKeyspace;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Decides, on a worker, what a node starts from when it opens a range that {@code placement} gives it. */
-record RangeLoader(Store store, RangeKeyspace keyspace, RangePlacement placement, long nodeId) {
+record RangeLoader(Store store, RaftLog raftLog, RangeKeyspace keyspace, RangePlacement placement, long nodeId) {
+    private static final int REPLAY_BATCH_BYTES = 1 << 20;
     private static final Logger LOGGER = LoggerFactory.getLogger(RangeLoader.class);
 
     StoredRange loadRange() {
@@ -39,6 +46,8 @@ record RangeLoader(Store store, RangeKeyspace keyspace, RangePlacement placement
         if (state == null) {
             writes.addAll(StoredRange.planDeletion(store, keyspace));
             state = new RangeState(keyspace, placement.epoch(), AppliedPosition.EMPTY);
+        } else {
+            applyRemainingEntries(state);
         }
         LOGGER.warn(
                 "Range {}: starting epoch {} from index {}",
@@ -50,5 +59,24 @@ record RangeLoader(Store store, RangeKeyspace keyspace, RangePlacement placement
         store.write(writes);
         store.flush();
         return state;
+    }
+
+    /**
+     * Applies the rest of the survivor's log before the new epoch discards it. Without a majority the survivor cannot learn
+     * which entries were committed, and after a restart that may be all since the store's last flush.
+     */
+    private void applyRemainingEntries(RangeState state) {
+        long lastIndex = raftLog.getGroup(keyspace.range()).lastIndex();
+        while (state.getPosition().index() < lastIndex) {
+            AppliedPosition position = state.getPosition();
+            List<Entry> entries =
+                    raftLog.readEntries(keyspace.range(), position.index() + 1, lastIndex, REPLAY_BATCH_BYTES);
+            if (entries.isEmpty() || entries.getFirst().term() < position.term()) {
+                return;
+            }
+            WriteSet writes = new WriteSet();
+            new BatchApplier(store, state, new FaultInjector(), new Counters()).applyEntries(entries, writes);
+            store.write(writes);
+        }
     }
 }

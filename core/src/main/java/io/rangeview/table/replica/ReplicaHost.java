@@ -180,7 +180,7 @@ public final class ReplicaHost {
 
     private void loadRange(RangeKeyspace keyspace, RangePlacement placement) {
         int range = keyspace.range();
-        RangeLoader loader = new RangeLoader(store, keyspace, placement, context.getNodeId());
+        RangeLoader loader = new RangeLoader(store, raftHost.getRaftLog(), keyspace, placement, context.getNodeId());
         busyRanges.add(range);
         WriteBarrier barrier = getBarrier(range);
         barrier.runWhenIdle(() -> context.getRuntime().foregroundWorkers().submit(loader::loadRange, stored -> {
