@@ -179,7 +179,7 @@ public final class RaftHost {
         }
     }
 
-    /** Repeats unfinished exchanges, and tells every voter of every group, not only the leaders, of a new sync count. */
+    /** Repeats unfinished exchanges, and tells all voters, not only the leaders, of a new sync count. */
     private void announceDiskVersion() {
         for (long peerId : transport.getReachablePeers()) {
             if (audit.isExchangePending(peerId)) {

@@ -11,8 +11,8 @@ import java.util.List;
  * Runs once per loop turn, after the pending input, for the groups that have work: flushes them, sends one batch per
  * peer, requests one log sync, and only then calls their state machines.
  *
- * <p>While a sync is in progress, another turn is certain to follow soon. Commit indexes then wait for other messages to
- * the same peer, until the next sync or tick at the latest. That saves a system call and a wake-up without a timer.
+ * <p>While a sync is in progress, another turn follows soon. Commit indexes then wait for other messages to the same
+ * peer, until the next sync or tick at the latest. That saves a system call and a wake-up without a timer.
  */
 final class TurnScheduler {
     private record PendingSync(HostedGroup group, SyncPoint point) {}
