@@ -38,8 +38,12 @@ effect, so the reported value is the true one.
 ## What remains inexact
 
 Drivers reload the ring only when nodes come and go, and a new node receives its ranges after that event. A session that
-predates a rebalance therefore routes by the old map, and sends almost nothing to the new node. Announcing a fake removal
-would force a reload but closes connections with writes in flight, so it is not done.
+predates a rebalance therefore routes by a stale map. Announcing a fake removal would force a reload but closes
+connections with writes in flight, so it is not done.
+
+In one run, each driver wrote about 90 rows a second through a SIGTERM, a SIGKILL, a rejoin with an empty disk and the
+addition of a fourth node to a small cluster. All three returned to each restarted node. Three writes failed, each on a
+connection that a SIGKILL closed. Java and Python began to use the fourth node; Node, which builds its ring once, did not.
 
 ## Wrong guesses
 
