@@ -1,0 +1,100 @@
+// Uses a three-node cluster through the Node driver with its default settings. Usage: node check-driver.js ADDRESS
+'use strict';
+
+const assert = require('node:assert/strict');
+const { setTimeout: sleep } = require('node:timers/promises');
+const { Client, types } = require('cassandra-driver');
+
+const NODE_COUNT = 3;
+const ROW_COUNT = 25;
+const VIEW_BUILD_TIMEOUT_MILLIS = 60_000;
+const PREPARED = { prepare: true };
+
+async function createSchema(client) {
+  const statements = [
+    "CREATE KEYSPACE market WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}",
+    'CREATE TABLE market.items (id int PRIMARY KEY, owner text, price decimal, lifetime duration, payload blob)',
+    `CREATE MATERIALIZED VIEW market.items_by_owner AS SELECT id, owner FROM market.items
+       WHERE owner IS NOT NULL AND id IS NOT NULL PRIMARY KEY (owner, id) WITH CLUSTERING ORDER BY (id DESC)`,
+  ];
+  for (const statement of statements) {
+    const result = await client.execute(statement);
+    assert.ok(result.info.isSchemaInAgreement);
+  }
+}
+
+async function checkMetadata(client) {
+  assert.equal(client.hosts.length, NODE_COUNT);
+  const table = await client.metadata.getTable('market', 'items');
+  assert.deepEqual(table.partitionKeys.map((column) => column.name), ['id']);
+  assert.equal(table.isCompact, false);
+  const view = await client.metadata.getMaterializedView('market', 'items_by_owner');
+  assert.equal(view.tableName, 'items');
+  assert.deepEqual(view.clusteringOrder, ['DESC']);
+  assert.equal(client.getReplicas('market', Buffer.from([0, 0, 0, 1])).length, NODE_COUNT);
+}
+
+async function checkValues(client) {
+  const insert = 'INSERT INTO market.items (id, price, lifetime, payload) VALUES (?, ?, ?, ?)';
+  const payload = Buffer.alloc(200_000, 7);
+  await client.execute(insert, [0, '12.50', types.Duration.fromString('1mo2d3h'), payload], PREPARED);
+  await client.execute(insert, [0, null, types.unset, types.unset], PREPARED);
+
+  const row = (await client.execute('SELECT * FROM market.items WHERE id = :id', { id: 0 }, PREPARED)).first();
+  assert.equal(row.price, null);
+  assert.equal(row.lifetime.toString(), '1mo2d3h');
+  assert.deepEqual(row.payload, payload);
+}
+
+async function readViewIds(client) {
+  const options = { ...PREPARED, fetchSize: 10, consistency: types.consistencies.serial };
+  const ids = [];
+  for await (const row of await client.execute('SELECT id FROM market.items_by_owner WHERE owner = ?', ['ana'], options)) {
+    ids.push(row.id);
+  }
+  return ids;
+}
+
+async function waitUntilViewIsBuilt(client) {
+  const deadline = Date.now() + VIEW_BUILD_TIMEOUT_MILLIS;
+  for (;;) {
+    try {
+      return await readViewIds(client);
+    } catch (error) {
+      if (error.code !== types.responseErrorCodes.unavailableException || Date.now() > deadline) {
+        throw error;
+      }
+      await sleep(100);
+    }
+  }
+}
+
+async function checkViewPaging(client) {
+  await waitUntilViewIsBuilt(client);
+  const ids = Array.from({ length: ROW_COUNT }, (_, index) => ROW_COUNT - index);
+  await Promise.all(ids.map((id) => client.execute('UPDATE market.items SET owner = ? WHERE id = ?', ['ana', id], PREPARED)));
+  assert.deepEqual(await readViewIds(client), ids);
+}
+
+async function checkErrors(client) {
+  await assert.rejects(client.execute('SELEKT'), { code: types.responseErrorCodes.syntaxError });
+  await assert.rejects(client.execute('SELECT * FROM market.absent'), { code: types.responseErrorCodes.invalid });
+}
+
+async function runChecks(address) {
+  const client = new Client({ contactPoints: [address], localDataCenter: 'datacenter1' });
+  try {
+    await client.connect();
+    for (const check of [createSchema, checkMetadata, checkErrors, checkValues, checkViewPaging]) {
+      await check(client);
+      console.log(`${check.name} passed`);
+    }
+  } finally {
+    await client.shutdown();
+  }
+}
+
+runChecks(process.argv[2]).catch((error) => {
+  console.error(error);
+  process.exitCode = 1;
+});
