@@ -17,7 +17,7 @@ final class RebuildCommand extends JobStartingCommand {
     public Integer call() throws IOException, InterruptedException {
         JobStatus job = runJob(AdminClient::startRebuild, view, false);
         if (!isJson) {
-            getOutput().println(JobReports.describeProgress(job) + "; rebuilt rows: " + job.rebuiltRows());
+            getOutput().println(JobReports.describeProgress(job));
         }
         return ExitCode.OK;
     }
