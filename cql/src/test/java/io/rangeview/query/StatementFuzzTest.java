@@ -51,6 +51,11 @@ class StatementFuzzTest {
             .flatMap(statement -> Arrays.stream(statement.split(" ")))
             .toList();
 
+    private static final List<String> LITERALS =
+            List.of(("null ? 0 -1 2147483648 -9223372036854775808 1e999 1e-2147483648 NaN 0x 0xf '' 'é'"
+                            + " '+999999-12-31' '2020-02-30' '2020-01-01T00:00+99' 99999999999y P1D 12345678-1234-1234-1234-123456789012")
+                    .split(" "));
+
     private final Random random = new Random(SEED);
 
     @Test
@@ -81,12 +86,15 @@ class StatementFuzzTest {
         List<String> tokens = new ArrayList<>(List.of(pickElement(STATEMENTS).split(" ")));
         for (int count = random.nextInt(4); count > 0 && !tokens.isEmpty(); count--) {
             int index = random.nextInt(tokens.size());
-            switch (random.nextInt(5)) {
+            switch (random.nextInt(6)) {
                 case 0 ->
                     tokens.subList(index, Math.min(index + random.nextInt(1, 5), tokens.size()))
                             .clear();
                 case 1 -> tokens.add(index, pickElement(TOKENS));
                 case 2 -> tokens.set(index, pickElement(tokens));
+                case 3 ->
+                    tokens.replaceAll(token ->
+                            token.matches("[0-9'?].*") && random.nextInt(4) == 0 ? pickElement(LITERALS) : token);
                 default -> tokens.set(index, pickElement(TOKENS));
             }
         }
