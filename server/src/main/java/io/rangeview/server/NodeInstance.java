@@ -7,6 +7,7 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.RemovedNode;
 import io.rangeview.node.Node;
 import io.rangeview.node.NodeEnvironment;
+import io.rangeview.protocol.CqlLimits;
 import io.rangeview.protocol.CqlServer;
 import io.rangeview.protocol.CqlServerOptions;
 import io.rangeview.runtime.netty.FailStop;
@@ -153,7 +154,7 @@ final class NodeInstance {
         TransportOptions options = new TransportOptions(
                 clusterIdentity.clusterId(),
                 address,
-                configuration.memory().getDirectBytes() / 2,
+                configuration.memory().getInternodeQueueBytes(),
                 security == null ? null : security.internode());
         InternodeServer server = new InternodeServer(runtime, options);
         try {
@@ -179,7 +180,9 @@ final class NodeInstance {
 
     private void startCqlServer(Node node, NettyRuntime runtime, @Nullable NodeSecurity security) {
         InetSocketAddress address = getAddress(configuration.cqlPort());
-        CqlServerOptions options = CqlServerOptions.createDefault(address);
+        // The default limits let buffers take 3/8 of the given size, and those buffers are direct.
+        CqlLimits limits = CqlLimits.createForHeap(configuration.memory().getCqlBufferBytes() / 3 * 8);
+        CqlServerOptions options = CqlServerOptions.createDefault(address).withLimits(limits);
         if (security != null) {
             options = options.withSslContext(security.cql())
                     .withLoginRequired(true)

@@ -185,6 +185,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        // The TLS handler can report an error inside a write, where listeners must not run.
+        context.executor().execute(() -> handleSocketError(cause));
+    }
+
+    private void handleSocketError(Throwable cause) {
         Throwable failure = cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause;
         switch (failure) {
             case SSLException _ -> failStop.runTask(() -> closeAfterError("TLS failed: " + failure.getMessage()));

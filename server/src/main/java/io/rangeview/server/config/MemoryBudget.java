@@ -12,6 +12,9 @@ public record MemoryBudget(long totalBytes) {
     private static final long FIXED_JVM_BYTES = 128 * MEBIBYTE;
     private static final long MAX_DIRECT_BYTES = 1024 * MEBIBYTE;
 
+    /** A queue can exceed its limit by one message, and reaching the JVM's limit would stop the node. */
+    private static final long DIRECT_SLACK_BYTES = 128 * MEBIBYTE;
+
     /** Memory beyond this heap size is more useful as block cache. */
     private static final long MAX_HEAP_BYTES = 8192 * MEBIBYTE;
 
@@ -31,9 +34,17 @@ public record MemoryBudget(long totalBytes) {
         return Math.min(MAX_HEAP_BYTES, getSharedBytes() / 2);
     }
 
-    /** Returns the limit for socket and log buffers. */
+    /** Returns the budget of socket buffers, half for internode queues and half for CQL. */
     public long getDirectBytes() {
         return Math.min(MAX_DIRECT_BYTES, getSharedBytes() / 6);
+    }
+
+    public long getInternodeQueueBytes() {
+        return getDirectBytes() / 2;
+    }
+
+    public long getCqlBufferBytes() {
+        return getDirectBytes() - getInternodeQueueBytes();
     }
 
     /** Returns the limit for the memtables and block caches of both stores together. */
@@ -47,7 +58,7 @@ public record MemoryBudget(long totalBytes) {
         return List.of(
                 "-Xms" + heapMebibytes + "m",
                 "-Xmx" + heapMebibytes + "m",
-                "-XX:MaxDirectMemorySize=" + getDirectBytes() / MEBIBYTE + "m",
+                "-XX:MaxDirectMemorySize=" + (getDirectBytes() + DIRECT_SLACK_BYTES) / MEBIBYTE + "m",
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=15",
                 "-XX:+UseCompactObjectHeaders",
