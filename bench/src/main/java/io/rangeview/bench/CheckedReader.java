@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Sends reads, checks every answer against the record, and counts the errors. Its futures never fail. */
 final class CheckedReader {
@@ -33,6 +34,11 @@ final class CheckedReader {
 
         ViewReadKind(String description) {
             this.description = description;
+        }
+
+        /** Returns the time up to which a read that starts at {@code startNanos} must reflect acknowledged writes. */
+        long computeCutoffNanos(long startNanos) {
+            return this == SERIAL ? startNanos : startNanos - MAX_VIEW_STALENESS.toNanos();
         }
     }
 
@@ -67,33 +73,35 @@ final class CheckedReader {
 
     CompletableFuture<ReadResult> readView(ViewReadKind kind, PageQuery query) {
         boolean isSerial = kind == ViewReadKind.SERIAL;
-        long cutoffNanos = System.nanoTime() - (isSerial ? 0 : MAX_VIEW_STALENESS.toNanos());
+        boolean isBuilding = !state.isViewBuilt(query.view());
+        long startNanos = System.nanoTime();
         PageChecker checker =
                 Objects.requireNonNull(pageCheckers.get(kind)).get(query.view().ordinal());
         return executeRead(
                 client.bindViewRead(query, isSerial ? ConsistencyLevel.SERIAL : ConsistencyLevel.LOCAL_QUORUM),
                 kind.description,
-                !state.isViewBuilt(query.view()),
-                rows -> checker.checkPage(query, rows, cutoffNanos));
+                query.view(),
+                isBuilding,
+                rows -> {
+                    state.getHistoryWriter().recordPage(startNanos, kind, isBuilding, query, rows);
+                    checker.checkPage(query, rows, kind.computeCutoffNanos(startNanos));
+                });
     }
 
     CompletableFuture<ReadResult> readBaseRow(int row) {
         long cutoffNanos = System.nanoTime();
-        return executeRead(client.bindBaseRowRead(row), "base read", false, rows -> {
-            RowHistory history = state.getRecord().getHistory(row, cutoffNanos);
-            int shipmentId = ShipmentIds.getShipmentId(row);
-            if (rows.isEmpty()) {
-                baseChecker.checkAbsentRow(history, ShipmentModel.NO_KEY);
-            } else if (rows.size() > 1 || rows.getFirst().shipmentId() != shipmentId) {
-                baseChecker.reportViolation(ViolationKind.MALFORMED_PAGE, shipmentId, "the answer has other rows");
-            } else {
-                baseChecker.checkPresentRow(history, rows.getFirst());
-            }
+        return executeRead(client.bindBaseRowRead(row), "base read", null, false, rows -> {
+            state.getHistoryWriter().recordBaseRead(cutoffNanos, row, rows);
+            baseChecker.checkBaseRead(state.getRecord().getHistory(row, cutoffNanos), rows);
         });
     }
 
     private CompletableFuture<ReadResult> executeRead(
-            BoundStatement statement, String requestKind, boolean isBuilding, Consumer<List<ObservedRow>> checker) {
+            BoundStatement statement,
+            String requestKind,
+            @Nullable ShipmentView view,
+            boolean isBuilding,
+            Consumer<List<ObservedRow>> checker) {
         if (!state.getReadGate().tryBeginRead()) {
             return CompletableFuture.completedFuture(ReadResult.SKIPPED);
         }
@@ -103,10 +111,10 @@ final class CheckedReader {
                 .thenCompose(page -> collectRows(page, new ArrayList<>(page.remaining())))
                 .handle((rows, error) -> {
                     if (error != null) {
-                        return countError(requestKind, isBuilding, RequestErrors.unwrapError(error));
+                        return countError(requestKind, view, isBuilding, RequestErrors.unwrapError(error));
                     }
                     if (System.nanoTime() - startNanos > MAX_CHECKED_READ_DURATION.toNanos()) {
-                        return countError(requestKind, isBuilding, new TimeoutException());
+                        return countError(requestKind, view, isBuilding, new TimeoutException());
                     }
                     checker.accept(rows);
                     statistics.addCount(Counter.CHECKED_READS, 1);
@@ -134,7 +142,9 @@ final class CheckedReader {
         return CompletableFuture.completedFuture(rows);
     }
 
-    private ReadResult countError(String requestKind, boolean isBuilding, Throwable error) {
+    private ReadResult countError(
+            String requestKind, @Nullable ShipmentView view, boolean isBuilding, Throwable error) {
+        state.getHistoryWriter().recordReadError(view, isBuilding, error);
         if (isBuilding) {
             statistics.addCount(Counter.BUILDING_VIEW_REFUSALS, 1);
         } else {

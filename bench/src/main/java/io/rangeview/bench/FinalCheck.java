@@ -25,10 +25,12 @@ final class FinalCheck {
     FinalCheckResult compareTables(long lastWriteNanos) {
         long startNanos = System.nanoTime();
         ScanChecker base = checkTable(null);
+        state.getHistoryWriter().recordScanEnd();
         for (ShipmentView view : ShipmentView.values()) {
             if (state.isViewBuilt(view)) {
                 Retries.sleepFor(CheckedReader.MAX_VIEW_STALENESS.minusNanos(System.nanoTime() - lastWriteNanos));
                 checkTable(view).compareWithBase(base, this::readBaseRow);
+                state.getHistoryWriter().recordScanEnd();
             }
         }
         double elapsedSeconds = Duration.ofNanos(System.nanoTime() - startNanos).toMillis() / 1e3;
@@ -37,7 +39,11 @@ final class FinalCheck {
 
     private ScanChecker checkTable(@Nullable ShipmentView view) {
         ScanChecker checker = new ScanChecker(state.getRecord(), violations, view);
-        new TableScanner(client, schema, view).scanRows(checker::checkRow);
+        state.getHistoryWriter().recordScanBegin(view);
+        new TableScanner(client, schema, view).scanRows(row -> {
+            state.getHistoryWriter().recordScanRow(row);
+            checker.checkRow(row);
+        });
         checker.checkAbsentRows();
         rowCountsByTable.put(ShipmentSchema.getTableName(view), checker.getRowCount());
         return checker;
@@ -47,6 +53,8 @@ final class FinalCheck {
         ResultSet result = Retries.callWithRetries(
                 "read a base row", () -> client.getSession().execute(client.bindBaseRowRead(row)));
         Row baseRow = result.one();
-        return baseRow == null ? null : ObservedRow.fromDriverRow(baseRow);
+        ObservedRow observed = baseRow == null ? null : ObservedRow.fromDriverRow(baseRow);
+        state.getHistoryWriter().recordScanReread(row, observed);
+        return observed;
     }
 }

@@ -4,6 +4,8 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.loadbalancing.NodeDistance;
 import com.datastax.oss.driver.api.core.metadata.Node;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +20,7 @@ public final class NiloWorkload implements Workload {
     private static final int CONCURRENT_LOAD_INSERTS = 256;
     private static final Duration SCHEMA_CHANGE_TIMEOUT = Duration.ofSeconds(30);
 
+    private final WorkloadOptions workloadOptions;
     private final int rowCount;
     private final ShipmentSchema schema;
     private final RunState state;
@@ -29,6 +32,7 @@ public final class NiloWorkload implements Workload {
     private long lastWriteNanos = System.nanoTime();
 
     private NiloWorkload(WorkloadOptions options) {
+        workloadOptions = options;
         rowCount = options.rowCount();
         schema = new ShipmentSchema(options.keyspace(), options.profile());
         state = new RunState(new WriteRecord(new ShipmentModel(options)));
@@ -57,6 +61,19 @@ public final class NiloWorkload implements Workload {
     }
 
     @Override
+    public void recordHistory(Path file) throws IOException {
+        if (isLoaded) {
+            throw new IllegalStateException("recordHistory must precede loadRows");
+        }
+        state.getHistoryWriter().openFile(file, workloadOptions);
+    }
+
+    @Override
+    public void recordNote(String text) {
+        state.getHistoryWriter().recordNote(text);
+    }
+
+    @Override
     public void createTable() {
         List<Node> localNodes = clients.getFirst().getSession().getMetadata().getNodes().values().stream()
                 .filter(node -> node.getDistance() == NodeDistance.LOCAL)
@@ -72,6 +89,12 @@ public final class NiloWorkload implements Workload {
     public void createView(ShipmentView view) {
         changeSchema(schema.formatCreateView(view));
         clients.forEach(client -> client.prepareViewStatements(view));
+    }
+
+    @Override
+    public void dropView(ShipmentView view) {
+        state.stopReadingView(view);
+        changeSchema(schema.formatDropView(view));
     }
 
     private void changeSchema(String cql) {
@@ -110,8 +133,11 @@ public final class NiloWorkload implements Workload {
         WriteRecord record = state.getRecord();
         ShipmentClient client = clients.get(row % clients.size());
         int version = record.beginWrite(row);
+        state.getHistoryWriter().recordSend(row, version);
         Retries.callWithRetries("load the rows", () -> client.getSession().execute(client.bindWrite(row, version)));
-        record.completeWrite(row, WriteOutcome.ACKNOWLEDGED, System.nanoTime());
+        long completionNanos = System.nanoTime();
+        state.getHistoryWriter().recordCompletion(row, WriteOutcome.ACKNOWLEDGED, completionNanos);
+        record.completeWrite(row, WriteOutcome.ACKNOWLEDGED, completionNanos);
         record.releaseRow(row);
     }
 
@@ -177,5 +203,6 @@ public final class NiloWorkload implements Workload {
         clients.forEach(client -> client.getSession().forceCloseAsync());
         clients.forEach(client ->
                 client.getSession().closeFuture().toCompletableFuture().join());
+        state.getHistoryWriter().close();
     }
 }

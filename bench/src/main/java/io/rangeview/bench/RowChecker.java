@@ -2,6 +2,7 @@ package io.rangeview.bench;
 
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,18 @@ final class RowChecker {
         }
     }
 
+    /** Checks the answer to a read of one base row. */
+    void checkBaseRead(RowHistory history, List<ObservedRow> rows) {
+        int shipmentId = ShipmentIds.getShipmentId(history.row());
+        if (rows.isEmpty()) {
+            checkAbsentRow(history, ShipmentModel.NO_KEY);
+        } else if (rows.size() > 1 || rows.getFirst().shipmentId() != shipmentId) {
+            reportViolation(ViolationKind.MALFORMED_PAGE, shipmentId, "the answer has other rows");
+        } else {
+            checkPresentRow(history, rows.getFirst());
+        }
+    }
+
     void reportViolation(ViolationKind kind, long shipmentId, String description) {
         violations.reportViolation(kind, readName + ", shipment_id " + shipmentId + ": " + description);
     }
@@ -112,7 +125,8 @@ final class RowChecker {
         reportViolation(kind, observed.shipmentId(), description);
     }
 
-    private static int findVersionOfValue(RowHistory history, ShipmentColumn column, @Nullable ByteBuffer value) {
+    /** Returns the last version that wrote {@code value} to {@code column}, or -1. */
+    static int findVersionOfValue(RowHistory history, ShipmentColumn column, @Nullable ByteBuffer value) {
         for (int version = history.lastVersion(); version >= 0; version--) {
             if (history.getOperation(version).setsColumn(column)
                     && history.model().matchesValue(column, history.row(), version, value)) {

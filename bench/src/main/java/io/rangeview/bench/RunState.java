@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicReference;
 /** The state that all sessions of one run share. Thread-safe. */
 final class RunState {
     private final WriteRecord record;
+    private final HistoryWriter historyWriter;
     private final StatisticsCollector statistics = new StatisticsCollector();
     private final ViolationCollector violations = new ViolationCollector(null);
     private final ReadGate readGate = new ReadGate();
@@ -16,10 +17,15 @@ final class RunState {
 
     RunState(WriteRecord record) {
         this.record = record;
+        this.historyWriter = new HistoryWriter(record);
     }
 
     WriteRecord getRecord() {
         return record;
+    }
+
+    HistoryWriter getHistoryWriter() {
+        return historyWriter;
     }
 
     StatisticsCollector getStatistics() {
@@ -41,6 +47,11 @@ final class RunState {
     void markViewBuilt(ShipmentView view) {
         builtViews.add(view);
         readViews.add(view);
+    }
+
+    void stopReadingView(ShipmentView view) {
+        readViews.remove(view);
+        builtViews.remove(view);
     }
 
     boolean isViewRead(ShipmentView view) {

@@ -27,6 +27,10 @@ record ShipmentSchema(String keyspace, Profile profile) {
                 .formatted(getQualifiedName(null), definitions);
     }
 
+    String formatDropView(ShipmentView view) {
+        return "DROP MATERIALIZED VIEW IF EXISTS " + getQualifiedName(view);
+    }
+
     String formatCreateView(ShipmentView view) {
         String keyName = getPartitionKeyName(view);
         String selection = profile == Profile.FULL ? "*" : formatSelection(ShipmentColumn.SMALL);

@@ -129,6 +129,7 @@ final class TrafficGenerator {
             return;
         }
         int version = record.beginWrite(row);
+        state.getHistoryWriter().recordSend(row, version);
         client.getSession().executeAsync(client.bindWrite(row, version)).whenComplete((result, error) -> {
             try {
                 handleWriteResult(row, version, startNanos, result, error);
@@ -161,6 +162,7 @@ final class TrafficGenerator {
             WriteOutcome outcome = RequestErrors.getWriteOutcome(cause);
             Counter counter = outcome == WriteOutcome.REFUSED ? Counter.REFUSED_WRITES : Counter.UNKNOWN_WRITES;
             statistics.recordError(counter, "write", cause);
+            state.getHistoryWriter().recordCompletion(row, outcome, completionNanos);
             record.completeWrite(row, outcome, completionNanos);
             record.releaseRow(row);
             return;
@@ -169,6 +171,7 @@ final class TrafficGenerator {
         if (!result.getExecutionInfo().getErrors().isEmpty()) {
             statistics.addCount(Counter.RETRIED_REQUESTS, 1);
         }
+        state.getHistoryWriter().recordCompletion(row, WriteOutcome.ACKNOWLEDGED, completionNanos);
         record.completeWrite(row, WriteOutcome.ACKNOWLEDGED, completionNanos);
         sampler.handleAcknowledgement(row, version, completionNanos);
     }

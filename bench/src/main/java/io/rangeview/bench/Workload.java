@@ -1,5 +1,7 @@
 package io.rangeview.bench;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.LongConsumer;
 
@@ -13,11 +15,20 @@ public interface Workload extends AutoCloseable {
     /** The name of the base table, without its keyspace. */
     String BASE_TABLE_NAME = "shipments";
 
+    /** Writes every later request and answer to {@code file}, for {@link HistoryReplay}. {@link #close} completes it. */
+    void recordHistory(Path file) throws IOException;
+
+    /** Adds {@code text} to the history, if one is being recorded. May be called from any thread. */
+    void recordNote(String text);
+
     /** Creates the keyspace and the base table, after dropping a keyspace of the same name. */
     void createTable();
 
     /** Creates a view, before or during traffic. It is not read until one of the next two methods is called. */
     void createView(ShipmentView view);
+
+    /** Stops reading a view and drops it. It may be created again. */
+    void dropView(ShipmentView view);
 
     /** Reads a view that is still building: a refusal is then expected, and an incomplete answer is a violation. */
     void startReadingBuildingView(ShipmentView view);

@@ -34,6 +34,7 @@ import picocli.CommandLine.TypeConversionException;
             RecoverRangeCommand.class,
             ShellCommand.class,
             BenchCommand.class,
+            ChaosCommand.class,
             DebugCommand.class
         })
 public final class RangeviewCommand {

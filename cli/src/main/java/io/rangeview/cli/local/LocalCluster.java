@@ -135,7 +135,7 @@ public final class LocalCluster {
     }
 
     /** Starts the nodes that are not running, and returns their processes without waiting for them to serve. */
-    synchronized Map<LocalNode, Process> startProcesses(List<LocalNode> nodes) throws IOException {
+    public synchronized Map<LocalNode, Process> startProcesses(List<LocalNode> nodes) throws IOException {
         try (FileChannel _ = lockDirectory()) {
             Descriptor descriptor = readDescriptor();
             LaunchOptions options = descriptor.launchOptions();

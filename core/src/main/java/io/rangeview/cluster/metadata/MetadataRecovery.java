@@ -32,6 +32,17 @@ public final class MetadataRecovery {
                 : MetadataSnapshot.readFrom(new ByteReader(content)).getMetadata();
     }
 
+    /** Returns the ids of the metadata voters that a node has stored, or none if it never joined. */
+    public static List<Long> readVoterIds(DurableFile file) {
+        byte[] content = file.read();
+        return content == null
+                ? List.of()
+                : MetadataSnapshot.readFrom(new ByteReader(content))
+                        .position()
+                        .membership()
+                        .voters();
+    }
+
     /**
      * Makes {@code survivorId}, the stopped node that owns {@code file}, the only voter.
      *

@@ -1,0 +1,12 @@
+package io.rangeview.cli.chaos;
+
+/** The work that the cluster is doing, besides serving the traffic, when a fault begins. */
+public enum Activity {
+    TRAFFIC,
+    /** One view is dropped and created again. */
+    BUILD,
+    REBUILD,
+    REPAIR,
+    /** One node has come back with an empty disk, and its share is being copied. */
+    RESTORE
+}

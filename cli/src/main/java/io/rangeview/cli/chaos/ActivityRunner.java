@@ -1,0 +1,112 @@
+package io.rangeview.cli.chaos;
+
+import io.rangeview.admin.ClusterStatus;
+import io.rangeview.admin.JobRequest;
+import io.rangeview.admin.JobStatus;
+import io.rangeview.bench.ShipmentView;
+import io.rangeview.bench.Workload;
+import io.rangeview.cli.client.JobReports;
+import io.rangeview.cli.local.LocalNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Starts a round's {@link Activity}, slowed down so that the fault meets it, and later waits for its end. */
+final class ActivityRunner {
+    private static final Duration COPY_CHUNK_DELAY = Duration.ofMillis(500);
+
+    private final RoundContext context;
+    private final ChaosCluster cluster;
+    private final Timeline timeline;
+    private final Workload workload;
+    private final Activity activity;
+    private final ShipmentView view;
+    private @Nullable JobStatus job;
+
+    ActivityRunner(RoundContext context) {
+        this.context = context;
+        this.cluster = context.cluster();
+        this.timeline = context.timeline();
+        this.workload = context.workload();
+        this.activity = context.round().activity();
+        this.view = context.random().nextBoolean() ? ShipmentView.BY_DRIVER : ShipmentView.BY_DEPOT;
+    }
+
+    void startActivity() throws IOException, InterruptedException {
+        switch (activity) {
+            case TRAFFIC -> {}
+            case BUILD -> startBuild();
+            case REBUILD -> startRebuild();
+            case REPAIR -> {
+                timeline.beginInterval(Promise.P4);
+                job = new Repairs(cluster, timeline).startRepair(false);
+                timeline.recordEvent(JobReports.describeProgress(job));
+            }
+            case RESTORE -> startRestore();
+        }
+    }
+
+    /** Returns whether the activity was a repair that found drift. */
+    boolean finishActivity() throws InterruptedException {
+        setCopyChunkDelay(Duration.ZERO);
+        if (activity == Activity.BUILD) {
+            workload.waitUntilViewReadable(view, ChaosCluster.STEP_TIMEOUT);
+            workload.markViewBuilt(view);
+            timeline.recordEvent(view.getTableName() + " is readable");
+        }
+        boolean hasDrift = job != null && Repairs.hasDrift(new Repairs(cluster, timeline).waitUntilDone(job));
+        timeline.endInterval(Promise.P4);
+        return hasDrift && activity == Activity.REPAIR;
+    }
+
+    private void startBuild() throws InterruptedException {
+        workload.dropView(view);
+        setCopyChunkDelay(COPY_CHUNK_DELAY);
+        workload.createView(view);
+        workload.startReadingBuildingView(view);
+        context.sleepBetween(0, 1);
+        recordProgress();
+    }
+
+    private void startRebuild() throws InterruptedException {
+        setCopyChunkDelay(COPY_CHUNK_DELAY);
+        timeline.beginInterval(Promise.P4);
+        var request = new JobRequest(RoundContext.KEYSPACE + "." + view.getTableName(), null, null, false);
+        job = cluster.createClient().connectToLiveNode().startRebuild(request);
+        context.sleepBetween(0, 2);
+        recordProgress();
+    }
+
+    private void startRestore() throws IOException, InterruptedException {
+        LocalNode node = context.restoredNode();
+        setCopyChunkDelay(COPY_CHUNK_DELAY);
+        timeline.beginInterval(Promise.P5);
+        context.killNodes(List.of(node));
+        DataFiles.deleteContent(node.getDataDirectory());
+        timeline.recordEvent("node" + node.number() + ": emptied the data directory");
+        context.startNodes(List.of(node));
+        context.sleepBetween(0, 2);
+        recordProgress();
+    }
+
+    /** Shows in the timeline whether the activity is still under way when the fault begins. */
+    private void recordProgress() throws InterruptedException {
+        ClusterStatus status = cluster.waitForStatus("a node answers", _ -> Optional.empty());
+        long moveCount = status.ranges().stream()
+                .filter(range -> !range.moveTarget().isEmpty())
+                .count();
+        List<String> jobs = status.jobs().stream()
+                .filter(other -> !other.hasEnded())
+                .map(JobReports::describeProgress)
+                .toList();
+        timeline.recordEvent("under way: " + moveCount + " replica moves, jobs " + jobs);
+    }
+
+    private void setCopyChunkDelay(Duration delay) throws InterruptedException {
+        for (LocalNode node : cluster.listStartedNodes()) {
+            cluster.callNode(node, client -> client.setCopyChunkDelay(delay));
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package io.rangeview.cli.chaos;
+
+import io.rangeview.bench.Profile;
+import java.util.List;
+import java.util.Locale;
+import java.util.SortedMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Everything that determines a run, apart from the operating system's scheduling.
+ *
+ * @param nodeSettings keys and values for each node's configuration file
+ */
+public record ChaosOptions(
+        long seed,
+        List<Fault> faults,
+        List<Activity> activities,
+        int roundCount,
+        int nodeCount,
+        int rangeCount,
+        int shardCount,
+        Profile profile,
+        int rowCount,
+        int writesPerSecond,
+        SortedMap<String, String> nodeSettings) {
+    /** Returns the faults of a run that names none. A lost node needs a spare node for its share. */
+    public static List<Fault> listDefaultFaults(int nodeCount) {
+        return Stream.of(Fault.values())
+                .filter(fault -> fault != Fault.UNREPAIRED_DRIFT && (fault != Fault.LOST_NODE || nodeCount > 3))
+                .toList();
+    }
+
+    /** Returns the spelling of {@code constant} on the command line. */
+    public static String formatConstant(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    /** Returns the command that runs the same schedule. */
+    String formatCommand() {
+        var command = new StringBuilder("rangeview chaos --seed %d --rounds %d --nodes %d --ranges %d --shards %d"
+                .formatted(seed, roundCount, nodeCount, rangeCount, shardCount));
+        command.append(
+                " --profile %s --rows %d --rate %d".formatted(formatConstant(profile), rowCount, writesPerSecond));
+        if (!faults.equals(listDefaultFaults(nodeCount))) {
+            command.append(" --faults ").append(formatConstants(faults));
+        }
+        if (!activities.equals(List.of(Activity.values()))) {
+            command.append(" --during ").append(formatConstants(activities));
+        }
+        nodeSettings.forEach((key, value) -> command.append(" --set " + key + "=" + value));
+        return command.toString();
+    }
+
+    private static String formatConstants(List<? extends Enum<?>> constants) {
+        return constants.stream().map(ChaosOptions::formatConstant).collect(Collectors.joining(","));
+    }
+}

@@ -1,0 +1,123 @@
+package io.rangeview.cli.chaos;
+
+import io.rangeview.bench.ConnectionOptions;
+import io.rangeview.bench.NiloWorkload;
+import io.rangeview.bench.ShipmentView;
+import io.rangeview.bench.Statistics;
+import io.rangeview.bench.StatisticsWindow;
+import io.rangeview.bench.TrafficOptions;
+import io.rangeview.bench.Workload;
+import io.rangeview.bench.WorkloadException;
+import io.rangeview.bench.WorkloadOptions;
+import io.rangeview.cli.console.FailureMessages;
+import io.rangeview.cli.console.Poller;
+import io.rangeview.cli.local.AddressPrefix;
+import io.rangeview.cli.local.Directories;
+import io.rangeview.cli.local.LocalCluster;
+import io.rangeview.cli.local.LocalNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * One run, from the cluster's creation to the verdict. Its directory is that of a local cluster, plus {@code
+ * history.gz}. A run that passes deletes the nodes' data and keeps the rest.
+ */
+public final class ChaosRun {
+    private final ChaosOptions options;
+    private final Path directory;
+    private final Path historyFile;
+    private final PrintWriter output;
+
+    public ChaosRun(ChaosOptions options, Path directory, PrintWriter output) {
+        this.options = options;
+        this.directory = directory;
+        this.historyFile = directory.resolve("history.gz");
+        this.output = output;
+    }
+
+    /** Returns only if every check passed. */
+    public void runSchedule(AddressPrefix addressPrefix) throws IOException, InterruptedException {
+        output.println(options.formatCommand());
+        output.println("Nodes are on " + addressPrefix + ".*, and files in " + directory);
+        Optional<String> failure;
+        try (var cluster = new ChaosCluster(directory, addressPrefix, options)) {
+            cluster.startNodes(cluster.getNodes());
+            cluster.waitUntilSettled();
+            failure = runWorkload(cluster);
+        }
+        PromiseReport report = PromiseReport.checkHistory(historyFile);
+        report.printReport(output);
+        failure = failure.or(report::findFailure);
+        if (failure.isPresent()) {
+            throw new ChaosException(failure.get() + "; the history, logs and data are in " + directory
+                    + "; repeat with: " + options.formatCommand());
+        }
+        for (LocalNode node : LocalCluster.openCluster(directory).listNodes()) {
+            Directories.deleteRecursively(node.getDataDirectory());
+        }
+        output.println("PASSED. The history is in " + historyFile);
+    }
+
+    /** Returns the failure that ended the schedule early, if any. */
+    private Optional<String> runWorkload(ChaosCluster cluster) throws IOException, InterruptedException {
+        var connection = ConnectionOptions.of(
+                cluster.getNodes().stream().map(LocalNode::getCqlAddress).toList());
+        var workloadOptions =
+                new WorkloadOptions(RoundContext.KEYSPACE, options.profile(), options.rowCount(), options.seed(), true);
+        try (Workload workload = NiloWorkload.connect(connection, workloadOptions)) {
+            workload.recordHistory(historyFile);
+            var timeline = new Timeline(workload::recordNote, output);
+            timeline.recordEvent(options.formatCommand());
+            try {
+                loadRows(workload);
+                runRounds(cluster, workload, timeline);
+                return workload.getViolations().totalCount() == 0
+                        ? Optional.empty()
+                        : Optional.of(
+                                "the checker found " + workload.getViolations().countsByKind());
+            } catch (Poller.WaitTimeoutException | WorkloadException timeout) {
+                String description = FailureMessages.describeFailure(timeout);
+                return Optional.ofNullable(
+                        timeline.recordFailure(Promise.RECOVERY, description).getMessage());
+            } catch (IOException | RuntimeException failure) {
+                String description = FailureMessages.describeFailure(failure);
+                timeline.recordEvent("the run ends: " + description);
+                return Optional.of(description);
+            }
+        }
+    }
+
+    private static void loadRows(Workload workload) {
+        workload.createTable();
+        for (ShipmentView view : ShipmentView.values()) {
+            workload.createView(view);
+            workload.waitUntilViewReadable(view, ChaosCluster.STEP_TIMEOUT);
+            workload.markViewBuilt(view);
+        }
+        workload.loadRows(_ -> {});
+    }
+
+    private void runRounds(ChaosCluster cluster, Workload workload, Timeline timeline)
+            throws IOException, InterruptedException {
+        cluster.waitUntilSettled();
+        workload.startTraffic(TrafficOptions.ofRate(options.writesPerSecond()));
+        StatisticsWindow window = workload.openStatisticsWindow();
+        for (Round round : Round.createSchedule(options)) {
+            new RoundRunner(RoundContext.createContext(round, cluster, workload, timeline)).runRound();
+            Statistics statistics = window.takeStatistics();
+            timeline.recordEvent("%d writes acknowledged, %d reads checked, errors %s"
+                    .formatted(
+                            statistics.acknowledgedWriteCount(),
+                            statistics.checkedReadCount(),
+                            statistics.errorCounts()));
+            if (workload.getViolations().totalCount() > 0) {
+                break;
+            }
+        }
+        timeline.recordEvent("final scan: " + workload.runFinalCheck().rowCountsByTable());
+        new Repairs(cluster, timeline).checkNoDrift();
+        timeline.recordFinish();
+    }
+}
