@@ -17,7 +17,7 @@ import java.util.function.LongConsumer;
 /** Runs the {@code nilo} workload through the stock Java driver. {@code docs/benchmark.md} defines it. */
 public final class NiloWorkload implements Workload {
     private static final int MAX_REPLICATION_FACTOR = 3;
-    private static final int CONCURRENT_LOAD_INSERTS = 256;
+    private static final int LOAD_INSERTS_PER_SESSION = 256;
     private static final Duration SCHEMA_CHANGE_TIMEOUT = Duration.ofSeconds(30);
 
     private final WorkloadOptions workloadOptions;
@@ -123,7 +123,7 @@ public final class NiloWorkload implements Workload {
         if (isLoaded) {
             throw new IllegalStateException("loadRows was already called");
         }
-        ParallelTasks.runTasks(CONCURRENT_LOAD_INSERTS, rowCount, this::loadRow, progressListener);
+        ParallelTasks.runTasks(LOAD_INSERTS_PER_SESSION * clients.size(), rowCount, this::loadRow, progressListener);
         isLoaded = true;
         lastWriteNanos = System.nanoTime();
     }

@@ -137,7 +137,8 @@ final class RowChecker {
     }
 
     private static String describeVersions(RowHistory history) {
-        return "last version sent " + history.lastVersion() + ", last version due " + history.settledVersion();
+        return "last version sent " + history.lastVersion() + ", last version due "
+                + history.settledVersion().getAsInt();
     }
 
     private static String formatValue(@Nullable ByteBuffer value) {

@@ -1,6 +1,7 @@
 package io.rangeview.bench;
 
 import java.util.Map;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,14 +9,15 @@ import org.jspecify.annotations.Nullable;
  * cutoff), <em>refused</em>, or else optional (in flight, acknowledged later, or of unknown outcome).
  *
  * @param lastVersion the last version sent, or -1
- * @param settledVersion the last version completed by the cutoff, or -1
+ * @param settledVersion supplies the last version completed by the cutoff, or -1. It walks the completion log, which
+ *     a row that shows its latest values does not need
  * @param failedWrites null if no write of this row has failed
  */
 record RowHistory(
         ShipmentModel model,
         int row,
         int lastVersion,
-        int settledVersion,
+        IntSupplier settledVersion,
         @Nullable Map<WriteRecord.WriteId, WriteOutcome> failedWrites) {
 
     boolean hasFailedWrite() {
@@ -27,7 +29,7 @@ record RowHistory(
     }
 
     boolean isRequired(int version) {
-        return version <= settledVersion && findFailure(version) == null;
+        return version <= settledVersion.getAsInt() && findFailure(version) == null;
     }
 
     boolean isRefused(int version) {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntSupplier;
 
 /**
  * The client's record of what was sent and acknowledged. Values follow from {@link ShipmentModel}, so a row takes one
@@ -69,8 +70,7 @@ final class WriteRecord {
     }
 
     boolean isDeleteSent(int row) {
-        int versionCount = (int) (getState(row) & VERSION_COUNT_MASK);
-        return versionCount > 0 && model.getOperation(row, versionCount - 1) == Operation.DELETE;
+        return getCurrentHistory(row).isDeleteSent();
     }
 
     /** Reserves the row until {@link #releaseRow}, and returns the version to send. */
@@ -79,7 +79,7 @@ final class WriteRecord {
         if ((state & (RESERVED | RETIRED)) != 0) {
             throw new IllegalStateException("row " + row + " is reserved or retired");
         }
-        int version = (int) (state & VERSION_COUNT_MASK);
+        int version = getLastVersion(state) + 1;
         boolean isDelete = model.getOperation(row, version) == Operation.DELETE;
         setState(row, (state + 1) | IN_FLIGHT | RESERVED | (isDelete ? RETIRED : 0));
         return version;
@@ -87,7 +87,7 @@ final class WriteRecord {
 
     void completeWrite(int row, WriteOutcome outcome, long completionNanos) {
         long state = getState(row);
-        int version = (int) (state & VERSION_COUNT_MASK) - 1;
+        int version = getLastVersion(state);
         if (outcome == WriteOutcome.ACKNOWLEDGED) {
             updatePartition(ShipmentView.BY_DRIVER, row, version);
             updatePartition(ShipmentView.BY_DEPOT, row, version);
@@ -110,13 +110,17 @@ final class WriteRecord {
      */
     RowHistory getHistory(int row, long cutoffNanos) {
         long state = row < 0 ? 0 : getState(row);
-        int recentCount = completionLog.countEntriesAfter(state >>> POSITION_SHIFT, cutoffNanos);
-        return createHistory(row, state, recentCount);
+        return createHistory(
+                row,
+                state,
+                () -> getLastCompletedVersion(state)
+                        - completionLog.countEntriesAfter(state >>> POSITION_SHIFT, cutoffNanos));
     }
 
     /** Returns the row's history for a read that must reflect every write acknowledged so far. */
     RowHistory getCurrentHistory(int row) {
-        return createHistory(row, row < 0 ? 0 : getState(row), 0);
+        long state = row < 0 ? 0 : getState(row);
+        return createHistory(row, state, () -> getLastCompletedVersion(state));
     }
 
     /** Returns the shipment ids whose last acknowledged key in {@code view} is {@code key}. */
@@ -141,11 +145,17 @@ final class WriteRecord {
                 .toList();
     }
 
-    private RowHistory createHistory(int row, long state, int recentCount) {
-        int lastVersion = (int) (state & VERSION_COUNT_MASK) - 1;
-        int lastCompletedVersion = (state & IN_FLIGHT) != 0 ? lastVersion - 1 : lastVersion;
+    private RowHistory createHistory(int row, long state, IntSupplier settledVersion) {
         Map<WriteId, WriteOutcome> failures = (state & HAS_FAILED_WRITE) != 0 ? failedWrites : null;
-        return new RowHistory(model, row, lastVersion, lastCompletedVersion - recentCount, failures);
+        return new RowHistory(model, row, getLastVersion(state), settledVersion, failures);
+    }
+
+    private static int getLastVersion(long state) {
+        return (int) (state & VERSION_COUNT_MASK) - 1;
+    }
+
+    private static int getLastCompletedVersion(long state) {
+        return getLastVersion(state) - ((state & IN_FLIGHT) != 0 ? 1 : 0);
     }
 
     private void updatePartition(ShipmentView view, int row, int version) {
