@@ -58,3 +58,8 @@ saves 17 µs on each of three replicas for 1 ms of latency, against a p99 limit 
 
 Segments are 16 MiB. The target size is half the store memory, from 128 MiB to 1 GiB; above it, state machines are asked
 to flush. Entries are kept for a lagging follower up to four times the target. An idle node's log takes 512 KiB.
+
+We first thought that one limit was enough. In about 1 of 500 simulated runs a replica copied a snapshot, found that the
+leader had trimmed the entries after it, and copied again without end. The leader now keeps entries for a responsive
+member up to four times the limit. This widens the window and does not remove it: a copy must still end before the node
+has logged about 1.5 GiB (small nodes) to 12 GiB (large ones). Removing the limit needs a sparser index.

@@ -82,6 +82,10 @@ final class GroupLog {
         return raftLog.readEntries(groupId, firstIndex, lastIndex, maxBytes);
     }
 
+    void pinEntries(long pinnedIndex) {
+        raftLog.pinEntries(groupId, pinnedIndex);
+    }
+
     void releaseEntries(long durableIndex, long replicatedIndex) {
         raftLog.release(groupId, durableIndex, replicatedIndex);
     }

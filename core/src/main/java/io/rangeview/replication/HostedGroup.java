@@ -223,6 +223,7 @@ final class HostedGroup implements RaftGroup {
 
     /** Releases the entries that are no longer needed, and learns which ones the log has deleted. */
     void maintainLog() {
+        log.pinEntries(node.computePinnedIndex());
         log.releaseEntries(Math.min(durableIndex, node.getDurableIndex()), node.getReplicatedIndex());
         node.compactTo(log.getBaseIndex());
         if (appliedIndex < Math.min(node.getBaseIndex(), node.getFirstCachedIndex() - 1)) {

@@ -57,6 +57,10 @@ final class Leader implements Role {
         return transfer.startTransfer(nodeId);
     }
 
+    long computePinnedIndex() {
+        return members.computePinnedIndex();
+    }
+
     boolean isCaughtUp(long nodeId) {
         ReplicationStream stream = members.findStream(nodeId);
         if (stream == null) {

@@ -74,6 +74,17 @@ final class MemberTable {
         return index;
     }
 
+    /** Returns the highest index that all responsive members hold. */
+    long computePinnedIndex() {
+        long index = Long.MAX_VALUE;
+        for (ReplicationStream stream : streams) {
+            if (isResponsive(stream)) {
+                index = Math.min(index, stream.progress.matchIndex.getValue());
+            }
+        }
+        return index;
+    }
+
     /** Returns the highest index that no stream to a responsive member needs in memory. */
     long computeUnusedIndex() {
         long index = Long.MAX_VALUE;

@@ -72,6 +72,11 @@ public final class RaftNode {
         return replica.getReplicatedIndex();
     }
 
+    /** Returns the index after which a leader's responsive members need entries, also once they have a snapshot. */
+    public long computePinnedIndex() {
+        return replica.getRole() instanceof Leader leader ? leader.computePinnedIndex() : Long.MAX_VALUE;
+    }
+
     public long getUncommittedBytes() {
         return log.getUncommittedBytes();
     }

@@ -23,6 +23,7 @@ final class GroupIndex {
     private long lastIndex;
     private long durableIndex;
     private long replicatedIndex;
+    private long pinnedIndex = Long.MAX_VALUE;
     private long changeCount;
 
     /** Requires a first index of at most {@code lastIndex + 1}. Only recovery passes one at or below the base. */
@@ -79,6 +80,15 @@ final class GroupIndex {
     void release(long newDurableIndex, long newReplicatedIndex) {
         durableIndex = newDurableIndex;
         replicatedIndex = newReplicatedIndex;
+    }
+
+    void pin(long newPinnedIndex) {
+        pinnedIndex = newPinnedIndex;
+    }
+
+    /** Returns whether a responsive follower needs an entry in a segment below {@code sequence}. */
+    boolean isPinnedBefore(long sequence) {
+        return getLastIndexBefore(sequence) > Math.max(baseIndex, pinnedIndex);
     }
 
     /** Returns whether the state machine needs an entry in a segment below {@code sequence}. */

@@ -99,9 +99,11 @@ final class LogBuffer {
     }
 
     private boolean canTrimSegment(long sequence) {
-        boolean isOverLimit = openFrame.getSequence() - sequence >= options.getMaxSegmentCount();
+        long segmentCount = openFrame.getSequence() - sequence + 1;
         for (GroupIndex group : state.getGroups().values()) {
-            if (group.isRequiredBefore(sequence + 1) || (!isOverLimit && group.isPreferredBefore(sequence + 1))) {
+            if (group.isRequiredBefore(sequence + 1)
+                    || (segmentCount <= options.getMaxSegmentCount() && group.isPreferredBefore(sequence + 1))
+                    || (segmentCount <= options.getMaxPinnedSegmentCount() && group.isPinnedBefore(sequence + 1))) {
                 trimBlocker = group;
                 return false;
             }

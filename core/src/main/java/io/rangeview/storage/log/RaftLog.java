@@ -64,6 +64,13 @@ public interface RaftLog {
      */
     void release(int groupId, long durableIndex, long replicatedIndex);
 
+    /**
+     * Keeps the entries above {@code pinnedIndex} up to a higher size limit, for a follower that is copying a snapshot or
+     * catching up. Without them it would have to copy again. {@link Long#MAX_VALUE} pins nothing. Takes effect with the
+     * next {@link #release}.
+     */
+    void pinEntries(int groupId, long pinnedIndex);
+
     /** Returns the group's {@code baseIndex}: the highest index that is no longer held. Cheap. */
     long getBaseIndex(int groupId);
 

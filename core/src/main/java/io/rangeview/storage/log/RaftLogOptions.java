@@ -5,7 +5,8 @@ package io.rangeview.storage.log;
  *
  * @param segmentBytes the size after which the next frame starts a new segment
  * @param targetBytes above this size, state machines are asked to flush
- * @param maxBytes above this size, entries are no longer kept for lagging followers
+ * @param maxBytes above this size, entries are no longer kept for lagging followers; for responsive ones, above four
+ *     times this size
  * @param maxSyncIntervalNanos the time from one sync to the next under load; 0 syncs as often as possible
  */
 public record RaftLogOptions(int segmentBytes, long targetBytes, long maxBytes, long maxSyncIntervalNanos) {
@@ -16,6 +17,7 @@ public record RaftLogOptions(int segmentBytes, long targetBytes, long maxBytes, 
     private static final int SEGMENT_BYTES_PER_RECORD = 512;
 
     private static final int MIN_RECORDS_PER_SEGMENT = 64;
+    private static final int PINNED_SIZE_FACTOR = 4;
 
     public RaftLogOptions {
         if (segmentBytes < 1024 || segmentBytes > 256 * MIB) {
@@ -29,7 +31,7 @@ public record RaftLogOptions(int segmentBytes, long targetBytes, long maxBytes, 
 
     /**
      * Returns limits for a node whose stores have {@code storeMemoryBytes}. The target exceeds the base memtables, so
-     * that the log seldom forces a flush, and the index takes at most a sixth of the target.
+     * that the log seldom forces a flush, and the index takes at most 4% of the log's size.
      */
     public static RaftLogOptions forStoreMemory(long storeMemoryBytes) {
         long targetBytes = Math.clamp(storeMemoryBytes / 2, 128 * MIB, 1024 * MIB);
@@ -46,6 +48,10 @@ public record RaftLogOptions(int segmentBytes, long targetBytes, long maxBytes, 
 
     long getMaxSegmentCount() {
         return maxBytes / segmentBytes;
+    }
+
+    long getMaxPinnedSegmentCount() {
+        return PINNED_SIZE_FACTOR * getMaxSegmentCount();
     }
 
     int getMaxRecordsPerSegment() {

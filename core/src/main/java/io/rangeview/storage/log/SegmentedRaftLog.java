@@ -201,6 +201,14 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
     }
 
     @Override
+    public synchronized void pinEntries(int groupId, long pinnedIndex) {
+        GroupIndex group = state.findGroup(groupId);
+        if (group != null) {
+            group.pin(pinnedIndex);
+        }
+    }
+
+    @Override
     public synchronized List<Integer> getBlockingGroupIds() {
         return buffer.findGroupsRequiringMoreThan(options.getTargetSegmentCount());
     }

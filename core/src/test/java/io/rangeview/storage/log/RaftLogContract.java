@@ -125,6 +125,24 @@ abstract class RaftLogContract {
     }
 
     @Test
+    void keepsPinnedEntriesUpToFourTimesMaxBytes() {
+        for (int index = 1; index <= 200; index++) {
+            appendSynced(1, 1);
+            log.pinEntries(1, 0);
+            log.release(1, index, 0);
+            if (index == 80) {
+                assertThat(log.getBaseIndex(1)).isZero();
+            }
+        }
+        assertThat(log.getBaseIndex(1)).isBetween(100L, 110L);
+
+        log.pinEntries(1, Long.MAX_VALUE);
+        log.release(1, 200, 0);
+
+        assertThat(log.getBaseIndex(1)).isGreaterThan(170);
+    }
+
+    @Test
     void groupThatCannotCommitKeepsItsEntryWithoutPinningTheLog() {
         appendSynced(2, 1);
         for (int index = 1; index <= 100; index++) {
