@@ -1,0 +1,41 @@
+# The benchmark's record and checker
+
+## Problem
+
+The workload reads about 15 view rows per write. At 150,000 writes a second the client has to check 2.3 million rows a
+second on about 8 cores, for tables of tens of millions of rows, and must not raise a false alarm after a timeout.
+
+## Decisions
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Overlapping writes to a hot row | Model every permitted order; or allow one write in flight per row | One in flight, always on the same session. Driver timestamps then rise with the version, so a timed-out write that lands late cannot legally replace a later one. 1,024 requests reserve 1% of the 100,000 hot rows of a 1,000,000-row table; tiny tables lose skew |
+| What to store | Values or hashes; a version per column; a version per row | A version per row. The operation is also a hash of seed, row and version, so the whole history can be recomputed from one `long`. Failed writes go in a map |
+| The 10 s window | Promote versions from a delay queue; or link each row's completion times | Links. A queue applies the cutoff at check time instead of at the start of the read, which is unsound by the read's latency, or lenient if it is held back |
+| Missing rows | Check only at the end; or index each view partition | Sorted `int` blocks per partition. The index only lists candidates, and the row's history decides |
+| Unknown outcomes at the end | Accept either value in each table; or also compare the tables | Also compare, since a view that resolves a timeout unlike its base would otherwise pass |
+| Where a page starts | The start of the partition; or a random position | Random, with scattered ids. First pages in insertion order would hold the same cold, cached rows throughout |
+
+The alternatives in this table were reasoned about, not built.
+
+## Measurements
+
+All on a shared 32-core machine with a load average of 70 to 200, one run each, so they are indicative only.
+
+- Client CPU per write, reads and checks included, closed loop: 38 µs against Rangeview at 22,000 writes/s, and 29 to
+  40 µs against a throwaway in-memory server. That implies 4.4 to 6 cores for 150,000 writes/s. The best 5 s interval
+  was 117,000 writes/s with the client pinned to 8 shared cores; 150,000 has not been demonstrated.
+- A profile put 32% of the client's samples in the walk of the completion links, which misses the cache on every
+  step. The walk is now lazy: only a row that does not show its latest values needs it. The machine was too busy to
+  measure the gain.
+- Wrong guess: that the default collector would do. G1's median pause was 21 ms in one run and 51 ms in another,
+  above the write p99 limit by itself. ZGC's median safepoint was 0.9 ms, so `scripts/benchmark` selects it.
+
+## Validation
+
+- Cassandra 5.0.9, 6 nodes, 20,000 to 80,000 rows: no violation in either profile, at peak, or with one node killed
+  (7 writes of unknown outcome).
+- Cassandra while it built both views on 30,000 rows under load: 44,755 `MISSING_ROW` and 986 `UNWRITTEN_VALUE` in
+  274 page reads. The examples of the second kind were view rows with null columns. Rangeview had none in the same run.
+- After the run with the killed node, `DROP KEYSPACE` failed halfway on Cassandra, and every table created afterwards
+  answered `Unknown CF`. The cause was not established; drops on a cluster without failures worked.
