@@ -47,7 +47,7 @@ public final class RangeMember implements StateMachine {
         this.trimmer = new ChangeLogTrimmer(context.getRuntime());
         this.group = host.getRaftHost().openGroup(keyspace.range(), epoch, stored.position(), this);
         if (stored.state() == null) {
-            startRestoring(stored.position(), false);
+            startRestoring(stored.position(), null, false);
         } else {
             startServing(stored.state());
         }
@@ -88,7 +88,12 @@ public final class RangeMember implements StateMachine {
                     "Range {}: the log starts after index {}; copying a snapshot",
                     keyspace.range(),
                     replica.getAppliedIndex());
-            startRestoring(replica.getPosition(), false);
+            startRestoring(
+                    replica.getPosition(),
+                    new SnapshotMessage.Base(replica.getAppliedIndex(), replica.getAppliedChain()),
+                    false);
+            // A worker may still be applying a batch, and the snapshot must cover the rows that it changes.
+            requireNonNull(receiver).requireIndex(group.getCommitIndex());
         }
         if (receiver != null) {
             receiver.requireIndex(minIndex);
@@ -121,7 +126,7 @@ public final class RangeMember implements StateMachine {
         LOGGER.warn("Range {}: this replica has drifted and will be replaced: {}", keyspace.range(), cause);
         context.getCounters().increment(Counters.Counter.DRIFTED_BASE_REPLICAS);
         context.getMetadataService().submit(new MetadataCommand.ReportBaseDrift(context.getNodeId(), keyspace.range()));
-        startRestoring(requireNonNull(replica).getPosition(), true);
+        startRestoring(requireNonNull(replica).getPosition(), null, true);
     }
 
     void handleSnapshotStored(RangeState state) {
@@ -151,9 +156,9 @@ public final class RangeMember implements StateMachine {
         handleCommit();
     }
 
-    private void startRestoring(AppliedPosition position, boolean isDrifted) {
+    private void startRestoring(AppliedPosition position, SnapshotMessage.@Nullable Base base, boolean isDrifted) {
         closeReplica();
-        receiver = new SnapshotReceiver(context, host.getStore(), this, position, isDrifted);
+        receiver = new SnapshotReceiver(context, host.getStore(), this, position, base, isDrifted);
         group.setEligibleForLeadership(false);
     }
 

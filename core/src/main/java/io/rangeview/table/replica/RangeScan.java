@@ -3,6 +3,7 @@ package io.rangeview.table.replica;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.changelog.ChangeLog;
@@ -88,6 +89,10 @@ public final class RangeScan implements AutoCloseable {
     /** Starts again at the first row. */
     void rewind() {
         remainingTableIds.addAll(state.getSchema().listBaseTableIds());
+    }
+
+    StoreReader getSnapshot() {
+        return snapshot;
     }
 
     ChangeLog getChangeLog() {

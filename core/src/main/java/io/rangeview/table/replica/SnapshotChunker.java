@@ -1,10 +1,23 @@
 package io.rangeview.table.replica;
 
+import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.table.changelog.ChangeLogRecord;
+import io.rangeview.table.changelog.EntryChanges;
+import io.rangeview.table.changelog.RowChange;
+import io.rangeview.table.row.BaseRow;
+import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.RowMutation;
+import io.rangeview.table.row.ValueLoader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Divides one store snapshot of a base range into chunks. One worker uses it at a time. */
 final class SnapshotChunker {
@@ -14,36 +27,66 @@ final class SnapshotChunker {
     private final RangeScan scan;
     private final SnapshotMessage.Request request;
     private final int chunkBytes;
-    private Stage stage;
+    /** The rows that the change log records sent so far name, with the large cells that they had. */
+    private final NavigableMap<byte[], Set<Integer>> changedRows = new TreeMap<>(Arrays::compareUnsigned);
+
+    private Stage stage = Stage.STARTING;
+    private boolean isIncremental;
     private long nextChangeLogIndex;
     private int sequence;
 
     private enum Stage {
+        STARTING,
         CHECKING,
         ROWS,
-        CHANGE_LOG
+        CHANGE_LOG,
+        LAST_CHANGED_ROWS
     }
 
     SnapshotChunker(RangeScan scan, SnapshotMessage.Request request, int chunkBytes) {
         this.scan = scan;
         this.request = request;
         this.chunkBytes = chunkBytes;
-        this.stage = request.isCheckedFirst() ? Stage.CHECKING : Stage.ROWS;
     }
 
     SnapshotMessage.Chunk readChunk() {
         List<RowMutation> rows = new ArrayList<>();
         List<byte[]> records = new ArrayList<>();
-        boolean isLast = false;
         switch (stage) {
+            case STARTING -> chooseFirstStage();
             case CHECKING -> checkRows();
             case ROWS -> readRows(rows);
-            case CHANGE_LOG -> isLast = !readChangeLog(records);
+            case CHANGE_LOG -> {
+                if (changedRows.isEmpty() && !readChangeLog(records)) {
+                    stage = Stage.LAST_CHANGED_ROWS;
+                }
+                readChangedRows(rows);
+            }
+            case LAST_CHANGED_ROWS -> readChangedRows(rows);
         }
+        boolean isLast = stage == Stage.LAST_CHANGED_ROWS && changedRows.isEmpty();
         byte[] checkpoint = isLast ? scan.getState().encodeCheckpoint() : null;
         byte[] schemaJson = isLast ? scan.getState().encodeSchema() : null;
         return new SnapshotMessage.Chunk(
-                request.transferId(), request.range(), sequence++, rows, records, checkpoint, schemaJson);
+                request.transferId(),
+                request.range(),
+                sequence++,
+                isIncremental,
+                rows,
+                records,
+                checkpoint,
+                schemaJson);
+    }
+
+    private void chooseFirstStage() {
+        SnapshotMessage.Base base = request.base();
+        if (base != null && Objects.equals(scan.getChangeLog().findChain(base.index()), base.chain())) {
+            isIncremental = true;
+            nextChangeLogIndex = base.index() + 1;
+            stage = Stage.CHANGE_LOG;
+        } else {
+            stage = request.isCheckedFirst() ? Stage.CHECKING : Stage.ROWS;
+        }
     }
 
     private void checkRows() {
@@ -73,8 +116,38 @@ final class SnapshotChunker {
                 }
                 records.add(iterator.getValue());
                 byteCount += records.getLast().length;
+                if (isIncremental) {
+                    collectChangedRows(ChangeLogRecord.decode(records.getLast()));
+                }
             }
         }
         return false;
+    }
+
+    private void collectChangedRows(ChangeLogRecord record) {
+        for (EntryChanges changes : record.entries()) {
+            for (RowChange change : changes.rowChanges()) {
+                changedRows
+                        .computeIfAbsent(change.rowKey(), _ -> new TreeSet<>())
+                        .addAll(change.oldLargeColumnIds());
+            }
+        }
+    }
+
+    private void readChangedRows(List<RowMutation> rows) {
+        long byteCount = 0;
+        while (byteCount < chunkBytes && !changedRows.isEmpty()) {
+            Map.Entry<byte[], Set<Integer>> changedRow = changedRows.pollFirstEntry();
+            byte[] key = changedRow.getKey();
+            byte[] record = scan.getSnapshot().get(Family.ROWS, key);
+            List<Cell> cells = BaseRow.decodeLiveCells(record).cells();
+            rows.add(RowMutation.createReplacement(
+                    key,
+                    record,
+                    List.copyOf(changedRow.getValue()),
+                    cells,
+                    ValueLoader.forStoredRow(scan.getSnapshot(), key)));
+            byteCount += rows.getLast().getByteCount();
+        }
     }
 }

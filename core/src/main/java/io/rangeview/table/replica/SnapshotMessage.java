@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The SNAPSHOT channel, on which a replica pulls a whole base range from another. The source sends numbered chunks, a
  * few ahead of the acknowledgements: rows, then the change log, then the range's state. It checks the rows against
- * their digests before it sends the state. After a gap or a timeout, the receiver starts a new transfer.
+ * their digests before it sends the state. A receiver that is only behind gets the change log records that it lacks and the rows that they name, and nothing else. After a gap or a timeout, the receiver starts a new transfer.
  */
 sealed interface SnapshotMessage extends Encodable {
     int REQUEST_TAG = 0;
@@ -21,21 +21,33 @@ sealed interface SnapshotMessage extends Encodable {
 
     long transferId();
 
+    /** The applied index and delta chain of a receiver whose rows are intact. */
+    record Base(long index, long chain) {}
+
     /**
      * Starts a transfer.
      *
      * @param isCheckedFirst the source checks all its rows, sending empty chunks meanwhile, before it sends any, so that
      *     a drifted receiver never gives up its rows for those of another drifted replica
+     * @param base what the receiver holds, or null if it needs all rows
      */
-    record Request(long transferId, int range, int epoch, long minIndex, boolean isCheckedFirst)
-            implements SnapshotMessage {
+    record Request(
+            long transferId,
+            int range,
+            int epoch,
+            long minIndex,
+            boolean isCheckedFirst,
+            @Nullable Base base) implements SnapshotMessage {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(REQUEST_TAG)
                     .writeLong(transferId)
                     .writeVarLong(range)
                     .writeVarLong(epoch);
-            writer.writeVarLong(minIndex).writeBoolean(isCheckedFirst);
+            writer.writeVarLong(minIndex).writeBoolean(isCheckedFirst).writeBoolean(base != null);
+            if (base != null) {
+                writer.writeVarLong(base.index()).writeLong(base.chain());
+            }
         }
     }
 
@@ -52,6 +64,7 @@ sealed interface SnapshotMessage extends Encodable {
             long transferId,
             int range,
             int sequence,
+            boolean isIncremental,
             List<RowMutation> rows,
             List<byte[]> changeLogRecords,
             byte @Nullable [] checkpoint,
@@ -67,7 +80,8 @@ sealed interface SnapshotMessage extends Encodable {
             writer.writeByte(CHUNK_TAG)
                     .writeLong(transferId)
                     .writeVarLong(range)
-                    .writeVarLong(sequence);
+                    .writeVarLong(sequence)
+                    .writeBoolean(isIncremental);
             writer.writeList(rows, RowMutation::writeTo)
                     .writeList(changeLogRecords, (record, output) -> output.writeBytes(record));
             writer.writeNullableBytes(checkpoint).writeNullableBytes(schemaJson);
@@ -92,13 +106,15 @@ sealed interface SnapshotMessage extends Encodable {
                         reader.readVarInt(),
                         reader.readVarInt(),
                         reader.readVarLong(),
-                        reader.readBoolean());
+                        reader.readBoolean(),
+                        reader.readBoolean() ? new Base(reader.readVarLong(), reader.readLong()) : null);
             case ACKNOWLEDGEMENT_TAG -> new Acknowledgement(transferId, reader.readVarInt());
             case CHUNK_TAG ->
                 new Chunk(
                         transferId,
                         reader.readVarInt(),
                         reader.readVarInt(),
+                        reader.readBoolean(),
                         reader.readList(RowMutation::readFrom),
                         reader.readList(ByteReader::readBytes),
                         reader.readNullableBytes(),

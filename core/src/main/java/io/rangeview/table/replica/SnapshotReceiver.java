@@ -3,6 +3,7 @@ package io.rangeview.table.replica;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.schema.Schema;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.WriteSet;
@@ -26,6 +27,9 @@ final class SnapshotReceiver {
     private final RangeMember member;
     private final StoredRange marker;
     private final boolean isDrifted;
+    /** Null once the stored rows no longer reflect one index. */
+    private SnapshotMessage.@Nullable Base base;
+
     private long minIndex;
     private int nextSlot;
     private @Nullable Transfer transfer;
@@ -46,13 +50,19 @@ final class SnapshotReceiver {
         }
     }
 
-    /** Creates a receiver for a replica that had reached {@code position}. */
+    /** Creates a receiver for a replica that had reached {@code position}, and whose rows are intact if it has a {@code base}. */
     SnapshotReceiver(
-            ShardContext context, Store store, RangeMember member, AppliedPosition position, boolean isDrifted) {
+            ShardContext context,
+            Store store,
+            RangeMember member,
+            AppliedPosition position,
+            SnapshotMessage.@Nullable Base base,
+            boolean isDrifted) {
         this.context = context;
         this.store = store;
         this.member = member;
         this.marker = new StoredRange(member.getEpoch(), position, null);
+        this.base = base;
         this.isDrifted = isDrifted;
         this.minIndex = Math.max(1, position.index());
         this.nextSlot = context.getRuntime().random().nextInt(RangePlacement.REPLICA_COUNT);
@@ -74,7 +84,7 @@ final class SnapshotReceiver {
         }
         if (sourceId != ShardRuntime.NO_NODE && sourceId != context.getNodeId()) {
             transfer = new Transfer(context.getRuntime().random().nextLong(), sourceId, context.getNowNanos());
-            send(transfer, new SnapshotMessage.Request(transfer.id, range, marker.epoch(), minIndex, isDrifted));
+            send(transfer, new SnapshotMessage.Request(transfer.id, range, marker.epoch(), minIndex, isDrifted, base));
         }
     }
 
@@ -108,6 +118,9 @@ final class SnapshotReceiver {
         current.unstoredChunkCount++;
         current.hasReplacedRows |= isFirstData;
         current.isComplete = state != null;
+        if (isFirstData) {
+            base = null;
+        }
         member.getBarrier()
                 .runExclusively(
                         context.getRuntime().backgroundWorkers(),
@@ -127,7 +140,11 @@ final class SnapshotReceiver {
         RangeKeyspace keyspace = member.getKeyspace();
         WriteSet writes = new WriteSet();
         if (isFirstData) {
-            writes.addAll(StoredRange.planDeletion(store, keyspace));
+            if (chunk.isIncremental()) {
+                StoredRange.deleteState(keyspace, marker.position().index() + 1, writes);
+            } else {
+                writes.addAll(StoredRange.planDeletion(store, keyspace));
+            }
             marker.writeRestoreMarker(keyspace, writes);
         }
         chunk.rows().forEach(row -> row.addTo(writes));
@@ -138,6 +155,8 @@ final class SnapshotReceiver {
                     record);
         }
         if (state != null) {
+            Schema schema = state.getSchema().getSchema();
+            writes.addAll(StoredRange.planTableDeletion(store, keyspace, tableId -> schema.findTable(tableId) == null));
             writes.delete(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.RESTORE_MARKER));
             state.writeCheckpointIfDue(writes);
         }

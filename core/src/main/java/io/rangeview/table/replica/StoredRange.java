@@ -10,6 +10,7 @@ import io.rangeview.storage.WriteSet;
 import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.row.RowStorage;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,20 +33,31 @@ record StoredRange(
 
     /** Returns the writes that delete everything of the range. It blocks on the disk. */
     static WriteSet planDeletion(StoreReader store, RangeKeyspace keyspace) {
+        WriteSet writes = planTableDeletion(store, keyspace, _ -> true);
+        deleteState(keyspace, 0, writes);
+        return writes;
+    }
+
+    /** Returns the writes that delete the range's rows of the matching tables. It blocks on the disk. */
+    static WriteSet planTableDeletion(StoreReader store, RangeKeyspace keyspace, IntPredicate tableIds) {
         WriteSet writes = new WriteSet();
         for (int tableId : RowStorage.listTableIds(store)) {
             KeyRange keys = keyspace.getRowKeys(tableId);
-            byte[] firstKey = RowStorage.findNextKey(store, keys.start());
+            byte[] firstKey = tableIds.test(tableId) ? RowStorage.findNextKey(store, keys.start()) : null;
             if (firstKey != null && keys.contains(firstKey)) {
                 RowStorage.deleteRows(keys, writes);
             }
         }
-        KeyRange changeLogKeys = keyspace.getChangeLogKeys(0);
+        return writes;
+    }
+
+    /** Adds the deletion of the range's state records, and of its change log from {@code firstIndex} on. */
+    static void deleteState(RangeKeyspace keyspace, long firstIndex, WriteSet writes) {
+        KeyRange changeLogKeys = keyspace.getChangeLogKeys(firstIndex);
         writes.deleteRange(Family.CHANGE_LOG, changeLogKeys.start(), changeLogKeys.end());
         for (RangeKeyspace.StateRecord record : RangeKeyspace.StateRecord.values()) {
             writes.delete(Family.STATE, keyspace.getStateKey(record));
         }
-        return writes;
     }
 
     /** Adds the record that marks the range's rows as a partial snapshot. */

@@ -49,13 +49,22 @@ public record RowMutation(
         return new RowMutation(key, record, largeValues, listRemoved(LargeCells.listColumnIds(oldCells), newCells));
     }
 
-    /** Returns the write of a whole view row over an unknown row that has at most {@code oldLargeColumnIds}. */
-    public static RowMutation createPut(ViewRow row, List<Integer> oldLargeColumnIds, ValueLoader loader) {
-        RowMutation insert = createUpdate(row.key(), row.record(), List.of(), row.cells(), loader);
+    /** Returns the write of a whole row over an unknown one whose large cells are among {@code oldLargeColumnIds}. */
+    public static RowMutation createReplacement(
+            byte[] key,
+            byte @Nullable [] record,
+            List<Integer> oldLargeColumnIds,
+            List<Cell> cells,
+            ValueLoader loader) {
+        RowMutation insert = createUpdate(key, record, List.of(), cells, loader);
         return oldLargeColumnIds.isEmpty()
                 ? insert
-                : new RowMutation(
-                        row.key(), row.record(), insert.largeValues, listRemoved(oldLargeColumnIds, row.cells()));
+                : new RowMutation(key, record, insert.largeValues, listRemoved(oldLargeColumnIds, cells));
+    }
+
+    /** As {@link #createReplacement}, for a view row. */
+    public static RowMutation createPut(ViewRow row, List<Integer> oldLargeColumnIds, ValueLoader loader) {
+        return createReplacement(row.key(), row.record(), oldLargeColumnIds, row.cells(), loader);
     }
 
     public void addTo(WriteSet writes) {
