@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
         name = "recover-range",
         description = {
             "Make ranges that lost their majority for good available again, from their one surviving replica.",
-            "Acknowledged writes that the survivor had not applied are lost. Without --accept-data-loss, the command"
+            "Acknowledged writes that the survivor never received are lost. Without --accept-data-loss, the command"
                     + " only lists the affected ranges and exits 1."
         })
 final class RecoverRangeCommand extends BaseCommand {
@@ -35,7 +35,7 @@ final class RecoverRangeCommand extends BaseCommand {
     ConnectionArguments connection;
 
     /** A range without a live majority. */
-    record Recovery(int range, String survivorAddress, List<String> lostAddresses) {}
+    private record Recovery(int range, String survivorAddress, List<String> lostAddresses) {}
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -50,7 +50,7 @@ final class RecoverRangeCommand extends BaseCommand {
                             String.join(" and ", recovery.lostAddresses()));
         }
         getOutput()
-                .println("Every acknowledged write that a surviving copy has not applied is lost, and the view rows"
+                .println("Every acknowledged write that a surviving copy never received is lost, and the view rows"
                         + " of these ranges are rebuilt. If a lost node can be started again, do that instead.");
         if (!isDataLossAccepted) {
             throw new CommandException("nothing was changed; add --accept-data-loss to proceed");
@@ -70,7 +70,7 @@ final class RecoverRangeCommand extends BaseCommand {
         return ExitCode.OK;
     }
 
-    static List<Recovery> planRecoveries(ClusterStatus status, RangeInterval interval) {
+    private static List<Recovery> planRecoveries(ClusterStatus status, RangeInterval interval) {
         if (interval.lastRange() >= status.ranges().size()) {
             throw new CommandException(
                     "--ranges must be within 0-" + (status.ranges().size() - 1) + ", got " + interval.lastRange());

@@ -118,6 +118,11 @@ class InterruptedBuildIT {
         long copiedAfterRestarts = cluster.sumCounter(Counter.COPIED_VIEW_ROWS);
         long durableBeforeCrashes =
                 crashes.stream().mapToLong(Crash::durableRowCount).sum();
+        long copiedBeforeCrashes =
+                crashes.stream().mapToLong(Crash::copiedRowCount).sum();
+        System.out.printf(
+                "Copied %d rows for three replicas of a view of %d rows%n",
+                copiedBeforeCrashes + copiedAfterRestarts, viewRowCount);
         assertThat(durableBeforeCrashes + copiedAfterRestarts)
                 .as("rows copied, except those after each last checkpoint; crashes: %s", crashes)
                 .isLessThanOrEqualTo(3 * viewRowCount);

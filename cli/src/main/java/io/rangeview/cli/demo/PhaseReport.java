@@ -60,6 +60,9 @@ final class PhaseReport {
         output.println();
         table.printTable(output);
         errorCounts.forEach((kind, count) -> output.println("Refused or failed requests, " + kind + ": " + count));
+        if (!errorCounts.isEmpty()) {
+            output.println("A write that is in flight on a stopped node fails; the checker accepts it applied or not.");
+        }
         output.println();
     }
 

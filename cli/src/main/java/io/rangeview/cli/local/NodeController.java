@@ -91,8 +91,7 @@ public final class NodeController {
             }
             return pendingNodes.stream()
                     .findFirst()
-                    .map(node -> pendingNodes.size() + " of " + nodes.size() + " nodes are starting (log: "
-                            + node.getLogFile() + ")");
+                    .map(node -> "node " + node.number() + " is starting (log: " + node.getLogFile() + ")");
         });
         if (memberNodes.isEmpty()) {
             throw new LocalClusterException("no node started; to add a removed node again, delete "
