@@ -40,7 +40,8 @@ final class DriverSessions {
         try {
             return builder.build();
         } catch (DriverException exception) {
-            throw new WorkloadException("cannot connect to " + options.contactPoints(), exception);
+            throw new WorkloadException(
+                    "cannot connect to " + options.contactPoints(), RequestErrors.findRootCause(exception));
         }
     }
 

@@ -48,6 +48,12 @@ final class RequestErrors {
         return name;
     }
 
+    /** Returns the innermost error that has a message. The driver suppresses a socket's error instead of chaining it. */
+    static Throwable findRootCause(Throwable error) {
+        Throwable inner = error.getSuppressed().length > 0 ? error.getSuppressed()[0] : error.getCause();
+        return inner == null || inner.getMessage() == null ? error : findRootCause(inner);
+    }
+
     private static List<Throwable> getAttemptErrors(AllNodesFailedException error) {
         return error.getAllErrors().values().stream().flatMap(List::stream).toList();
     }
