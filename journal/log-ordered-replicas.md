@@ -45,3 +45,10 @@ thirds of the writes, and refused view reads while any base range has no majorit
   learners do not count as witnesses.
 - A chain mismatch at subscription was first read as "the subscriber is wrong". The source may be the wrong one, so it
   reports a mismatch only after another voter has confirmed its own chain.
+- Live frames first left a replica as soon as it had applied a batch, and only proofs waited for the chain. The
+  simulation (scenario `mixed`, seed 209 at the time) showed what that allows: a replica skipped a move, applied the next
+  update, and fed a row with the old driver and the new version, a state that never existed. Each column was within its
+  10 s, but the row was wrong. Now replicas announce their chains after each batch, and deltas wait for a match. It also
+  spares the view nodes a scan of all their rows after every skipped write.
+- A replica behind the Raft log first copied its whole range. Under load, a copy that outlasts the log repeats for ever
+  (found by the simulation with a small log). Now it fetches the change log and the rows that it names.

@@ -26,7 +26,7 @@ final class ApplyScheduler {
 
     private final ShardRuntime runtime;
     private final Store store;
-    private final ReplicaObserver observer;
+
     private final CoalescedTask dispatcher;
     private final LinkedHashSet<BaseReplica> readyReplicas = new LinkedHashSet<>();
     private final Set<BaseReplica> applyingReplicas = new HashSet<>();
@@ -35,10 +35,10 @@ final class ApplyScheduler {
 
     private record Work(BaseReplica replica, List<Entry> entries) {}
 
-    ApplyScheduler(ShardRuntime runtime, Store store, ReplicaObserver observer) {
+    ApplyScheduler(ShardRuntime runtime, Store store) {
         this.runtime = runtime;
         this.store = store;
-        this.observer = observer;
+
         this.dispatcher = new CoalescedTask(runtime.loop(), this::dispatchTasks);
     }
 
@@ -99,7 +99,7 @@ final class ApplyScheduler {
             if (batch.driftCause() != null) {
                 replica.reportDrift(batch.driftCause());
             } else if (!replica.isClosed()) {
-                replica.publishBatch(requireNonNull(batch.value()), observer);
+                replica.publishBatch(requireNonNull(batch.value()));
             }
             applyingReplicas.remove(replica);
             replica.getMember().getBarrier().endTask();

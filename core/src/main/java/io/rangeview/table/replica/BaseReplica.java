@@ -37,6 +37,7 @@ public final class BaseReplica {
     private final Store store;
     private final RangeMember member;
     private final RangeState state;
+    private final ReplicaObserver observer;
     private final int epoch;
     private final WriteProposer proposer;
     private final ChainVerifier verifier;
@@ -52,11 +53,12 @@ public final class BaseReplica {
     /** The end of the change log, and the index from which a restart needs it. */
     record ChangeLogExtent(long checkpointIndex, long byteCount) {}
 
-    BaseReplica(ShardContext context, Store store, RangeMember member, RangeState state) {
+    BaseReplica(ShardContext context, Store store, RangeMember member, RangeState state, ReplicaObserver observer) {
         this.context = context;
         this.store = store;
         this.member = member;
         this.state = state;
+        this.observer = observer;
         this.epoch = state.getEpoch();
         this.position = state.getPosition();
         this.openingIndex = position.index();
@@ -65,7 +67,7 @@ public final class BaseReplica {
         this.hasPendingDeletes = state.hasPendingDeletes();
         this.chainHistory[getHistorySlot(openingIndex)] = state.getChain();
         this.proposer = new WriteProposer(context, this);
-        this.verifier = new ChainVerifier(context, this);
+        this.verifier = new ChainVerifier(context, this, observer);
     }
 
     public int getRange() {
@@ -183,6 +185,16 @@ public final class BaseReplica {
                 });
     }
 
+    /** As {@link #readSnapshot}, but the callback gets the result only once the chain up to the snapshot is verified. */
+    public <T> void readVerifiedSnapshot(
+            WorkerPool workers, Function<StoreReader, T> reader, Consumer<@Nullable T> callback) {
+        readSnapshot(
+                workers,
+                reader,
+                result -> verifier.awaitVerified(
+                        getRaftGroup().getCommitIndex(), isVerified -> callback.accept(isVerified ? result : null)));
+    }
+
     RaftGroup getRaftGroup() {
         return member.getRaftGroup();
     }
@@ -214,7 +226,7 @@ public final class BaseReplica {
         return new BatchApplier(store, state, context.getFaults(), context.getCounters()).applyEntries(entries, writes);
     }
 
-    void publishBatch(AppliedBatch batch, ReplicaObserver observer) {
+    void publishBatch(AppliedBatch batch) {
         ChangeLogRecord record = batch.record();
         for (long index = record.firstIndex(); index <= record.getLastIndex(); index++) {
             chainHistory[getHistorySlot(index)] = record.getChain(index);
@@ -227,6 +239,9 @@ public final class BaseReplica {
         observer.handleBatch(this, batch);
         proposer.handleOutcomes(batch.outcomes());
         appliedWaiters.releaseUpTo(position.index());
+        if (!batch.deltas().isEmpty()) {
+            verifier.announceChain();
+        }
         verifier.startCheckIfAwaited();
     }
 

@@ -2,7 +2,6 @@ package io.rangeview.table.replica;
 
 import io.rangeview.raft.Membership;
 import io.rangeview.transport.Channel;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +20,7 @@ public final class ChainVerifier {
 
     private final ShardContext context;
     private final BaseReplica replica;
+    private final ReplicaObserver observer;
     private final IndexWaiters waiters = new IndexWaiters();
     private long verifiedIndex;
     private long verifiedChain;
@@ -28,9 +28,10 @@ public final class ChainVerifier {
     private long lastCheckNanos;
     private long mismatchIndex;
 
-    ChainVerifier(ShardContext context, BaseReplica replica) {
+    ChainVerifier(ShardContext context, BaseReplica replica, ReplicaObserver observer) {
         this.context = context;
         this.replica = replica;
+        this.observer = observer;
         this.lastCheckNanos = context.getNowNanos() - CHECK_INTERVAL_NANOS;
     }
 
@@ -49,6 +50,11 @@ public final class ChainVerifier {
         return mismatchIndex > verifiedIndex;
     }
 
+    /** Tells the voters the chain after a batch with view deltas. They do the same, so no reply is needed. */
+    void announceChain() {
+        reportToVoters(ChainReport.Kind.ANNOUNCEMENT);
+    }
+
     void startCheckIfAwaited() {
         if (checkedIndex <= verifiedIndex && waiters.getLowestIndex() <= replica.getAppliedIndex()) {
             startCheck();
@@ -64,6 +70,9 @@ public final class ChainVerifier {
     }
 
     void handleReport(long senderId, ChainReport report) {
+        if (report.kind() == ChainReport.Kind.ANNOUNCEMENT && report.index() <= verifiedIndex) {
+            return;
+        }
         replica.awaitApplied(report.index(), isApplied -> {
             if (isApplied) {
                 replica.findChain(report.index(), chain -> {
@@ -86,30 +95,31 @@ public final class ChainVerifier {
     }
 
     private void startCheck() {
+        checkedIndex = replica.getAppliedIndex();
+        lastCheckNanos = context.getNowNanos();
+        reportToVoters(ChainReport.Kind.CHECK);
+    }
+
+    private void reportToVoters(ChainReport.Kind kind) {
         if (replica.isClosed()) {
             return;
         }
-        checkedIndex = replica.getAppliedIndex();
-        lastCheckNanos = context.getNowNanos();
         Membership membership = replica.getRaftGroup().getMembership();
         if (isOnlyVoter(membership)) {
-            markVerified(checkedIndex, replica.getAppliedChain());
-            return;
+            markVerified(replica.getAppliedIndex(), replica.getAppliedChain());
         }
-        for (long nodeId : membership.listMembers()) {
-            if (membership.isVoter(nodeId)) {
-                sendReport(nodeId, ChainReport.Kind.CHECK, checkedIndex, replica.getAppliedChain());
-            }
+        for (long nodeId : membership.isJoint() ? membership.listMembers() : membership.voters()) {
+            sendReport(nodeId, kind, replica.getAppliedIndex(), replica.getAppliedChain());
         }
     }
 
     private boolean isOnlyVoter(Membership membership) {
-        return !membership.isJoint() && membership.voters().equals(List.of(context.getNodeId()));
+        return !membership.isJoint() && membership.voters().size() == 1 && membership.isVoter(context.getNodeId());
     }
 
     private void compareChains(long senderId, ChainReport report, long ownChain) {
         if (report.kind() == ChainReport.Kind.CHECK) {
-            sendReport(senderId, ChainReport.Kind.REPLY, report.index(), ownChain);
+            sendReport(senderId, ChainReport.Kind.ANNOUNCEMENT, report.index(), ownChain);
         }
         if (!replica.getRaftGroup().getMembership().isVoter(senderId)) {
             if (report.chain() != ownChain) {
@@ -146,6 +156,7 @@ public final class ChainVerifier {
         if (index > verifiedIndex) {
             verifiedIndex = index;
             verifiedChain = chain;
+            observer.handleVerified(replica, index, chain);
             waiters.releaseUpTo(index);
             startCheckIfAwaited();
         }

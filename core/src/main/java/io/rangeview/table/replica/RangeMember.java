@@ -151,7 +151,7 @@ public final class RangeMember implements StateMachine {
 
     private void startServing(RangeState state) {
         receiver = null;
-        replica = new BaseReplica(context, host.getStore(), this, state);
+        replica = new BaseReplica(context, host.getStore(), this, state, host.getObserver());
         group.setEligibleForLeadership(true);
         handleCommit();
     }

@@ -68,7 +68,7 @@ final class CatchUpScheduler {
                 feed.getPosition().cursor(),
                 context.getFaults().getChunkSize(CatchUpReader.MAX_CHANGED_ROWS));
         runningReadCount++;
-        replica.readSnapshot(context.getRuntime().foregroundWorkers(), reader::readChunk, chunk -> {
+        replica.readVerifiedSnapshot(context.getRuntime().foregroundWorkers(), reader::readChunk, chunk -> {
             runningReadCount--;
             requestDispatch();
             if (chunk == null || replica.isDropped(feed.getViewId())) {

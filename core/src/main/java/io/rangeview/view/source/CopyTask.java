@@ -70,7 +70,7 @@ final class CopyTask {
         int chunkBytes = context.getFaults().getChunkSize(CopyReader.CHUNK_BYTES);
         CopyReader reader =
                 new CopyReader(replica.getKeyspace(), tableKeys, destinations, context.getCounters(), chunkBytes);
-        replica.readSnapshot(context.getRuntime().backgroundWorkers(), reader::readChunk, chunkEnd -> {
+        replica.readVerifiedSnapshot(context.getRuntime().backgroundWorkers(), reader::readChunk, chunkEnd -> {
             for (int index = 0; index < activeFeeds.size(); index++) {
                 OutgoingFeed feed = activeFeeds.get(index);
                 if (chunkEnd == null || chunkEnd.isEmpty() || replica.isDropped(feed.getViewId())) {

@@ -66,6 +66,14 @@ public final class FeedSource implements ReplicaObserver {
     }
 
     @Override
+    public void handleVerified(BaseReplica replica, long index, long chain) {
+        RangeSource source = sources.get(replica.getRange());
+        if (source != null) {
+            source.releaseDeltas(index, chain);
+        }
+    }
+
+    @Override
     public void handleClose(BaseReplica replica) {
         RangeSource source = sources.remove(replica.getRange());
         if (source != null) {

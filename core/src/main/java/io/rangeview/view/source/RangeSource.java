@@ -14,9 +14,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** The feeds that one base replica serves: it moves each through its stages, and sends live frames and proofs. */
+/**
+ * The feeds that one base replica serves: it moves each through its stages, and sends live frames and proofs. Deltas are
+ * released only once another voter has derived the same, so a replica that has drifted puts nothing wrong in a view.
+ */
 final class RangeSource {
-    private static final long MAX_QUEUED_BYTES = 8 << 20;
+    private static final long MAX_QUEUED_BYTES = 4 << 20;
 
     private final ShardContext context;
     private final FeedSource host;
@@ -24,11 +27,14 @@ final class RangeSource {
     private final List<OutgoingFeed> feeds = new ArrayList<>();
     private final RecentBatches recentBatches = new RecentBatches();
     private final Set<OutgoingFeed> probedFeeds = new LinkedHashSet<>();
+    /** Every live feed has had the deltas up to this position, and {@link #recentBatches} holds all later ones. */
+    private FeedPosition released;
 
     RangeSource(ShardContext context, FeedSource host, BaseReplica replica) {
         this.context = context;
         this.host = host;
         this.replica = replica;
+        this.released = getAppliedPosition();
     }
 
     BaseReplica getReplica() {
@@ -49,22 +55,38 @@ final class RangeSource {
     }
 
     void handleBatch(AppliedBatch batch) {
-        boolean hasUnfinishedFeed = false;
+        recentBatches.addBatch(batch);
+        boolean hasLostDeltas = !recentBatches.reachesBackTo(released.cursor());
+        if (hasLostDeltas) {
+            released = getAppliedPosition();
+            recentBatches.removeBatchesUpTo(released.cursor());
+        }
         // Backwards, because a feed may remove itself.
         for (int index = feeds.size() - 1; index >= 0; index--) {
             OutgoingFeed feed = feeds.get(index);
             if (replica.getSchema().findView(feed.getViewId()) == null
                     || feed.getStage() == OutgoingFeed.Stage.AWAITING_SCHEMA) {
                 resumeIfSchemaIsKnown(feed);
-            } else if (feed.getStage() == OutgoingFeed.Stage.LIVE) {
-                sendDeltas(feed, batch);
+            } else if (hasLostDeltas && feed.getStage() == OutgoingFeed.Stage.LIVE) {
+                startCatchUp(feed);
             }
-            hasUnfinishedFeed |= feed.getStage() == OutgoingFeed.Stage.CATCHING_UP;
         }
-        if (hasUnfinishedFeed) {
-            recentBatches.addBatch(batch);
-        } else {
-            recentBatches.clear();
+    }
+
+    void releaseDeltas(long verifiedIndex, long verifiedChain) {
+        long previousIndex = released.cursor();
+        if (verifiedIndex <= previousIndex) {
+            return;
+        }
+        released = FeedPosition.createExact(verifiedIndex, verifiedChain);
+        List<AppliedBatch> batches = recentBatches.listBatchesAfter(previousIndex);
+        boolean isAnyFeedCatchingUp = false;
+        for (OutgoingFeed feed : feeds) {
+            sendDeltas(feed, batches);
+            isAnyFeedCatchingUp |= feed.getStage() == OutgoingFeed.Stage.CATCHING_UP;
+        }
+        if (!isAnyFeedCatchingUp) {
+            recentBatches.removeBatchesUpTo(verifiedIndex);
         }
     }
 
@@ -78,11 +100,11 @@ final class RangeSource {
         }
         feed.setStage(OutgoingFeed.Stage.CATCHING_UP);
         awaitHighWaterMark(feed, () -> {
-            boolean isCurrent = position.cursor() == replica.getAppliedIndex();
+            boolean isCurrent = position.cursor() >= released.cursor();
             if (position.isExact() && (isCurrent || recentBatches.reachesBackTo(position.cursor()))) {
                 startLiveFrames(feed);
             } else {
-                host.getCatchUpScheduler().addFeed(feed);
+                startCatchUp(feed);
             }
         });
     }
@@ -106,7 +128,7 @@ final class RangeSource {
                 OutgoingFeed feed = provenFeeds.get(index);
                 if (feed.getStage() == OutgoingFeed.Stage.LIVE) {
                     FeedPosition position =
-                            FeedPosition.createExact(replica.getAppliedIndex(), replica.getAppliedChain());
+                            feed.getPosition().cursor() < released.cursor() ? released : feed.getPosition();
                     feed.sendLiveFrame(position, List.of(), stamps.get(index));
                 }
             }
@@ -167,39 +189,42 @@ final class RangeSource {
 
     private void startLiveFrames(OutgoingFeed feed) {
         feed.setStage(OutgoingFeed.Stage.LIVE);
-        for (AppliedBatch batch :
-                recentBatches.listBatchesAfter(feed.getPosition().cursor())) {
-            if (feed.getStage() == OutgoingFeed.Stage.LIVE) {
-                sendDeltas(feed, batch);
-            }
-        }
+        sendDeltas(feed, recentBatches.listBatchesAfter(feed.getPosition().cursor()));
         host.requestProof(feed, true);
     }
 
-    /** Sends no frame for a batch without deltas for the feed: the next frame spans it. */
-    private void sendDeltas(OutgoingFeed feed, AppliedBatch batch) {
-        List<RowMutation> mutations = null;
+    private void startCatchUp(OutgoingFeed feed) {
+        feed.setStage(OutgoingFeed.Stage.CATCHING_UP);
+        host.getCatchUpScheduler().addFeed(feed);
+    }
+
+    /** Sends a live feed the released deltas of {@code batches}. If it has none there, its next frame spans them. */
+    private void sendDeltas(OutgoingFeed feed, List<AppliedBatch> batches) {
+        if (feed.getStage() != OutgoingFeed.Stage.LIVE) {
+            return;
+        }
+        List<RowMutation> mutations = new ArrayList<>(0);
         long cursor = feed.getPosition().cursor();
-        for (ViewDelta delta : batch.deltas()) {
-            if (delta.viewId() == feed.getViewId()
-                    && feed.getViewRanges().get(delta.viewRange())
-                    && delta.index() > cursor) {
-                mutations = mutations == null ? new ArrayList<>(2) : mutations;
-                mutations.add(delta.mutation());
+        for (AppliedBatch batch : batches) {
+            for (ViewDelta delta : batch.deltas()) {
+                boolean isSubscribed = delta.viewId() == feed.getViewId()
+                        && feed.getViewRanges().get(delta.viewRange());
+                if (isSubscribed && delta.index() > cursor && delta.index() <= released.cursor()) {
+                    mutations.add(delta.mutation());
+                }
             }
         }
-        if (mutations == null) {
+        if (mutations.isEmpty()) {
             return;
         }
         if (context.getTransport().getQueuedBytes(feed.getSubscriberId()) > MAX_QUEUED_BYTES) {
-            feed.setStage(OutgoingFeed.Stage.CATCHING_UP);
-            host.getCatchUpScheduler().addFeed(feed);
+            startCatchUp(feed);
         } else {
-            feed.sendLiveFrame(
-                    FeedPosition.createExact(
-                            batch.position().index(), batch.record().getLastChain()),
-                    mutations,
-                    null);
+            feed.sendLiveFrame(released, mutations, null);
         }
+    }
+
+    private FeedPosition getAppliedPosition() {
+        return FeedPosition.createExact(replica.getAppliedIndex(), replica.getAppliedChain());
     }
 }

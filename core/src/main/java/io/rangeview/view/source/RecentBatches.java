@@ -2,11 +2,15 @@ package io.rangeview.view.source;
 
 import io.rangeview.table.apply.AppliedBatch;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 
-/** The latest applied batches of one range, which carry a feed from its last catch-up frame to its first live one. */
+/**
+ * The latest applied batches of one range: those that wait for verification, and those that carry a feed from its last
+ * catch-up frame to its first live one.
+ */
 final class RecentBatches {
-    private static final long MAX_BYTES = 8 << 20;
+    private static final long MAX_BYTES = 2 << 20;
     private static final int OVERHEAD_BYTES_PER_ENTRY = 512;
 
     private final ArrayDeque<AppliedBatch> batches = new ArrayDeque<>();
@@ -15,14 +19,15 @@ final class RecentBatches {
     void addBatch(AppliedBatch batch) {
         batches.addLast(batch);
         byteCount += estimateBytes(batch);
-        while (byteCount > MAX_BYTES) {
+        while (byteCount > MAX_BYTES && batches.size() > 1) {
             byteCount -= estimateBytes(batches.removeFirst());
         }
     }
 
-    void clear() {
-        batches.clear();
-        byteCount = 0;
+    void removeBatchesUpTo(long index) {
+        while (!batches.isEmpty() && batches.getFirst().position().index() <= index) {
+            byteCount -= estimateBytes(batches.removeFirst());
+        }
     }
 
     /** Returns whether the batches hold every applied entry after {@code cursor}, given that there is one. */
@@ -31,9 +36,14 @@ final class RecentBatches {
     }
 
     List<AppliedBatch> listBatchesAfter(long cursor) {
-        return batches.stream()
-                .filter(batch -> batch.position().index() > cursor)
-                .toList();
+        List<AppliedBatch> laterBatches = new ArrayList<>(2);
+        for (AppliedBatch batch : batches.reversed()) {
+            if (batch.position().index() <= cursor) {
+                break;
+            }
+            laterBatches.add(batch);
+        }
+        return laterBatches.reversed();
     }
 
     private static long estimateBytes(AppliedBatch batch) {
