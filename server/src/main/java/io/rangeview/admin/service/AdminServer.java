@@ -140,6 +140,10 @@ public final class AdminServer implements AutoCloseable {
         if (statusCode == HTTP_UNAUTHORIZED) {
             exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"rangeview\"");
         }
+        if ("close".equalsIgnoreCase(exchange.getRequestHeaders().getFirst("Connection"))) {
+            // Without this header, HttpURLConnection sends its next request on the connection that is being closed.
+            exchange.getResponseHeaders().set("Connection", "close");
+        }
         exchange.sendResponseHeaders(statusCode, body.length);
         exchange.getResponseBody().write(body);
     }
