@@ -39,8 +39,11 @@ final class DemoScenario {
 
     private static final Duration STEADY_DURATION = Duration.ofSeconds(15);
 
-    /** Without it, the build of so few rows ends before a node can be killed. */
-    private static final Duration COPY_CHUNK_DELAY = Duration.ofSeconds(1);
+    /**
+     * Stretches the build to at least 50 s, until the kill removes the delay. An overloaded client can take 10 s or
+     * more to return from creating the view, and the build must outlast that.
+     */
+    private static final Duration COPY_CHUNK_DELAY = Duration.ofSeconds(5);
 
     private static final int DAMAGED_BASE_ROWS_PER_KIND = 1;
     private static final int DAMAGED_VIEW_ROWS_PER_KIND = 10;
