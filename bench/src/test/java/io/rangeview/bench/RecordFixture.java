@@ -7,7 +7,9 @@ import java.util.Set;
 
 /** A record with a manual clock, and the rows that a server would return after given versions. */
 final class RecordFixture {
-    final ShipmentModel model = new ShipmentModel(new WorkloadOptions("test", Profile.FULL, 120_000, 7, false));
+    static final WorkloadOptions OPTIONS = new WorkloadOptions("test", Profile.FULL, 120_000, 7, false);
+
+    final ShipmentModel model = new ShipmentModel(OPTIONS);
     final WriteRecord record = new WriteRecord(model);
     final ViolationCollector violations = new ViolationCollector(null);
 

@@ -1,0 +1,35 @@
+package io.rangeview.cli.chaos;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.bench.Profile;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class RoundTest {
+    private static final List<Fault> FAULTS = ChaosOptions.listDefaultFaults(6);
+    private static final List<Activity> ACTIVITIES = List.of(Activity.values());
+
+    @Test
+    void seedDeterminesSchedule() {
+        assertThat(createSchedule(1, 30)).isEqualTo(createSchedule(1, 30)).isNotEqualTo(createSchedule(2, 30));
+    }
+
+    @Test
+    void shorterScheduleIsPrefixOfLongerOne() {
+        assertThat(createSchedule(1, 7)).isEqualTo(createSchedule(1, 30).subList(0, 7));
+    }
+
+    @Test
+    void fivePassesCoverEveryFaultDuringEveryActivity() {
+        assertThat(createSchedule(1, FAULTS.size() * ACTIVITIES.size()))
+                .extracting(round -> List.of(round.fault(), round.activity()))
+                .doesNotHaveDuplicates();
+    }
+
+    private static List<Round> createSchedule(long seed, int roundCount) {
+        return Round.createSchedule(new ChaosOptions(
+                seed, FAULTS, ACTIVITIES, roundCount, 6, 64, 1, Profile.PROJECTED, 1_000, 100, new TreeMap<>()));
+    }
+}
