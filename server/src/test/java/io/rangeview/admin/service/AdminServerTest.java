@@ -132,6 +132,17 @@ class AdminServerTest {
     }
 
     @Test
+    void announcesThatItClosesTheConnection() throws IOException {
+        startServer(null, false);
+        String request = "GET /v1/jobs HTTP/1.1\r\nHost: 127.0.0.1\r\nConnection: close\r\n\r\n";
+        try (Socket socket = new Socket(ADDRESS, server.getAddress().getPort())) {
+            socket.getOutputStream().write(request.getBytes(US_ASCII));
+            assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII))
+                    .startsWith("HTTP/1.1 200").contains("\r\nConnection: close\r\n");
+        }
+    }
+
+    @Test
     void requiresTlsAndAnAdministratorsPassword(@TempDir Path root) throws IOException {
         ClusterDirectory cluster = new ClusterDirectory(root.resolve("cluster"));
         cluster.initializeCluster(new ClusterSettings("test", 2, 1, 3), root.resolve("data"));
