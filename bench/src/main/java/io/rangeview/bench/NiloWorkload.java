@@ -142,6 +142,11 @@ public final class NiloWorkload implements Workload {
     }
 
     @Override
+    public void spreadViewReadsOverAllNodes() {
+        clients.forEach(ShipmentClient::disableViewReadRouting);
+    }
+
+    @Override
     public void startTraffic(TrafficOptions options) {
         if (!isLoaded || !generators.isEmpty()) {
             throw new IllegalStateException("startTraffic needs loaded rows and stopped traffic");

@@ -21,6 +21,7 @@ final class ShipmentClient {
     private final Map<ShipmentView, PreparedStatement> pageReads = new ConcurrentHashMap<>();
     private final Map<ShipmentView, PreparedStatement> viewRowReads = new ConcurrentHashMap<>();
     private volatile @Nullable PreparedStatement baseRowRead;
+    private volatile boolean isViewReadRouted = true;
 
     ShipmentClient(CqlSession session, ShipmentSchema schema, ShipmentModel model) {
         this.session = session;
@@ -31,6 +32,10 @@ final class ShipmentClient {
     CqlSession getSession() {
         return session;
     }
+
+    void disableViewReadRouting() {
+ isViewReadRouted = false;
+ }
 
     void prepareTableStatements() {
         // Token-aware routing needs the new keyspace's replication settings.
@@ -70,7 +75,11 @@ final class ShipmentClient {
     }
 
     BoundStatement bindViewRead(PageQuery query, ConsistencyLevel consistency) {
-        return createBuilder((query.isSingleRow() ? viewRowReads : pageReads).get(query.view()))
+        BoundStatementBuilder builder = createBuilder((query.isSingleRow() ? viewRowReads : pageReads).get(query.view()));
+        if (!isViewReadRouted) {
+            builder = builder.setRoutingKeyspace("unrouted"); // The driver knows no replicas of an unknown keyspace.
+        }
+        return builder
                 .setBytesUnsafe(0, ByteBuffer.allocate(Integer.BYTES).putInt(0, query.key()))
                 .setBytesUnsafe(1, encodeId(query.firstShipmentId()))
                 .setConsistencyLevel(consistency)

@@ -42,6 +42,12 @@ public interface Workload extends AutoCloseable {
     /** Inserts the initial rows, and passes the number loaded to {@code progressListener} about once a second. */
     void loadRows(LongConsumer progressListener);
 
+    /**
+     * Sends view reads to all nodes in turn instead of to the replicas in the driver's token map, which lacks the ranges
+     * that a node received later. A fault test needs answers from every node.
+     */
+    void spreadViewReadsOverAllNodes();
+
     /** Starts writes, reads and their checks in the background. May be called again after {@link #stopTraffic}. */
     void startTraffic(TrafficOptions options);
 

@@ -102,15 +102,16 @@ public final class ChaosRun {
     private void runRounds(ChaosCluster cluster, Workload workload, Timeline timeline)
             throws IOException, InterruptedException {
         cluster.waitUntilSettled();
+        workload.spreadViewReadsOverAllNodes();
         workload.startTraffic(TrafficOptions.ofRate(options.writesPerSecond()));
         StatisticsWindow window = workload.openStatisticsWindow();
         for (Round round : Round.createSchedule(options)) {
             new RoundRunner(RoundContext.createContext(round, cluster, workload, timeline)).runRound();
             Statistics statistics = window.takeStatistics();
-            timeline.recordEvent("%d writes acknowledged, %d reads checked, errors %s"
+            timeline.recordEvent("%d writes acknowledged, %d reads checked, %d retried, errors %s"
                     .formatted(
                             statistics.acknowledgedWriteCount(),
-                            statistics.checkedReadCount(),
+                            statistics.checkedReadCount(), statistics.retriedRequestCount(),
                             statistics.errorCounts()));
             if (workload.getViolations().totalCount() > 0) {
                 break;
