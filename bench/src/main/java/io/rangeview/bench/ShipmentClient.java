@@ -34,8 +34,8 @@ final class ShipmentClient {
     }
 
     void disableViewReadRouting() {
- isViewReadRouted = false;
- }
+        isViewReadRouted = false;
+    }
 
     void prepareTableStatements() {
         // Token-aware routing needs the new keyspace's replication settings.
@@ -75,12 +75,12 @@ final class ShipmentClient {
     }
 
     BoundStatement bindViewRead(PageQuery query, ConsistencyLevel consistency) {
-        BoundStatementBuilder builder = createBuilder((query.isSingleRow() ? viewRowReads : pageReads).get(query.view()));
+        BoundStatementBuilder builder =
+                createBuilder((query.isSingleRow() ? viewRowReads : pageReads).get(query.view()));
         if (!isViewReadRouted) {
             builder = builder.setRoutingKeyspace("unrouted"); // The driver knows no replicas of an unknown keyspace.
         }
-        return builder
-                .setBytesUnsafe(0, ByteBuffer.allocate(Integer.BYTES).putInt(0, query.key()))
+        return builder.setBytesUnsafe(0, ByteBuffer.allocate(Integer.BYTES).putInt(0, query.key()))
                 .setBytesUnsafe(1, encodeId(query.firstShipmentId()))
                 .setConsistencyLevel(consistency)
                 .build();

@@ -111,7 +111,8 @@ public final class ChaosRun {
             timeline.recordEvent("%d writes acknowledged, %d reads checked, %d retried, errors %s"
                     .formatted(
                             statistics.acknowledgedWriteCount(),
-                            statistics.checkedReadCount(), statistics.retriedRequestCount(),
+                            statistics.checkedReadCount(),
+                            statistics.retriedRequestCount(),
                             statistics.errorCounts()));
             if (workload.getViolations().totalCount() > 0) {
                 break;

@@ -39,22 +39,23 @@ record RangeLoader(Store store, RaftLog raftLog, RangeKeyspace keyspace, RangePl
         return new StoredRange(epoch, state.getPosition(), state);
     }
 
-    /** Carries out the operator's override: this replica's rows, or none if it has only a part, become the range. */
+    /** Carries out the operator's override: this replica's rows (none if they are a partial snapshot) and log become the range. */
     private RangeState startEpoch(@Nullable RangeState survivingState) {
-        WriteSet writes = new WriteSet();
         RangeState state = survivingState;
         if (state == null) {
-            writes.addAll(StoredRange.planDeletion(store, keyspace));
-            state = new RangeState(keyspace, placement.epoch(), AppliedPosition.EMPTY);
-        } else {
-            applyRemainingEntries(state);
+            // A replica that was never flushed has its whole history in the log. The replay keeps an earlier epoch,
+            // so that a crash in it repeats the override.
+            store.write(StoredRange.planDeletion(store, keyspace));
+            state = new RangeState(keyspace, placement.epoch() - 1, AppliedPosition.EMPTY);
         }
+        applyRemainingEntries(state);
         LOGGER.warn(
                 "Range {}: starting epoch {} from index {}",
                 keyspace.range(),
                 placement.epoch(),
                 state.getPosition().index());
         state.startEpoch(placement.epoch(), placement.getInitialPosition(nodeId).membership());
+        WriteSet writes = new WriteSet();
         state.writeCheckpointIfDue(writes);
         store.write(writes);
         store.flush();

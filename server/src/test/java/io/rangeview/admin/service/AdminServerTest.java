@@ -138,7 +138,8 @@ class AdminServerTest {
         try (Socket socket = new Socket(ADDRESS, server.getAddress().getPort())) {
             socket.getOutputStream().write(request.getBytes(US_ASCII));
             assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII))
-                    .startsWith("HTTP/1.1 200").contains("\r\nConnection: close\r\n");
+                    .startsWith("HTTP/1.1 200")
+                    .contains("\r\nConnection: close\r\n");
         }
     }
 
