@@ -20,7 +20,7 @@ class ChaosIT {
 
         assertThat(run.output()).contains("has a new identity: true", "PASSED");
         CommandResult recheck = recheckHistory().assertSuccess();
-        assertThat(recheck.output()).startsWith("2 rounds").containsPattern("P1 .* [1-9]\\d{3,} +0 ");
+        assertThat(recheck.output()).startsWith("2 rounds").containsPattern("P1 .* [1-9]\\d{3,} +\\| 0 ");
         assertThat(run.output()).contains(recheck.output());
     }
 
