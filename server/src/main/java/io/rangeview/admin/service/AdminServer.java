@@ -137,11 +137,6 @@ public final class AdminServer implements AutoCloseable {
         byte[] body = Json.encode(value);
         exchange.getResponseHeaders().set("Content-Type", "application/json");
         exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
-        // The JDK's server closes on this request header without confirming it, and the JDK's client then reuses the
-        // connection.
-        if ("close".equalsIgnoreCase(exchange.getRequestHeaders().getFirst("Connection"))) {
-            exchange.getResponseHeaders().set("Connection", "close");
-        }
         if (statusCode == HTTP_UNAUTHORIZED) {
             exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"rangeview\"");
         }
