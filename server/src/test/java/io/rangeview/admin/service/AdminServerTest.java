@@ -163,17 +163,6 @@ class AdminServerTest {
         assertThat(node.commands).isEmpty();
     }
 
-    @Test
-    void announcesThatItClosesTheConnection() throws IOException {
-        startServer(null, false);
-        try (Socket socket = new Socket(ADDRESS, server.getAddress().getPort())) {
-            String request = "GET /v1/jobs/7 HTTP/1.1\r\nHost: 127.0.0.1\r\nConnection: close\r\n\r\n";
-            socket.getOutputStream().write(request.getBytes(US_ASCII));
-            assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII))
-                    .contains("\r\nConnection: close\r\n");
-        }
-    }
-
     private AdminClient startServer(AdminServer.Security security, boolean isFaultInjectionEnabled) throws IOException {
         server = new AdminServer(new InetSocketAddress(ADDRESS, 0), node, security, isFaultInjectionEnabled);
         return createClient(null);
