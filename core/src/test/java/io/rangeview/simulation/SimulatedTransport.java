@@ -21,6 +21,12 @@ public final class SimulatedTransport implements Transport {
     private static final long TICK_NANOS = 100_000_000;
     private static final long REACHABILITY_TIMEOUT_NANOS = 1_000_000_000;
     private static final long CLOSE_TIMEOUT_NANOS = 5_000_000_000L;
+    /** What a node with 1 GiB of memory and four shards queues for one peer before it drops messages. */
+    private static final long MAX_QUEUED_BYTES = 4608 << 10;
+    /** Smaller writes fit in the socket buffer, and leave the queue at once. */
+    private static final long SOCKET_BUFFER_BYTES = 256 << 10;
+
+    private static final long NANOS_PER_BYTE = 2;
 
     private record Message(Channel channel, byte[] bytes) {}
 
@@ -68,7 +74,9 @@ public final class SimulatedTransport implements Transport {
             return;
         }
         Endpoint endpoint = endpoints.get(nodeId);
-        if (endpoint == null || network.drawLoss(shard.nodeId(), nodeId, channel, bytes)) {
+        if (endpoint == null
+                || endpoint.queuedBytes >= MAX_QUEUED_BYTES
+                || network.drawLoss(shard.nodeId(), nodeId, channel, bytes)) {
             return;
         }
         if (endpoint.outgoing.isEmpty()) {
@@ -198,13 +206,14 @@ public final class SimulatedTransport implements Transport {
     private void transmit(Endpoint endpoint) {
         List<Message> messages = endpoint.outgoing;
         endpoint.outgoing = new ArrayList<>();
-        endpoint.queuedBytes = 0;
+        long transferNanos = occupySocket(endpoint, messages);
         SimulatedTransport other = endpoint.remote.getOwner();
         if (endpoint.isClosed || !network.isLinkOpen(process, other.process)) {
             return;
         }
         long nowNanos = simulator.getNowNanos();
-        endpoint.lastDeliveryNanos = Math.max(endpoint.lastDeliveryNanos, nowNanos + network.drawDelayNanos());
+        endpoint.lastDeliveryNanos =
+                Math.max(endpoint.lastDeliveryNanos, nowNanos + transferNanos + network.drawDelayNanos());
         long delayNanos = endpoint.lastDeliveryNanos - nowNanos;
         other.process.schedule(delayNanos, () -> other.receive(endpoint.remote, messages));
         for (Message message : messages) {
@@ -215,6 +224,19 @@ public final class SimulatedTransport implements Transport {
                 other.process.schedule(delayNanos + extraNanos, () -> other.receive(endpoint.remote, duplicate));
             }
         }
+    }
+
+    /** Returns how long the socket takes to accept {@code messages}, which count as queued until then. */
+    private long occupySocket(Endpoint endpoint, List<Message> messages) {
+        long byteCount =
+                messages.stream().mapToLong(message -> message.bytes().length).sum();
+        if (byteCount < SOCKET_BUFFER_BYTES) {
+            endpoint.queuedBytes -= byteCount;
+            return 0;
+        }
+        long transferNanos = endpoint.queuedBytes * NANOS_PER_BYTE;
+        process.schedule(transferNanos, () -> endpoint.queuedBytes -= byteCount);
+        return transferNanos;
     }
 
     private void receive(Endpoint endpoint, List<Message> messages) {

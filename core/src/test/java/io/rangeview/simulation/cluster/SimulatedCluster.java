@@ -28,9 +28,13 @@ final class SimulatedCluster {
     private long damageEndNanos = -1;
 
     SimulatedCluster(Simulator simulator) {
+        this(simulator, ClusterShape.draw(simulator.getRandom()));
+    }
+
+    SimulatedCluster(Simulator simulator, ClusterShape shape) {
         this.simulator = simulator;
         this.network = new SimulatedNetwork(simulator);
-        this.shape = ClusterShape.draw(simulator.getRandom());
+        this.shape = shape;
         for (int index = 0; index < shape.identity().initialNodeCount(); index++) {
             addMachine();
         }

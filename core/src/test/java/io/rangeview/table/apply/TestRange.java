@@ -68,7 +68,7 @@ public final class TestRange {
             List.of(createColumn(NOTE, ScalarType.TEXT, ColumnKind.REGULAR)),
             Map.of(),
             new ViewDefinition(TABLE_ID, List.of(), "", true, 8000));
-    private static final List<byte[]> ROUTE = List.of(Values.encodeInt(7));
+    public static final List<byte[]> ROUTE = List.of(Values.encodeInt(7));
 
     public final SimulatedStore baseStore = new SimulatedStore(new SplittableRandom(1));
     /** The result of applying every view delta in order. */
@@ -147,7 +147,7 @@ public final class TestRange {
         return new RowOperation.DeleteRange(new KeyRange(getRowKey(firstStop), getRowKey(endStop)));
     }
 
-    static byte[] getRowKey(int stop) {
+    public static byte[] getRowKey(int stop) {
         return RowKeys.encodeRowKey(TABLE, ROUTE, List.of(Values.encodeInt(stop)));
     }
 
