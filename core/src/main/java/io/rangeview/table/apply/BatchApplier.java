@@ -134,6 +134,9 @@ public final class BatchApplier {
         try {
             checkViewKeys(write);
             partition.applyWrite(write, order);
+            for (PendingDelete pending : state.getPendingDeletes()) {
+                partition.checkSurvival(pending, order);
+            }
         } catch (RequestException refusal) {
             return new WriteOutcome(command.id(), refusal);
         }

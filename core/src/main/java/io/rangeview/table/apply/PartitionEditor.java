@@ -7,6 +7,7 @@ import io.rangeview.table.PartitionWrite;
 import io.rangeview.table.RequestException;
 import io.rangeview.table.RowOperation;
 import io.rangeview.table.row.PartitionHeader;
+import io.rangeview.table.row.Stamp;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -23,6 +24,7 @@ final class PartitionEditor {
     static final int MAX_DELETED_ROWS_PER_ENTRY = 512;
     private static final long MAX_DELETED_BYTES_PER_ENTRY = 8 << 20;
     private static final int MAX_RANGE_TOMBSTONES = 10_000;
+    private static final long MAX_RANGE_TOMBSTONE_KEY_BYTES = 8 << 20;
     private static final long MAX_ROW_BYTES = 16 << 20;
     private static final long MAX_UPSERTED_ROW_BYTES_PER_ENTRY = 32 << 20;
 
@@ -31,6 +33,7 @@ final class PartitionEditor {
     private final byte[] partitionPrefix;
     private final NavigableMap<byte[], RowEditor> rows = new TreeMap<>(Arrays::compareUnsigned);
     private final List<KeyRange> unfinishedDeletes = new ArrayList<>(0);
+    private final List<byte[]> upsertedKeys = new ArrayList<>(1);
     private final byte @Nullable [] oldHeaderRecord;
     private PartitionHeader header;
     private int deletedRowCount;
@@ -78,6 +81,28 @@ final class PartitionEditor {
         }
     }
 
+    /**
+     * Refuses the applied write if it stored a cell that a later step of {@code pending} would remove. A step cannot
+     * tell such a cell from one that a client with a fast clock wrote before the delete (invariant I3).
+     *
+     * @throws RequestException if the write is refused
+     */
+    void checkSurvival(PendingDelete pending, WriteOrder order) {
+        Stamp stamp = order.createValueStamp();
+        if (!pending.order().overrides(stamp)
+                || !order.withoutRefusal().overridesTombstone(pending.order().createTombstoneStamp())) {
+            return;
+        }
+        for (byte[] rowKey : upsertedKeys) {
+            if (pending.remainingKeys().stream().anyMatch(keys -> keys.contains(rowKey))) {
+                throw new RequestException(
+                        RequestException.Kind.OVERLOADED,
+                        "The write to " + table.getQualifiedName() + " was not applied: an earlier delete of more than "
+                                + MAX_DELETED_ROWS_PER_ENTRY + " rows has not reached this row yet. Retry the write");
+            }
+        }
+    }
+
     /** Removes the expired tombstones of the row or header at {@code key}. */
     void purgeTombstones(byte[] key, long leaderTimeMicros) {
         if (RowKeys.isPartitionHeaderKey(key)) {
@@ -113,6 +138,7 @@ final class PartitionEditor {
 
     private void applyUpsert(List<byte[]> partitionKey, RowOperation.Upsert upsert, WriteOrder order) {
         RowEditor row = getRow(encodeRowKey(upsert.clustering()));
+        upsertedKeys.add(row.getKey());
         row.addKeyCells(table.partitionKey(), partitionKey);
         row.addKeyCells(table.clusteringKey(), upsert.clustering());
         row.applyUpsert(upsert, order, header.listCoveringStamps(row.getKey()));
@@ -140,6 +166,14 @@ final class PartitionEditor {
                 "the number of distinct range deletes of one partition in 10 days",
                 tombstones.size(),
                 MAX_RANGE_TOMBSTONES);
+        long keyBytes = 0;
+        for (PartitionHeader.RangeTombstone tombstone : tombstones) {
+            keyBytes += tombstone.keys().start().length + tombstone.keys().end().length;
+        }
+        checkLimit(
+                "the size in bytes of the bounds of the range deletes of one partition in 10 days",
+                keyBytes,
+                MAX_RANGE_TOMBSTONE_KEY_BYTES);
         header = new PartitionHeader(tombstones);
     }
 

@@ -10,6 +10,7 @@ import static io.rangeview.table.apply.TestRange.update;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.RequestException;
@@ -18,6 +19,7 @@ import io.rangeview.table.WriteTimestamp;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.row.DriftException;
 import io.rangeview.table.row.LargeCells;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -93,6 +95,42 @@ class BatchApplierTest {
     }
 
     @Test
+    void refusesLaterWriteThatTheRestOfARangeDeleteWouldRemove() {
+        int lastStop = startRangeDelete(WriteTimestamp.ofDriver(NOW_MICROS + 1, 1));
+
+        RequestException failure = range.write(WriteTimestamp.ofDriver(NOW_MICROS + 2, 2), update(lastStop, NOTE, "a"));
+
+        assertThat(failure).isNotNull();
+        assertThat(failure.getKind()).isEqualTo(RequestException.Kind.OVERLOADED);
+        assertThat(range.readValue(lastStop, NOTE)).isNull();
+    }
+
+    @Test
+    void keepsLaterWritesThatItAcceptsDuringARangeDelete() {
+        int lastStop = startRangeDelete(WriteTimestamp.ofDriver(NOW_MICROS + 1, 1));
+
+        assertThat(range.write(WriteTimestamp.ofDriver(NOW_MICROS + 2, 1), update(lastStop, NOTE, "same writer")))
+                .isNull();
+        assertThat(range.write(WriteTimestamp.ofDriver(NOW_MICROS + 2, 2), update(0, NOTE, "already deleted")))
+                .isNull();
+        range.apply(Command.encodeContinueDelete(NOW_MICROS));
+
+        assertThat(range.state.hasPendingDeletes()).isFalse();
+        assertThat(range.readValue(lastStop, NOTE)).isEqualTo("same writer");
+        assertThat(range.readValue(0, NOTE)).isEqualTo("already deleted");
+    }
+
+    @Test
+    void refusesRangeDeleteThatMakesThePartitionHeaderTooLarge() {
+        RowOperation[] deletes = IntStream.range(0, 100)
+                .mapToObj(stop -> KeyRange.ofPrefix(Arrays.copyOf(TestRange.getRowKey(stop), 60_000)))
+                .map(RowOperation.DeleteRange::new)
+                .toArray(RowOperation[]::new);
+
+        assertThat(range.write(WriteTimestamp.NONE, deletes)).hasMessageContaining("bounds of the range deletes");
+    }
+
+    @Test
     void endsEachDeleteStepAtTheSameRowWhateverTheBatchSize() {
         int rowCount = PartitionEditor.MAX_DELETED_ROWS_PER_ENTRY + 10;
         RowOperation[] updates = IntStream.range(0, rowCount)
@@ -140,5 +178,15 @@ class BatchApplierTest {
         range.baseStore.write(damage);
         assertThatThrownBy(() -> range.write(WriteTimestamp.NONE, update(1, DEPOT, "south")))
                 .isInstanceOf(DriftException.class);
+    }
+
+    /** Applies the first of the two steps of a range delete, and returns a stop that is left for the second. */
+    private int startRangeDelete(WriteTimestamp timestamp) {
+        int rowCount = PartitionEditor.MAX_DELETED_ROWS_PER_ENTRY + 1;
+        for (int stop = 0; stop < rowCount; stop++) {
+            range.write(WriteTimestamp.NONE, update(stop, DEPOT, "north"));
+        }
+        range.apply(range.encodeWrite(timestamp, deleteStops(0, rowCount)));
+        return rowCount - 1;
     }
 }
