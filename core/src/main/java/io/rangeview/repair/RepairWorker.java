@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs this node's units of one repair phase, a few at a time: base replicas in phase 0, view replicas in phase 1. The
@@ -39,8 +40,9 @@ final class RepairWorker implements JobWorker {
     private Set<Long> durableUnitIds;
 
     private long lastCheckpointNanos;
-    private long lastProgressNanos;
     private long lastProgressCount;
+    /** The end of the first failed attempt since the last progress, so that the duration of a scan is not a stall. */
+    private @Nullable Long stallStartNanos;
 
     RepairWorker(JobEnvironment environment, Job job) {
         this.environment = environment;
@@ -53,7 +55,6 @@ final class RepairWorker implements JobWorker {
         }
         this.durableUnitIds = new TreeSet<>(finishedUnitIds);
         this.lastCheckpointNanos = getNowNanos();
-        this.lastProgressNanos = lastCheckpointNanos;
     }
 
     @Override
@@ -82,7 +83,7 @@ final class RepairWorker implements JobWorker {
     @Override
     public void suspend() {
         readyUnitIds.clear();
-        lastProgressNanos = getNowNanos();
+        stallStartNanos = null;
     }
 
     /** Follows the ranges and views that this node holds now, and returns the ids of all its units. */
@@ -130,17 +131,19 @@ final class RepairWorker implements JobWorker {
         if (obstacle.isEmpty() && unfinishedUnits.remove(id, unit)) {
             finishedUnitIds.add(id);
         }
-        Counters counters = environment.context().getCounters();
-        long progressCount = finishedUnitIds.size()
-                + counters.getValue(Counters.Counter.RESTORED_BYTES)
-                + counters.getValue(Counters.Counter.COPIED_VIEW_ROWS);
-        if (progressCount != lastProgressCount) {
-            lastProgressCount = progressCount;
-            lastProgressNanos = getNowNanos();
-        } else if (getNowNanos() - lastProgressNanos >= STALL_TIMEOUT_NANOS) {
-            obstacle.ifPresent(findings::failJob);
-        }
+        obstacle.ifPresent(this::failIfStalled);
         startUnits();
+    }
+
+    private void failIfStalled(String obstacle) {
+        Counters counters = environment.context().getCounters();
+        long progressCount = finishedUnitIds.size() + counters.getValue(Counters.Counter.RECOVERY_CHUNKS);
+        if (stallStartNanos == null || progressCount != lastProgressCount) {
+            lastProgressCount = progressCount;
+            stallStartNanos = getNowNanos();
+        } else if (getNowNanos() - stallStartNanos >= STALL_TIMEOUT_NANOS) {
+            findings.failJob(obstacle);
+        }
     }
 
     private long getNowNanos() {

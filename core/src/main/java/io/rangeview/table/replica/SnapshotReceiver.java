@@ -165,6 +165,7 @@ final class SnapshotReceiver {
     }
 
     private void finishChunk(Transfer current, int sequence, @Nullable RangeState state) {
+        context.getCounters().increment(Counters.Counter.RECOVERY_CHUNKS);
         current.unstoredChunkCount--;
         current.lastProgressNanos = context.getNowNanos();
         if (state == null) {

@@ -3,6 +3,7 @@ package io.rangeview.view.subscriber;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreIterator;
+import io.rangeview.table.Counters;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.table.row.LargeCells;
 import io.rangeview.table.row.RowMutation;
@@ -84,6 +85,7 @@ final class SegmentCleaner {
             return;
         }
         context.getRuntime().backgroundWorkers().submit(() -> findRows(scans), deletes -> {
+            context.getCounters().increment(Counters.Counter.RECOVERY_CHUNKS);
             writer.addMutations(deletes);
             writer.runAfterWrite(() -> continueRound(groups, scans));
         });

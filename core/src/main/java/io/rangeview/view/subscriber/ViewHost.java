@@ -287,6 +287,7 @@ public final class ViewHost {
 
     private void recordCopyProgress(SegmentGroup group, SubscriberMessage.Frame frame) {
         checkpointer.recordProgress();
+        context.getCounters().increment(Counters.Counter.RECOVERY_CHUNKS);
         context.getCounters()
                 .add(Counters.Counter.COPIED_VIEW_ROWS, frame.mutations().size());
         if (group.getState() == SegmentState.COMPLETE) {
