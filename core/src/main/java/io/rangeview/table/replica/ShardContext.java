@@ -8,9 +8,15 @@ import io.rangeview.table.Counters;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.transport.Transport;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** What the components of one shard share. Only the shard's event loop calls it. */
 public final class ShardContext {
+    /** How long a sender waits before it calls {@link #isSendQueueLong} again. */
+    public static final long SEND_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    private static final long LONG_SEND_QUEUE_BYTES = 4 << 20;
+
     private final ShardRuntime runtime;
     private final Transport transport;
     private final MetadataService metadataService;
@@ -73,6 +79,11 @@ public final class ShardContext {
 
     public void setMetadata(ClusterMetadata newMetadata) {
         metadata = newMetadata;
+    }
+
+    /** Returns whether the transport may soon drop messages to {@code nodeId}, so that bulk data has to wait. */
+    public boolean isSendQueueLong(long nodeId) {
+        return transport.getQueuedBytes(nodeId) > LONG_SEND_QUEUE_BYTES;
     }
 
     /** Returns the replicas of {@code range} in slot order; empty until the cluster has a range map. */

@@ -124,6 +124,11 @@ final class SnapshotSender {
             refuseTransfer(transfer);
             return;
         }
+        if (context.isSendQueueLong(transfer.receiverId)) {
+            // A chunk that the transport dropped would restart the whole transfer.
+            context.getRuntime().loop().schedule(ShardContext.SEND_RETRY_DELAY_NANOS, () -> sendChunk(transfer, read));
+            return;
+        }
         context.getTransport().send(transfer.receiverId, Channel.SNAPSHOT, chunk);
         transfer.sentChunkCount++;
         transfer.isBusy = false;

@@ -3,12 +3,14 @@ package io.rangeview.view.source;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.runtime.CoalescedTask;
+import io.rangeview.runtime.EventLoop;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.ViewFunction;
 import io.rangeview.view.feed.FeedPosition;
 import io.rangeview.view.feed.SubscriberMessage;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -17,14 +19,13 @@ import java.util.Set;
 
 /** Serves the feeds of one shard that are catching up, one chunk at a time each, in turn. */
 final class CatchUpScheduler {
-    private static final int MAX_RUNNING_READS = 2;
-    private static final int MAX_FRAME_BYTES = 8 << 20;
+    private static final int MAX_RUNNING_CHUNKS = 2;
 
     private final ShardContext context;
     private final FeedSource host;
     private final Set<OutgoingFeed> waitingFeeds = new LinkedHashSet<>();
     private final CoalescedTask dispatcher;
-    private int runningReadCount;
+    private int runningChunkCount;
 
     CatchUpScheduler(ShardContext context, FeedSource host) {
         this.context = context;
@@ -49,7 +50,7 @@ final class CatchUpScheduler {
 
     private void startReads() {
         Iterator<OutgoingFeed> feeds = waitingFeeds.iterator();
-        while (runningReadCount < MAX_RUNNING_READS && feeds.hasNext()) {
+        while (runningChunkCount < MAX_RUNNING_CHUNKS && feeds.hasNext()) {
             OutgoingFeed feed = feeds.next();
             if (feed.hasCredit()) {
                 feeds.remove();
@@ -67,37 +68,59 @@ final class CatchUpScheduler {
                 feed.getViewRanges(),
                 feed.getPosition().cursor(),
                 context.getFaults().getChunkSize(CatchUpReader.MAX_CHANGED_ROWS));
-        runningReadCount++;
+        runningChunkCount++;
         replica.readVerifiedSnapshot(context.getRuntime().foregroundWorkers(), reader::readChunk, chunk -> {
-            runningReadCount--;
-            requestDispatch();
             if (chunk == null || replica.isDropped(feed.getViewId())) {
                 host.rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE);
+                finishChunk();
             } else if (chunk.isEmpty()) {
                 host.rejectFeed(feed, SubscriberMessage.RejectionCause.CHANGE_LOG_TRIMMED);
-            } else if (feed.getStage() != OutgoingFeed.Stage.CLOSED) {
-                sendChunk(feed, chunk.get());
-                feed.getSource().advanceFeed(feed);
+                finishChunk();
+            } else {
+                sendFrames(
+                        feed,
+                        chunk.get().position(),
+                        new ArrayDeque<>(chunk.get().mutations()));
             }
         });
     }
 
-    /** The first frame of a chunk raises the high-water mark, and only the last moves the cursor. */
-    private static void sendChunk(OutgoingFeed feed, CatchUpReader.Chunk chunk) {
-        FeedPosition end = chunk.position();
-        FeedPosition partial =
-                new FeedPosition(end.state(), feed.getPosition().cursor(), end.highWaterMark(), end.chain(), null);
+    /**
+     * Sends a chunk that ends at {@code end}. Its first frame raises the high-water mark, and only its last moves the
+     * cursor. So a frame that the transport dropped would make the next subscription repeat the whole chunk.
+     */
+    private void sendFrames(OutgoingFeed feed, FeedPosition end, ArrayDeque<RowMutation> unsentMutations) {
+        while (feed.getStage() != OutgoingFeed.Stage.CLOSED) {
+            if (!feed.hasCredit() || context.isSendQueueLong(feed.getSubscriberId())) {
+                EventLoop loop = context.getRuntime().loop();
+                loop.schedule(ShardContext.SEND_RETRY_DELAY_NANOS, () -> sendFrames(feed, end, unsentMutations));
+                return;
+            }
+            List<RowMutation> mutations = takeFrameMutations(unsentMutations);
+            if (unsentMutations.isEmpty()) {
+                feed.sendPacedFrame(SubscriberMessage.FrameKind.CATCH_UP, end, mutations);
+                feed.getSource().advanceFeed(feed);
+                break;
+            }
+            long cursor = feed.getPosition().cursor();
+            FeedPosition partial = new FeedPosition(end.state(), cursor, end.highWaterMark(), end.chain(), null);
+            feed.sendPacedFrame(SubscriberMessage.FrameKind.CATCH_UP, partial, mutations);
+        }
+        finishChunk();
+    }
+
+    private static List<RowMutation> takeFrameMutations(ArrayDeque<RowMutation> unsentMutations) {
         List<RowMutation> mutations = new ArrayList<>();
         long byteCount = 0;
-        for (RowMutation mutation : chunk.mutations()) {
-            if (byteCount >= MAX_FRAME_BYTES) {
-                feed.sendPacedFrame(SubscriberMessage.FrameKind.CATCH_UP, partial, mutations);
-                mutations = new ArrayList<>();
-                byteCount = 0;
-            }
-            mutations.add(mutation);
-            byteCount += mutation.getByteCount();
+        while (byteCount < OutgoingFeed.MAX_FRAME_BYTES && !unsentMutations.isEmpty()) {
+            mutations.add(unsentMutations.removeFirst());
+            byteCount += mutations.getLast().getByteCount();
         }
-        feed.sendPacedFrame(SubscriberMessage.FrameKind.CATCH_UP, end, mutations);
+        return mutations;
+    }
+
+    private void finishChunk() {
+        runningChunkCount--;
+        requestDispatch();
     }
 }

@@ -14,9 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One subscription at its source. It moves through the {@link Stage}s in order, may skip any, and returns from {@code
- * LIVE} to {@code CATCHING_UP} when the connection's queue is long.
+ * LIVE} to {@code CATCHING_UP} when the connection's queue is long or a live frame would be too large.
  */
 final class OutgoingFeed {
+    /** Only a catch-up can divide the mutations of one log entry into several frames, so it sends those above this size. */
+    static final int MAX_FRAME_BYTES = 8 << 20;
+
     private static final int MAX_UNACKNOWLEDGED_FRAMES = 2;
 
     private final ShardContext context;

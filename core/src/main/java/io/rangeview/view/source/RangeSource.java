@@ -19,8 +19,6 @@ import java.util.Set;
  * released only once another voter has derived the same, so a replica that has drifted puts nothing wrong in a view.
  */
 final class RangeSource {
-    private static final long MAX_QUEUED_BYTES = 4 << 20;
-
     private final ShardContext context;
     private final FeedSource host;
     private final BaseReplica replica;
@@ -204,6 +202,7 @@ final class RangeSource {
             return;
         }
         List<RowMutation> mutations = new ArrayList<>(0);
+        long byteCount = 0;
         long cursor = feed.getPosition().cursor();
         for (AppliedBatch batch : batches) {
             for (ViewDelta delta : batch.deltas()) {
@@ -211,13 +210,14 @@ final class RangeSource {
                         && feed.getViewRanges().get(delta.viewRange());
                 if (isSubscribed && delta.index() > cursor && delta.index() <= released.cursor()) {
                     mutations.add(delta.mutation());
+                    byteCount += delta.mutation().getByteCount();
                 }
             }
         }
         if (mutations.isEmpty()) {
             return;
         }
-        if (context.getTransport().getQueuedBytes(feed.getSubscriberId()) > MAX_QUEUED_BYTES) {
+        if (byteCount > OutgoingFeed.MAX_FRAME_BYTES || context.isSendQueueLong(feed.getSubscriberId())) {
             startCatchUp(feed);
         } else {
             feed.sendLiveFrame(released, mutations, null);

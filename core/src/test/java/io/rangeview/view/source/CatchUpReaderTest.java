@@ -56,6 +56,23 @@ class CatchUpReaderTest {
     }
 
     @Test
+    void limitsTheBytesOfAChunkOfLargeRows() {
+        long cursor = range.getAppliedIndex();
+        for (int stop = 0; stop < 20; stop++) {
+            range.write(
+                    WriteTimestamp.NONE,
+                    TestRange.update(stop, TestRange.DEPOT, "north"),
+                    TestRange.update(stop, TestRange.NOTE, "x".repeat(1 << 20)));
+        }
+
+        CatchUpReader.Chunk chunk = readChunk(cursor).orElseThrow();
+
+        assertThat(chunk.mutations()).hasSizeBetween(1, 5);
+        assertThat(chunk.position().cursor())
+                .isEqualTo(cursor + chunk.mutations().size());
+    }
+
+    @Test
     void returnsNothingWhenChangeLogIsTrimmedPastTheCursor() {
         applyRandomWrites(10);
         range.baseStore.write(new ChangeLog(range.baseStore, TestRange.KEYSPACE).planTrim(6, Long.MAX_VALUE, 0));
@@ -76,7 +93,11 @@ class CatchUpReaderTest {
     private Optional<CatchUpReader.Chunk> readChunk(long cursor, int maxChangedRows) {
         BitSet allRanges = BitSet.valueOf(new long[] {1});
         return new CatchUpReader(
-                        TestRange.KEYSPACE, new ViewFunction(TestRange.VIEW), allRanges, cursor, maxChangedRows)
+                        TestRange.KEYSPACE,
+                        new ViewFunction(TestRange.VIEW),
+                        allRanges,
+                        cursor,
+                        maxChangedRows)
                 .readChunk(range.baseStore);
     }
 }
