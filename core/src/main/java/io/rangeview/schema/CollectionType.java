@@ -86,6 +86,11 @@ public record CollectionType(Kind kind, List<CqlType> elementTypes, boolean isFr
         }
     }
 
+    @Override
+    public boolean hasEquivalentValues() {
+        return elementTypes.stream().anyMatch(CqlType::hasEquivalentValues);
+    }
+
     /** Returns the elements, or a map's alternating keys and values. Throws {@link InvalidValueException}. */
     public List<byte[]> decodeElements(byte[] value) {
         ByteReader reader = new ByteReader(value);

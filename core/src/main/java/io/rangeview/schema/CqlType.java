@@ -22,6 +22,9 @@ public sealed interface CqlType permits ScalarType, CollectionType {
      */
     void writeComparable(byte[] value, boolean isDescending, ByteWriter writer);
 
+    /** Returns whether values with different bytes may compare equal, as the decimals 1.0 and 1.00 do. */
+    boolean hasEquivalentValues();
+
     /** Returns the type whose {@link #getCqlName} is {@code cqlName}. */
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     static CqlType parseName(String cqlName) {

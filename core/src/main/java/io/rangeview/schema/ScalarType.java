@@ -75,6 +75,27 @@ public enum ScalarType implements CqlType {
         }
     }
 
+    @Override
+    public boolean hasEquivalentValues() {
+        return switch (this) {
+            case BOOLEAN, DECIMAL, DOUBLE, FLOAT, VARINT -> true;
+            case ASCII,
+                    BIGINT,
+                    BLOB,
+                    DATE,
+                    DURATION,
+                    INET,
+                    INT,
+                    SMALLINT,
+                    TEXT,
+                    TIME,
+                    TIMESTAMP,
+                    TIMEUUID,
+                    TINYINT,
+                    UUID -> false;
+        };
+    }
+
     private byte[] encodeComparable(byte[] value) {
         ByteWriter writer = new ByteWriter(value.length);
         ComparableEncoding.writeScalar(this, value, writer);

@@ -1,5 +1,7 @@
 package io.rangeview.table.apply;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.table.row.ViewFunction;
@@ -17,7 +19,8 @@ public final class RangeSchema {
     public RangeSchema(Schema schema) {
         this.schema = schema;
         for (Table view : schema.getViews()) {
-            ViewFunction function = new ViewFunction(view);
+            Table baseTable = schema.findTable(requireNonNull(view.view()).baseTableId());
+            ViewFunction function = new ViewFunction(requireNonNull(baseTable), view);
             viewsById.put(view.id(), function);
             viewsByBaseTableId
                     .computeIfAbsent(function.getBaseTableId(), _ -> new ArrayList<>())

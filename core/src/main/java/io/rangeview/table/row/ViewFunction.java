@@ -2,8 +2,10 @@ package io.rangeview.table.row;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.codec.ByteWriter;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnFilter;
+import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.ViewDefinition;
@@ -15,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The one function from a fully merged base row to its view row (invariant I4). Apply, catch-up, rebuild and scrub all
  * call it. Immutable.
+ *
+ * <p>Two base rows never share a view key. Base partitions differ by their keys' bytes, and clustering values by CQL
+ * order. So if a base partition key column that has equivalent values is a clustering column of the view, each view key
+ * ends with the base partition prefix.
  */
 public final class ViewFunction {
     /** The longest value of a key column. A base row with a longer one has no view row. */
@@ -24,12 +30,17 @@ public final class ViewFunction {
     private final ViewDefinition definition;
     private final BitSet selectedColumnIds = new BitSet();
     private final BitSet keyColumnIds = new BitSet();
+    private final boolean needsKeySuffix;
 
-    public ViewFunction(Table view) {
+    public ViewFunction(Table baseTable, Table view) {
         this.view = view;
         this.definition = requireNonNull(view.view());
         view.getColumns().forEach(column -> selectedColumnIds.set(column.id()));
         view.getPrimaryKey().forEach(column -> keyColumnIds.set(column.id()));
+        this.needsKeySuffix = view.clusteringKey().stream()
+                .filter(column -> column.type().hasEquivalentValues())
+                .map(column -> requireNonNull(baseTable.findColumn(column.id())))
+                .anyMatch(baseColumn -> baseColumn.kind() == ColumnKind.PARTITION_KEY);
     }
 
     public Table getView() {
@@ -64,7 +75,14 @@ public final class ViewFunction {
                 cells.add(cell);
             }
         }
-        return ViewRow.create(RowKeys.encodeRowKey(view, partitionKey, clustering), cells, RowKeys.getToken(baseKey));
+        byte[] key = RowKeys.encodeRowKey(view, partitionKey, clustering);
+        if (needsKeySuffix) {
+            key = new ByteWriter()
+                    .writeRaw(key)
+                    .writeRaw(RowKeys.getPartitionPrefix(baseKey))
+                    .toByteArray();
+        }
+        return ViewRow.create(key, cells, RowKeys.getToken(baseKey));
     }
 
     /** Returns whether a value of {@code row} is too long for this view's key. */

@@ -94,7 +94,7 @@ class CatchUpReaderTest {
         BitSet allRanges = BitSet.valueOf(new long[] {1});
         return new CatchUpReader(
                         TestRange.KEYSPACE,
-                        new ViewFunction(TestRange.VIEW),
+                        new ViewFunction(TestRange.TABLE, TestRange.VIEW),
                         allRanges,
                         cursor,
                         maxChangedRows)
