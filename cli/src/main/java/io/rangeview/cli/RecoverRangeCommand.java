@@ -1,7 +1,6 @@
 package io.rangeview.cli;
 
 import io.rangeview.admin.ClusterStatus;
-import io.rangeview.admin.ClusterStatus.NodeSummary;
 import io.rangeview.admin.ClusterStatus.RangeSummary;
 import io.rangeview.cli.client.ClusterClient;
 import io.rangeview.cli.console.Poller;
@@ -35,7 +34,7 @@ final class RecoverRangeCommand extends BaseCommand {
     ConnectionArguments connection;
 
     /** A range without a live majority. */
-    private record Recovery(int range, String survivorAddress, List<String> lostAddresses) {}
+    record Recovery(int range, String survivorAddress, boolean isCopyComplete, List<String> lostAddresses) {}
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -48,6 +47,12 @@ final class RecoverRangeCommand extends BaseCommand {
                             recovery.range(),
                             recovery.survivorAddress(),
                             String.join(" and ", recovery.lostAddresses()));
+            if (!recovery.isCopyComplete()) {
+                getOutput()
+                        .printf(
+                                "Range %d: that copy was being replaced, so ALL rows of the range may be lost.%n",
+                                recovery.range());
+            }
         }
         getOutput()
                 .println("Every acknowledged write that a surviving copy never received is lost, and the view rows"
@@ -66,21 +71,19 @@ final class RecoverRangeCommand extends BaseCommand {
                                 status.ranges().get(recovery.range()).leader().isEmpty())
                         .findFirst()
                         .map(recovery -> "range " + recovery.range() + " has no leader"));
-        getOutput().println("Recovered " + recoveries.size() + " ranges. Now run remove-node for each lost node.");
+        getOutput()
+                .println("Recovered " + recoveries.size()
+                        + " ranges. Now run remove-node for each lost node that has not rejoined.");
         return ExitCode.OK;
     }
 
-    private static List<Recovery> planRecoveries(ClusterStatus status, RangeInterval interval) {
+    static List<Recovery> planRecoveries(ClusterStatus status, RangeInterval interval) {
         if (interval.lastRange() >= status.ranges().size()) {
             throw new CommandException(
                     "--ranges must be within 0-" + (status.ranges().size() - 1) + ", got " + interval.lastRange());
         }
-        List<String> liveAddresses = status.nodes().stream()
-                .filter(NodeSummary::live)
-                .map(NodeSummary::address)
-                .toList();
         List<Recovery> recoveries = status.ranges().subList(interval.firstRange(), interval.lastRange() + 1).stream()
-                .flatMap(range -> planRecovery(range, liveAddresses).stream())
+                .flatMap(range -> planRecovery(range).stream())
                 .toList();
         if (recoveries.isEmpty()) {
             throw new CommandException("every range in --ranges has a live majority; use remove-node for a dead node");
@@ -88,9 +91,8 @@ final class RecoverRangeCommand extends BaseCommand {
         return recoveries;
     }
 
-    private static Optional<Recovery> planRecovery(RangeSummary range, List<String> liveAddresses) {
-        List<String> survivors =
-                range.replicas().stream().filter(liveAddresses::contains).toList();
+    private static Optional<Recovery> planRecovery(RangeSummary range) {
+        List<String> survivors = range.liveReplicas();
         if (2 * survivors.size() > range.replicas().size()) {
             return Optional.empty();
         }
@@ -100,6 +102,7 @@ final class RecoverRangeCommand extends BaseCommand {
         List<String> lostAddresses = range.replicas().stream()
                 .filter(address -> !survivors.contains(address))
                 .toList();
-        return Optional.of(new Recovery(range.range(), survivors.getFirst(), lostAddresses));
+        return Optional.of(new Recovery(
+                range.range(), survivors.getFirst(), range.restoringReplicas().isEmpty(), lostAddresses));
     }
 }

@@ -8,6 +8,7 @@ import io.rangeview.cli.fixture.CommandResult;
 import io.rangeview.cli.fixture.Launcher;
 import io.rangeview.cli.fixture.ParcelTable;
 import io.rangeview.cli.fixture.ProcessCluster;
+import io.rangeview.cli.local.Directories;
 import io.rangeview.cli.local.LocalNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -55,6 +56,24 @@ class LostMajorityIT {
             cluster.startNode(cluster.getNode(1));
             cluster.startNode(cluster.getNode(4));
             recoverRanges(cluster, 2, 3, 5);
+
+            assertRecovered(cluster, parcels);
+        }
+    }
+
+    @Test
+    void recoversAfterBothLostNodesRejoinedWithEmptyDisks() throws Exception {
+        try (var cluster = ProcessCluster.startCluster("two-empty-disks", 5, RANGE_COUNT);
+                var parcels = new ParcelTable(cluster)) {
+            loadParcels(parcels);
+            cluster.assertNoDrift();
+            cluster.killNodes(cluster.getNode(2), cluster.getNode(3));
+            for (LocalNode node : List.of(cluster.getNode(2), cluster.getNode(3))) {
+                Directories.deleteRecursively(node.getDataDirectory());
+                cluster.startNode(node);
+            }
+
+            recoverRanges(cluster);
 
             assertRecovered(cluster, parcels);
         }

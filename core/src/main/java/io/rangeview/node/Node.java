@@ -140,6 +140,7 @@ public final class Node {
         return new NodeStatus.Replica(
                 member.getKeyspace().range(),
                 replica != null && group.isVerified(),
+                replica == null,
                 group.getLeaderId(),
                 replica == null ? 0 : replica.getAppliedIndex(),
                 group.getCommitIndex());

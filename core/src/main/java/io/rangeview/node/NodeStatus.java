@@ -20,10 +20,12 @@ public record NodeStatus(
     /**
      * One base replica.
      *
-     * @param isServing false while it is drifted or is copying a snapshot
+     * @param isServing false while it is restoring, or is unverified after a restart
+     * @param isRestoring whether it is drifted or is copying a snapshot
      * @param leaderId 0 if it knows no leader
      */
-    public record Replica(int range, boolean isServing, long leaderId, long appliedIndex, long commitIndex) {}
+    public record Replica(
+            int range, boolean isServing, boolean isRestoring, long leaderId, long appliedIndex, long commitIndex) {}
 
     /**
      * This node's replicas of one view.

@@ -43,12 +43,20 @@ public record ClusterStatus(
      * One range.
      *
      * @param replicas node addresses in slot order
+     * @param liveReplicas the replicas on live nodes. A node with a new disk is not the replica that had its address
+     * @param restoringReplicas the live replicas that are drifted or are copying a snapshot
      * @param readyReplicaCount the replicas that are on live nodes and serve
      * @param leader a node address, or empty if the range has no leader
      * @param moveTarget the address of the node that is receiving a replica, or empty
      */
     public record RangeSummary(
-            int range, List<String> replicas, int readyReplicaCount, String leader, String moveTarget) {}
+            int range,
+            List<String> replicas,
+            List<String> liveReplicas,
+            List<String> restoringReplicas,
+            int readyReplicaCount,
+            String leader,
+            String moveTarget) {}
 
     /**
      * One view. A view replica is one range of the view on one node.

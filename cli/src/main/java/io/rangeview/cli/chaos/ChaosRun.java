@@ -68,6 +68,8 @@ public final class ChaosRun {
                 new WorkloadOptions(RoundContext.KEYSPACE, options.profile(), options.rowCount(), options.seed(), true);
         try (Workload workload = NiloWorkload.connect(connection, workloadOptions)) {
             workload.recordHistory(historyFile);
+            // Completes the file after Ctrl-C, so that the rounds so far can be rechecked.
+            Runtime.getRuntime().addShutdownHook(new Thread(workload::close, "chaos-history"));
             var timeline = new Timeline(workload::recordNote, output);
             timeline.recordEvent(options.formatCommand());
             try {

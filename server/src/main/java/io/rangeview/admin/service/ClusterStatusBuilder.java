@@ -98,10 +98,14 @@ final class ClusterStatusBuilder {
         RangePlacement placement = metadata.ranges().get(range);
         int readyReplicaCount = 0;
         String leader = "";
+        List<String> restoringReplicas = new ArrayList<>();
         for (long nodeId : placement.replicas()) {
             NodeStatus.Replica replica = reportedReplicas.get(new ReplicaKey(nodeId, range));
             if (replica != null && replica.isServing()) {
                 readyReplicaCount++;
+            }
+            if (replica != null && replica.isRestoring()) {
+                restoringReplicas.add(getAddress(nodeId));
             }
             if (isLeader(nodeId, range)) {
                 leader = getAddress(nodeId);
@@ -110,6 +114,11 @@ final class ClusterStatusBuilder {
         return new RangeSummary(
                 range,
                 placement.replicas().stream().map(this::getAddress).toList(),
+                placement.replicas().stream()
+                        .filter(statuses::containsKey)
+                        .map(this::getAddress)
+                        .toList(),
+                restoringReplicas,
                 readyReplicaCount,
                 leader,
                 placement.move() == null ? "" : getAddress(placement.move().targetId()));

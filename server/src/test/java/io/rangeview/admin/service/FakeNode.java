@@ -65,8 +65,9 @@ final class FakeNode implements AdministeredNode, MetadataService {
     }
 
     void setStatus(long nodeId, boolean isServing, long leaderId, List<Integer> readableRanges) {
-        List<NodeStatus.Replica> reportedReplicas =
-                List.of(new NodeStatus.Replica(0, true, 1, 5, 5), new NodeStatus.Replica(1, isServing, leaderId, 5, 5));
+        List<NodeStatus.Replica> reportedReplicas = List.of(
+                new NodeStatus.Replica(0, true, false, 1, 5, 5),
+                new NodeStatus.Replica(1, isServing, !isServing, leaderId, 5, 5));
         NodeStatus.View view = new NodeStatus.View(VIEW_ID, 2, readableRanges, 10 * nodeId, 2, readableRanges.size());
         statuses.put(nodeId, new NodeStatus(nodeId, 1, reportedReplicas, List.of(view), Map.of(), 0));
     }

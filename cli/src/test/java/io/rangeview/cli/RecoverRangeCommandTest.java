@@ -1,0 +1,26 @@
+package io.rangeview.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.admin.ClusterStatus;
+import io.rangeview.admin.ClusterStatus.RangeSummary;
+import io.rangeview.cli.RecoverRangeCommand.Recovery;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RecoverRangeCommandTest {
+    private static final List<String> REPLICAS = List.of("a", "b", "c");
+
+    @Test
+    void skipsLiveMajorityAndMarksSurvivorThatIsRestoring() {
+        List<RangeSummary> ranges = List.of(
+                new RangeSummary(0, REPLICAS, List.of("a", "b"), List.of(), 2, "a", ""),
+                new RangeSummary(1, REPLICAS, List.of("b"), List.of(), 0, "", ""),
+                new RangeSummary(2, REPLICAS, List.of("c"), List.of("c"), 0, "", ""));
+        var status = new ClusterStatus(false, List.of(), "test", "id", 1, List.of(), ranges, List.of(), List.of());
+
+        assertThat(RecoverRangeCommand.planRecoveries(status, new RangeInterval(0, 2)))
+                .containsExactly(
+                        new Recovery(1, "b", true, List.of("a", "c")), new Recovery(2, "c", false, List.of("a", "b")));
+    }
+}
