@@ -129,8 +129,7 @@ public final class BatchApplier {
             return new WriteOutcome(command.id(), RequestException.createStaleSchema(write.tableId()));
         }
         WriteOrder order = new WriteOrder(write.timestamp(), command.leaderTimeMicros(), write.isRefusable());
-        PartitionEditor partition =
-                new PartitionEditor(buffer, table, RowKeys.encodePartitionPrefix(table, write.partitionKey()));
+        PartitionEditor partition = openPartition(table, RowKeys.encodePartitionPrefix(table, write.partitionKey()));
         try {
             checkViewKeys(write);
             partition.applyWrite(write, order);
@@ -218,11 +217,14 @@ public final class BatchApplier {
 
     private @Nullable PartitionEditor openPartition(byte[] partitionPrefix) {
         Table table = state.getSchema().getSchema().findTable(RowKeys.getTableId(partitionPrefix));
-        return table == null ? null : new PartitionEditor(buffer, table, partitionPrefix);
+        return table == null ? null : openPartition(table, partitionPrefix);
+    }
+
+    private PartitionEditor openPartition(Table table, byte[] partitionPrefix) {
+        return new PartitionEditor(buffer, table, state.getSchema().getViewsOf(table.id()), partitionPrefix);
     }
 
     private void recordPartition(PartitionEditor partition) {
-        recorder.recordPartition(
-                partition, state.getSchema().getViewsOf(partition.getTable().id()), state.getLeaderTimeMicros());
+        recorder.recordPartition(partition, state.getLeaderTimeMicros());
     }
 }

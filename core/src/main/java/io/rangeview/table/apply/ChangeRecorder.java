@@ -37,7 +37,7 @@ final class ChangeRecorder {
         return rowChanges;
     }
 
-    void recordPartition(PartitionEditor partition, List<ViewFunction> views, long leaderTimeMicros) {
+    void recordPartition(PartitionEditor partition, long leaderTimeMicros) {
         byte[] oldHeaderRecord = partition.getOldHeaderRecord();
         byte[] headerRecord = partition.getHeader().encode();
         if (!Arrays.equals(oldHeaderRecord, headerRecord)) {
@@ -45,7 +45,7 @@ final class ChangeRecorder {
             recordMutation(mutation, oldHeaderRecord, List.of(), List.of());
         }
         for (RowEditor row : partition.getRows()) {
-            recordRow(row, views, leaderTimeMicros);
+            recordRow(row, partition.getViews(), leaderTimeMicros);
         }
     }
 

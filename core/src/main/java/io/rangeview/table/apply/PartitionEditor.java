@@ -6,8 +6,10 @@ import io.rangeview.schema.Table;
 import io.rangeview.table.PartitionWrite;
 import io.rangeview.table.RequestException;
 import io.rangeview.table.RowOperation;
+import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.PartitionHeader;
 import io.rangeview.table.row.Stamp;
+import io.rangeview.table.row.ViewFunction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -27,9 +29,12 @@ final class PartitionEditor {
     private static final long MAX_RANGE_TOMBSTONE_KEY_BYTES = 8 << 20;
     private static final long MAX_ROW_BYTES = 16 << 20;
     private static final long MAX_UPSERTED_ROW_BYTES_PER_ENTRY = 32 << 20;
+    /** The change log holds these keys, and a snapshot sends each of its records in one message. */
+    private static final long MAX_KEY_BYTES_PER_ENTRY = 16 << 20;
 
     private final RowBuffer buffer;
     private final Table table;
+    private final List<ViewFunction> views;
     private final byte[] partitionPrefix;
     private final NavigableMap<byte[], RowEditor> rows = new TreeMap<>(Arrays::compareUnsigned);
     private final List<KeyRange> unfinishedDeletes = new ArrayList<>(0);
@@ -39,10 +44,12 @@ final class PartitionEditor {
     private int deletedRowCount;
     private long deletedBytes;
     private long upsertedRowBytes;
+    private long keyBytes;
 
-    PartitionEditor(RowBuffer buffer, Table table, byte[] partitionPrefix) {
+    PartitionEditor(RowBuffer buffer, Table table, List<ViewFunction> views, byte[] partitionPrefix) {
         this.buffer = buffer;
         this.table = table;
+        this.views = views;
         this.partitionPrefix = partitionPrefix;
         this.oldHeaderRecord = table.clusteringKey().isEmpty() ? null : buffer.getRecord(getHeaderKey());
         this.header = PartitionHeader.decode(oldHeaderRecord);
@@ -58,7 +65,7 @@ final class PartitionEditor {
             switch (operation) {
                 case RowOperation.Upsert upsert -> applyUpsert(write.partitionKey(), upsert, order);
                 case RowOperation.DeleteRow(List<byte[]> clustering) ->
-                    getRow(encodeRowKey(clustering)).applyRowDelete(order);
+                    getNamedRow(clustering).applyRowDelete(order);
                 case RowOperation.DeleteRange(KeyRange keys) -> applyRangeDelete(keys, order);
             }
         }
@@ -73,7 +80,8 @@ final class PartitionEditor {
                 break;
             }
             deletedRowCount++;
-            deletedBytes += getRow(rowKey).getOldRow().getValueBytes();
+            RowEditor row = getRow(rowKey);
+            deletedBytes += row.getOldRow().getValueBytes() + countKeyBytes(row);
         }
         WriteOrder rowOrder = unfinishedDeletes.isEmpty() ? order : order.withoutRefusal();
         for (RowEditor row : rows.subMap(keys.start(), keys.end()).values()) {
@@ -112,8 +120,8 @@ final class PartitionEditor {
         }
     }
 
-    Table getTable() {
-        return table;
+    List<ViewFunction> getViews() {
+        return views;
     }
 
     Collection<RowEditor> getRows() {
@@ -137,7 +145,7 @@ final class PartitionEditor {
     }
 
     private void applyUpsert(List<byte[]> partitionKey, RowOperation.Upsert upsert, WriteOrder order) {
-        RowEditor row = getRow(encodeRowKey(upsert.clustering()));
+        RowEditor row = getNamedRow(upsert.clustering());
         upsertedKeys.add(row.getKey());
         row.addKeyCells(table.partitionKey(), partitionKey);
         row.addKeyCells(table.clusteringKey(), upsert.clustering());
@@ -166,13 +174,13 @@ final class PartitionEditor {
                 "the number of distinct range deletes of one partition in 10 days",
                 tombstones.size(),
                 MAX_RANGE_TOMBSTONES);
-        long keyBytes = 0;
+        long boundBytes = 0;
         for (PartitionHeader.RangeTombstone tombstone : tombstones) {
-            keyBytes += tombstone.keys().start().length + tombstone.keys().end().length;
+            boundBytes += tombstone.keys().start().length + tombstone.keys().end().length;
         }
         checkLimit(
                 "the size in bytes of the bounds of the range deletes of one partition in 10 days",
-                keyBytes,
+                boundBytes,
                 MAX_RANGE_TOMBSTONE_KEY_BYTES);
         header = new PartitionHeader(tombstones);
     }
@@ -185,6 +193,29 @@ final class PartitionEditor {
 
     private byte[] encodeRowKey(List<byte[]> clustering) {
         return RowKeys.encodeRowKey(table, partitionPrefix, clustering);
+    }
+
+    /** Returns a row that a write names. The first is exempt from the limit, so that every row can be deleted. */
+    private RowEditor getNamedRow(List<byte[]> clustering) {
+        RowEditor row = getRow(encodeRowKey(clustering));
+        if (rows.size() > 1) {
+            keyBytes += countKeyBytes(row);
+            checkLimit(
+                    "the total size in bytes of the base and view keys of the rows that one write changes",
+                    keyBytes,
+                    MAX_KEY_BYTES_PER_ENTRY);
+        }
+        return row;
+    }
+
+    private long countKeyBytes(RowEditor row) {
+        long byteCount = row.getKey().length;
+        for (ViewFunction view : views) {
+            for (Cell cell : row.getOldRow().cells()) {
+                byteCount += view.isKeyColumn(cell.columnId()) ? cell.getValueLength() : 0;
+            }
+        }
+        return byteCount;
     }
 
     private RowEditor getRow(byte[] rowKey) {

@@ -12,13 +12,12 @@ import io.rangeview.table.RowOperation;
 import io.rangeview.table.apply.TestRange;
 import io.rangeview.table.row.LargeCells;
 import io.rangeview.transport.Channel;
-import io.rangeview.transport.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Rows and log entries whose messages exceed the transport's queue limit or its message size limit. */
+/** Rows and log entries whose messages exceed the queue limits of the transport or the subscriber. */
 final class LargeRowTest {
     private static final int LARGE_ROW_COUNT = 4;
     private static final int LARGE_VALUE_BYTES = 5 << 20;
@@ -42,15 +41,12 @@ final class LargeRowTest {
     }
 
     @Test
-    void feedsOneEntryWhoseViewDeltasExceedTheMessageLimit() {
+    void feedsOneEntryWhoseViewDeltasExceedTheSubscribersQueue() {
         ScriptedCluster cluster = createCluster(1);
-        String longKey = "x".repeat(65_000);
-        int rowCount = Transport.MAX_MESSAGE_BYTES / longKey.length() + 1;
-        for (int stop = 0; stop < rowCount; stop++) {
-            cluster.write(TABLE, TestRange.ROUTE, List.of(TestRange.update(stop, DEPOT, longKey)));
-        }
+        int rowCount = 250;
 
-        updateRows(cluster, rowCount, DEPOT, "south");
+        updateRows(cluster, rowCount, DEPOT, "a".repeat(65_000));
+        updateRows(cluster, rowCount, DEPOT, "b".repeat(65_000));
 
         cluster.waitUntilServing();
         assertThat(cluster.countRows(0, VIEW)).isEqualTo(rowCount);

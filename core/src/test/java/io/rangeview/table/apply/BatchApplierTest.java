@@ -13,9 +13,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
+import io.rangeview.table.PartitionWrite;
 import io.rangeview.table.RequestException;
 import io.rangeview.table.RowOperation;
 import io.rangeview.table.WriteTimestamp;
+import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.row.DriftException;
 import io.rangeview.table.row.LargeCells;
@@ -128,6 +130,31 @@ class BatchApplierTest {
                 .toArray(RowOperation[]::new);
 
         assertThat(range.write(WriteTimestamp.NONE, deletes)).hasMessageContaining("bounds of the range deletes");
+    }
+
+    @Test
+    void refusesWriteWhoseOldViewKeysWouldMakeItsChangeLogRecordTooLarge() {
+        int rowCount = 300;
+        for (int stop = 0; stop < rowCount; stop++) {
+            range.write(WriteTimestamp.NONE, update(stop, DEPOT, "x".repeat(65_000)));
+        }
+        RowOperation[] deletes =
+                IntStream.range(0, rowCount).mapToObj(TestRange::deleteRow).toArray(RowOperation[]::new);
+
+        assertThat(range.write(WriteTimestamp.NONE, deletes)).hasMessageContaining("base and view keys");
+    }
+
+    @Test
+    void refusesWriteThatRepeatsALongPartitionKeyInManyRowKeys() {
+        List<RowOperation> deletes =
+                IntStream.range(0, 300).mapToObj(TestRange::deleteRow).toList();
+        PartitionWrite write = new PartitionWrite(
+                TestRange.TABLE_ID, 1, List.of(new byte[65_000]), deletes, WriteTimestamp.NONE, true);
+
+        List<WriteOutcome> outcomes =
+                range.apply(Command.encodeWrite(NOW_MICROS, new WriteId(1, 0, 0), write.toBytes()));
+
+        assertThat(outcomes.getFirst().failure()).hasMessageContaining("base and view keys");
     }
 
     @Test
