@@ -89,7 +89,7 @@ final class ScriptedCluster {
         return result.join();
     }
 
-    /** Waits until every machine serves its base replica and all its view replicas. */
+    /** Waits until every machine that holds the range serves its base replica and all its view replicas. */
     void waitUntilServing() {
         // Statuses are polled, so the latest may be older than the caller's last step.
         runFor(Duration.ofSeconds(1));
@@ -109,6 +109,13 @@ final class ScriptedCluster {
 
     private static boolean isServing(Machine machine) {
         NodeStatus status = machine.getStatus();
+        if (!machine.getMetadata().ranges().isEmpty()
+                && !machine.getMetadata()
+                        .ranges()
+                        .getFirst()
+                        .isHeldBy(machine.getDisk().getNodeId())) {
+            return status != null;
+        }
         return status != null
                 && !status.replicas().isEmpty()
                 && status.replicas().getFirst().isServing()

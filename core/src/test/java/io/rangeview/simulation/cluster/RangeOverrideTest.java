@@ -1,0 +1,73 @@
+package io.rangeview.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.cluster.CommandResult;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.node.Node;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnKind;
+import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
+import io.rangeview.table.RowOperation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class RangeOverrideTest {
+    /** The metadata group keeps its majority when two nodes are lost. */
+    private static final int NODE_COUNT = 5;
+
+    private static final Table TABLE = new Table(
+            1,
+            "fleet",
+            "parcels",
+            List.of(new Column(0, "id", ScalarType.TEXT, ColumnKind.PARTITION_KEY, false)),
+            List.of(),
+            List.of(),
+            Map.of(),
+            null);
+
+    @ParameterizedTest(name = "flushed once: {0}")
+    @ValueSource(booleans = {false, true})
+    void restartedSurvivorKeepsEveryWriteInItsLog(boolean isFlushedOnce) {
+        ScriptedCluster cluster = new ScriptedCluster(NODE_COUNT, Duration.ofDays(1), List.of(TABLE));
+        List<Long> replicaIds =
+                cluster.getMachine(0).getMetadata().ranges().getFirst().replicas();
+        List<Integer> replicaIndexes = IntStream.range(0, NODE_COUNT)
+                .filter(index ->
+                        replicaIds.contains(cluster.getMachine(index).getDisk().getNodeId()))
+                .boxed()
+                .toList();
+        int survivorIndex = replicaIndexes.getFirst();
+        Machine survivor = cluster.getMachine(survivorIndex);
+        insertRow(cluster, "first");
+        cluster.runFor(Duration.ofSeconds(10));
+        if (isFlushedOnce) {
+            cluster.callNode(survivorIndex, Node::flushStores);
+        }
+        insertRow(cluster, "second");
+        cluster.runFor(Duration.ofSeconds(1));
+
+        replicaIndexes.forEach(index -> cluster.getMachine(index).crash());
+        cluster.startMachine(survivor);
+        cluster.runFor(Duration.ofSeconds(10));
+        var override =
+                new MetadataCommand.OverrideRange(0, 0, survivor.getDisk().getNodeId());
+        CommandResult result = cluster.callNode(
+                survivorIndex, node -> node.getMetadataService().submit(override));
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(result.isAccepted()).as(result.message()).isTrue();
+        assertThat(cluster.countRows(survivorIndex, TABLE)).isEqualTo(2);
+    }
+
+    private static void insertRow(ScriptedCluster cluster, String id) {
+        cluster.write(
+                TABLE, List.of(Values.encodeText(id)), List.of(new RowOperation.Upsert(List.of(), true, List.of())));
+    }
+}
