@@ -28,7 +28,7 @@ final class SegmentCleaner {
 
     private final ShardContext context;
     private final Store store;
-    private final ViewHost host;
+    private final SegmentLifecycle segments;
     private final ViewWriter writer;
     private final Set<SegmentGroup> waitingGroups = new LinkedHashSet<>();
     private boolean isRunning;
@@ -36,10 +36,10 @@ final class SegmentCleaner {
     /** The part of a view range that is still to be scanned for rows from {@code baseRanges}. */
     private record Scan(KeyRange keys, BitSet baseRanges) {}
 
-    SegmentCleaner(ShardContext context, Store store, ViewHost host, ViewWriter writer) {
+    SegmentCleaner(ShardContext context, Store store, SegmentLifecycle segments, ViewWriter writer) {
         this.context = context;
         this.store = store;
-        this.host = host;
+        this.segments = segments;
         this.writer = writer;
     }
 
@@ -80,7 +80,7 @@ final class SegmentCleaner {
 
     private void continueRound(List<SegmentGroup> groups, ArrayDeque<Scan> scans) {
         if (scans.isEmpty() || groups.stream().allMatch(SegmentGroup::isRemoved)) {
-            groups.stream().filter(group -> !group.isRemoved()).forEach(host::finishClearing);
+            groups.stream().filter(group -> !group.isRemoved()).forEach(segments::finishClearing);
             startRound();
             return;
         }

@@ -25,7 +25,8 @@ final class SubscriptionManager {
     private static final long MIN_URGENT_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
     private final ShardContext context;
-    private final ViewHost host;
+    private final FeedRegistry registry;
+    private final SegmentLifecycle segments;
     private final ViewWriter writer;
     private final long maxQueuedBytes;
     private final Long2ObjectHashMap<SegmentGroup> groupsBySubscriptionId = new Long2ObjectHashMap<>();
@@ -33,9 +34,15 @@ final class SubscriptionManager {
     private final Set<Integer> urgentViewIds = new TreeSet<>();
     private long nextUrgentProbeNanos;
 
-    SubscriptionManager(ShardContext context, ViewHost host, ViewWriter writer, long maxQueuedBytes) {
+    SubscriptionManager(
+            ShardContext context,
+            FeedRegistry registry,
+            SegmentLifecycle segments,
+            ViewWriter writer,
+            long maxQueuedBytes) {
         this.context = context;
-        this.host = host;
+        this.registry = registry;
+        this.segments = segments;
         this.writer = writer;
         this.maxQueuedBytes = maxQueuedBytes;
         this.nextUrgentProbeNanos = context.getNowNanos();
@@ -46,7 +53,7 @@ final class SubscriptionManager {
     /** Replaces the group's subscription, if it has one, with one that starts at its current position. */
     void renewSubscription(SegmentGroup group) {
         endSubscription(group);
-        if (!host.needsSource(group) || writer.getQueuedBytes() > maxQueuedBytes) {
+        if (!segments.needsSource(group) || writer.getQueuedBytes() > maxQueuedBytes) {
             return;
         }
         IncomingFeed feed = group.getFeed();
@@ -85,7 +92,7 @@ final class SubscriptionManager {
     /** Subscribes a group that has no source, and moves one whose source is silent or not its pair. */
     void maintainSubscription(SegmentGroup group) {
         Subscription subscription = group.getSubscription();
-        if (!subscription.isActive() || !host.needsSource(group)) {
+        if (!subscription.isActive() || !segments.needsSource(group)) {
             renewSubscription(group);
         } else if (subscription.hasTimedOut(context.getNowNanos())) {
             handleFailure(group);
@@ -150,7 +157,7 @@ final class SubscriptionManager {
             writer.runAfterWrite(() -> send(sourceId, acknowledgement));
         }
         if (frame.kind() != SubscriberMessage.FrameKind.KEEP_ALIVE) {
-            host.applyFrame(group, frame);
+            segments.applyFrame(group, frame);
         }
     }
 
@@ -159,10 +166,10 @@ final class SubscriptionManager {
                 .filter(context.getTransport()::isReachable)
                 .toList();
         if (cause == SubscriberMessage.RejectionCause.CHAIN_MISMATCH) {
-            host.rebuildDriftedGroup(group);
+            segments.rebuildDriftedGroup(group);
         } else if (cause == SubscriberMessage.RejectionCause.CHANGE_LOG_TRIMMED
                 && group.getSubscription().recordTrimmedSource(reachableSourceIds)) {
-            host.rebuildOutdatedGroup(group);
+            segments.rebuildOutdatedGroup(group);
         } else {
             handleFailure(group);
         }
@@ -178,7 +185,7 @@ final class SubscriptionManager {
     }
 
     private void handleReachabilityChange(long nodeId, boolean isReachable) {
-        for (SegmentGroup group : host.listGroups()) {
+        for (SegmentGroup group : registry.listGroups()) {
             Subscription subscription = group.getSubscription();
             if (isReachable ? !subscription.isActive() : subscription.getSourceId() == nodeId) {
                 renewSubscription(group);
