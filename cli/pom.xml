@@ -91,6 +91,8 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <classesDirectory>${project.build.outputDirectory}</classesDirectory>
+          <!-- Each test class starts its own cluster, which needs about eight cores to leave others undisturbed. -->
+          <forkCount>0.125C</forkCount>
           <environmentVariables>
             <RANGEVIEW_DISTRIBUTION>${distribution.directory}</RANGEVIEW_DISTRIBUTION>
           </environmentVariables>
