@@ -4,9 +4,7 @@
       <pattern>%level %logger{0}: %msg%n%ex{5}</pattern>
     </encoder>
   </appender>
-  <!-- The driver warns of every failure that a test causes on purpose. -->
-  <logger name="com.datastax.oss.driver" level="ERROR"/>
-  <root level="WARN">
+  <root level="ERROR">
     <appender-ref ref="console"/>
   </root>
 </configuration>

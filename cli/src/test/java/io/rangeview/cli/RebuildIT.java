@@ -38,12 +38,16 @@ class RebuildIT {
             cluster.waitUntilHealthy();
             long initialCopiedCount = cluster.sumCounter(Counter.COPIED_VIEW_ROWS);
 
-            cluster.runCommand("rebuild", "--view", VIEW_NAME).assertSuccess();
+            var rebuild = cluster.runCommand("rebuild", "--view", VIEW_NAME, "--json")
+                    .assertSuccess()
+                    .parseJson();
 
             // The workload inserts five rows for each that it deletes, so the table does not shrink noticeably.
             assertThat(cluster.sumCounter(Counter.COPIED_VIEW_ROWS) - initialCopiedCount)
                     .as("rows copied to three replicas")
                     .isGreaterThan(3 * ROW_COUNT * 9 / 10);
+            assertThat(rebuild.get("rebuilt_rows").asLong())
+                    .isEqualTo(cluster.sumCounter(Counter.COPIED_VIEW_ROWS) - initialCopiedCount);
             traffic.assertViewsStayedReadable();
             traffic.assertNoViolation();
             cluster.assertNoDrift();

@@ -30,18 +30,18 @@ final class BuildWorker implements JobWorker {
         List<Integer> viewIds = environment.listViewIds(specification);
         BitSet viewRanges = environment.findHeldRanges(slot -> job.getKind() == JobKind.BUILD || slot == job.phase());
         if (viewRanges.isEmpty()) {
-            callback.accept(
-                    createProgress(!environment.context().getMetadata().ranges().isEmpty(), 0, 0));
+            callback.accept(createProgress(
+                    !environment.context().getMetadata().ranges().isEmpty(), ViewHost.TaskCounts.ZERO, 0));
             return;
         }
         int taskCount = viewIds.size() * (specification.lastRange() - specification.firstRange() + 1);
-        environment.<Integer>callAllShards(
+        environment.<ViewHost.TaskCounts>callAllShards(
                 (shard, done) -> done.accept(advanceShard(shard.getViews(), viewIds, viewRanges)), counts -> {
-                    int finishedTaskCount =
-                            counts.stream().mapToInt(Integer::intValue).sum();
-                    boolean isFinished = finishedTaskCount == taskCount
+                    ViewHost.TaskCounts sum =
+                            counts.stream().reduce(ViewHost.TaskCounts.ZERO, ViewHost.TaskCounts::add);
+                    boolean isFinished = sum.finishedTaskCount() == taskCount
                             && viewIds.stream().allMatch(viewId -> isReady(viewId, viewRanges));
-                    callback.accept(createProgress(isFinished, finishedTaskCount, taskCount));
+                    callback.accept(createProgress(isFinished, sum, taskCount));
                 });
     }
 
@@ -50,18 +50,17 @@ final class BuildWorker implements JobWorker {
         // Each shard's view host pauses the copying when it sees the job's state.
     }
 
-    /** Returns the number of finished tasks on one shard. */
-    private int advanceShard(ViewHost views, List<Integer> viewIds, BitSet viewRanges) {
+    private ViewHost.TaskCounts advanceShard(ViewHost views, List<Integer> viewIds, BitSet viewRanges) {
         IntPredicate baseRanges = job.specification()::containsRange;
-        int finishedTaskCount = 0;
+        ViewHost.TaskCounts counts = ViewHost.TaskCounts.ZERO;
         for (int viewId : viewIds) {
             if (job.getKind() == JobKind.REBUILD) {
                 views.rebuildSegmentsOnce(
                         viewId, viewRanges, baseRanges, job.id() * RangePlacement.REPLICA_COUNT + job.phase());
             }
-            finishedTaskCount += views.countTasks(viewId, baseRanges).finishedTaskCount();
+            counts = counts.add(views.countTasks(viewId, baseRanges));
         }
-        return finishedTaskCount;
+        return counts;
     }
 
     private boolean isReady(int viewId, BitSet viewRanges) {
@@ -69,8 +68,17 @@ final class BuildWorker implements JobWorker {
                 .allMatch(range -> environment.gate().getStatus(viewId, range).isReady());
     }
 
-    private JobProgress createProgress(boolean isFinished, int finishedTaskCount, int taskCount) {
+    private JobProgress createProgress(boolean isFinished, ViewHost.TaskCounts counts, int taskCount) {
         return new JobProgress(
-                job.phase(), isFinished, finishedTaskCount, taskCount, List.of(), List.of(), 0, 0, 0, null);
+                job.phase(),
+                isFinished,
+                counts.finishedTaskCount(),
+                taskCount,
+                List.of(),
+                List.of(),
+                0,
+                counts.copiedRowCount(),
+                0,
+                null);
     }
 }

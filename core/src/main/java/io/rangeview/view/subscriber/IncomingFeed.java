@@ -33,6 +33,7 @@ public final class IncomingFeed {
     private final List<SegmentGroup> groups = new ArrayList<>(1);
     private int epoch;
     private long rebuildNumber;
+    private long copiedRowCount;
 
     IncomingFeed(int viewId, int baseRange, RangeLayout layout) {
         this.viewId = viewId;
@@ -100,6 +101,16 @@ public final class IncomingFeed {
 
     void setRebuildNumber(long newRebuildNumber) {
         rebuildNumber = newRebuildNumber;
+        copiedRowCount = 0;
+    }
+
+    /** Returns the rows copied since the later of the node's start and the start of the last operator's rebuild. */
+    long getCopiedRowCount() {
+        return copiedRowCount;
+    }
+
+    void addCopiedRows(int rowCount) {
+        copiedRowCount += rowCount;
     }
 
     void writeRecord(WriteSet writes) {

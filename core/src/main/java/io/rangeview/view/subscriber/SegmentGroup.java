@@ -107,6 +107,7 @@ final class SegmentGroup {
         }
         if (frame.kind() == SubscriberMessage.FrameKind.COPY) {
             copiedRowCount += frame.mutations().size();
+            feed.addCopiedRows(frame.mutations().size());
         }
     }
 

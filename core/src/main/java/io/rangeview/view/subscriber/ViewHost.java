@@ -31,11 +31,14 @@ public final class ViewHost {
     private long tickCount;
 
     /** The rebuild tasks of one view on one shard, one per base range. */
-    public record TaskCounts(int taskCount, int finishedTaskCount) {
-        public static final TaskCounts ZERO = new TaskCounts(0, 0);
+    public record TaskCounts(int taskCount, int finishedTaskCount, long copiedRowCount) {
+        public static final TaskCounts ZERO = new TaskCounts(0, 0, 0);
 
         public TaskCounts add(TaskCounts other) {
-            return new TaskCounts(taskCount + other.taskCount, finishedTaskCount + other.finishedTaskCount);
+            return new TaskCounts(
+                    taskCount + other.taskCount,
+                    finishedTaskCount + other.finishedTaskCount,
+                    copiedRowCount + other.copiedRowCount);
         }
     }
 
@@ -99,7 +102,9 @@ public final class ViewHost {
         long finishedCount = feeds.stream()
                 .filter(feed -> feed.getGroups().stream().allMatch(SegmentGroup::isCompletionFlushed))
                 .count();
-        return new TaskCounts(feeds.size(), (int) finishedCount);
+        long copiedRowCount =
+                feeds.stream().mapToLong(IncomingFeed::getCopiedRowCount).sum();
+        return new TaskCounts(feeds.size(), (int) finishedCount, copiedRowCount);
     }
 
     /** Runs {@code callback} once the current state of this shard's segments is durable. */
