@@ -32,6 +32,11 @@ record FaultInjectingTransport(Transport delegate, FaultInjector faults, Counter
     }
 
     @Override
+    public InetSocketAddress getLocalAddress() {
+        return delegate.getLocalAddress();
+    }
+
+    @Override
     public boolean isReachable(long nodeId) {
         return delegate.isReachable(nodeId);
     }

@@ -1,5 +1,7 @@
 package io.rangeview.node;
 
+import io.rangeview.cluster.LeaveCause;
+import io.rangeview.cluster.Member;
 import io.rangeview.cluster.LocalReplica;
 import io.rangeview.cluster.ReplicaReconciler;
 import io.rangeview.coordinator.AdmissionController;
@@ -31,6 +33,7 @@ final class Shard {
     private static final long MAX_PROMOTION_LAG_ENTRIES = 1000;
 
     private final ShardContext context;
+    private final RaftHost raftHost;
     private final ViewGate gate;
     private final ReplicaHost replicas;
     private final ViewHost views;
@@ -45,6 +48,7 @@ final class Shard {
         NodeOptions options = environment.options();
         ShardRuntime runtime = context.getRuntime();
         this.context = context;
+        this.raftHost = raftHost;
         this.gate = shared.gate();
         this.replicas =
                 new ReplicaHost(context, environment.baseStore(), raftHost, new FeedSource(context, this::findReplica));
@@ -63,6 +67,7 @@ final class Shard {
     }
 
     void start() {
+        addMetadataListener(this::markLostNodes);
         addMetadataListener(replicas::handleMetadataChange);
         addMetadataListener(views::handleMetadataChange);
         context.getMetadataService().addListener(getLoop(), metadata -> {
@@ -136,5 +141,13 @@ final class Shard {
         return context.getMetadata().schema().getViews().stream()
                 .map(view -> gate.getStatus(view.id(), range))
                 .allMatch(status -> status.isReady() && status.isFlushed());
+    }
+
+    private void markLostNodes() {
+        for (Member member : context.getMetadata().members()) {
+            if (!member.isActive() && member.leaveCause() != LeaveCause.DOWN_TIMEOUT) {
+                raftHost.markNodeLost(member.getId());
+            }
+        }
     }
 }

@@ -11,9 +11,10 @@ import io.rangeview.codec.DecodingException;
  * @param current the sender's disk
  * @param observed the latest version of the recipient's disk that the sender has accepted
  * @param checked the recipient's last {@code observed}, which the sender found in its own history
+ * @param addressHash identifies the sender's address, so that peers notice a new disk at the address of an earlier one
  * @param isReplyRequested whether the sender needs a header in return to complete the exchange
  */
-record BatchHeader(DiskVersion current, DiskVersion observed, DiskVersion checked, boolean isReplyRequested) {
+record BatchHeader(DiskVersion current, DiskVersion observed, DiskVersion checked, long addressHash, boolean isReplyRequested) {
     private static final int FORMAT_VERSION = 1;
 
     static BatchHeader readFrom(ByteReader in) {
@@ -22,7 +23,7 @@ record BatchHeader(DiskVersion current, DiskVersion observed, DiskVersion checke
             throw new DecodingException("Raft format version must be " + FORMAT_VERSION + ", got " + formatVersion);
         }
         return new BatchHeader(
-                DiskVersion.readFrom(in), DiskVersion.readFrom(in), DiskVersion.readFrom(in), in.readBoolean());
+                DiskVersion.readFrom(in), DiskVersion.readFrom(in), DiskVersion.readFrom(in), in.readLong(), in.readBoolean());
     }
 
     void writeTo(ByteWriter out) {
@@ -30,6 +31,6 @@ record BatchHeader(DiskVersion current, DiskVersion observed, DiskVersion checke
         current.writeTo(out);
         observed.writeTo(out);
         checked.writeTo(out);
-        out.writeBoolean(isReplyRequested);
+        out.writeLong(addressHash).writeBoolean(isReplyRequested);
     }
 }

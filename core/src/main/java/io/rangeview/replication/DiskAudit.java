@@ -1,5 +1,8 @@
 package io.rangeview.replication;
 
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
+import java.net.InetSocketAddress;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.log.RaftLog;
@@ -25,19 +28,25 @@ final class DiskAudit {
 
     private final ShardRuntime runtime;
     private final RaftLog raftLog;
+    private final long addressHash;
     private final NodeValueKeys keys;
     private final StartHistory history;
+    private final WitnessSet witnesses;
     private final Map<Long, Long> valuesAtStart;
     private final Long2ObjectHashMap<PeerRecord> peers = new Long2ObjectHashMap<>();
     private DiskVersion current = DiskVersion.NONE;
     private boolean isDiskOld;
 
-    DiskAudit(ShardRuntime runtime, RaftLog raftLog) {
+    DiskAudit(ShardRuntime runtime, RaftLog raftLog, InetSocketAddress address) {
         this.runtime = runtime;
         this.raftLog = raftLog;
+        addressHash = UUID.nameUUIDFromBytes(
+                        (address.getAddress().getHostAddress() + ":" + address.getPort()).getBytes(StandardCharsets.UTF_8))
+                .getMostSignificantBits();
         keys = new NodeValueKeys(runtime.shardIndex());
         valuesAtStart = raftLog.getNodeValues();
         history = new StartHistory(raftLog, keys, runtime.incarnation());
+        witnesses = new WitnessSet(raftLog, keys);
     }
 
     /** Returns whether this start is durable, so that peers may record it, and the disk is not known to be old. */
@@ -62,15 +71,24 @@ final class DiskAudit {
         return getRecord(peerId).hasVouched;
     }
 
+    WitnessSet getWitnesses() {
+        return witnesses;
+    }
+
+    /** Returns whether enough of the peers that knew this disk best have vouched for it. */
+    boolean haveWitnessesVouched() {
+        return witnesses.hasMajority(this::hasVouched);
+    }
+
     /** Returns whether the exchange with the peer still needs a header from it. */
     boolean isExchangePending(long peerId) {
         PeerRecord record = getRecord(peerId);
-        return !record.hasVouched || record.isObservedOutdated;
+        return !record.hasVouched || record.isObservedOutdated || witnesses.isEchoOverdue(peerId);
     }
 
     BatchHeader createHeader(long peerId) {
         PeerRecord record = getRecord(peerId);
-        return new BatchHeader(current, record.observed, record.checked, isExchangePending(peerId));
+        return new BatchHeader(current, record.observed, record.checked, addressHash, isExchangePending(peerId));
     }
 
     /**
@@ -88,7 +106,11 @@ final class DiskAudit {
         }
         PeerRecord record = getRecord(peerId);
         record.checked = header.observed();
-        record.hasVouched |= header.observed().incarnation() == runtime.incarnation();
+        witnesses.handleAddress(peerId, header.addressHash());
+        if (header.observed().incarnation() == runtime.incarnation()) {
+            record.hasVouched = true;
+            witnesses.handleEcho(peerId, header.observed().syncCount());
+        }
         if (header.current().incarnation() == record.observed.incarnation()) {
             if (header.current().syncCount() > record.observed.syncCount()) {
                 record.observed = header.current();

@@ -51,7 +51,7 @@ final class HostedGroup implements RaftGroup {
         loader = new CommittedEntryLoader(log, runtime.foregroundWorkers(), this::handleLoadedCommits);
         node = new RaftNode(
                 runtime.nodeId(), host.options(), log.recoverState(epoch), applied, new Output(), runtime.random());
-        verification = new PeerVerification(host.transport(), host.audit(), node);
+        verification = new PeerVerification(groupId, host.transport(), host.audit(), node);
         appliedIndex = applied.index();
         durableIndex = applied.index();
     }

@@ -18,6 +18,15 @@ record NodeValueKeys(int shardIndex) {
         return computeKey(peerId, 1);
     }
 
+    /** The value is the peer's id, so that the witnesses can be listed. */
+    long getWitnessKey(long peerId) {
+        return computeKey(peerId, 2);
+    }
+
+    long getWitnessAddressKey(long peerId) {
+        return computeKey(peerId, 3);
+    }
+
     long getStartCountKey() {
         return computeKey(HISTORY_OWNER, 0);
     }

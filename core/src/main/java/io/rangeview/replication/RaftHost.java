@@ -55,7 +55,7 @@ public final class RaftHost {
         this.transport = transport;
         this.raftLog = raftLog;
         keys = new NodeValueKeys(runtime.shardIndex());
-        audit = new DiskAudit(runtime, raftLog);
+        audit = new DiskAudit(runtime, raftLog, transport.getLocalAddress());
         outbox = new Outbox(transport, audit);
         scheduler = new TurnScheduler(runtime.loop(), raftLog, outbox, audit);
         context = new HostContext(runtime, transport, options, audit, outbox, scheduler);
@@ -101,6 +101,11 @@ public final class RaftHost {
         closeGroup(groupId);
         new GroupLog(raftLog, keys, groupId).discardEntries();
         raftLog.requestSync(runtime.loop(), audit::handleSync);
+    }
+
+    /** Reports that the node's disk will never return, so that no replica waits for it to vouch for this node's disk. */
+    public void markNodeLost(long nodeId) {
+        audit.getWitnesses().markLost(nodeId);
     }
 
     public RaftLog getRaftLog() {
@@ -160,6 +165,7 @@ public final class RaftHost {
         }
         if (tickNumber % MAINTENANCE_TICKS == 0) {
             maintainLog();
+            maintainWitnesses();
             announceDiskVersion();
         }
         if (tickNumber % SAVE_RECORDS_TICKS == 0 && audit.saveRecords()) {
@@ -177,6 +183,22 @@ public final class RaftHost {
                 group.requireFlush();
             }
         }
+    }
+
+    private void maintainWitnesses() {
+        WitnessSet witnesses = audit.getWitnesses();
+        if (!witnesses.areChangesAllowed() && (audit.haveWitnessesVouched() || areAllGroupsVerified())) {
+            witnesses.allowChanges();
+        }
+        if (audit.maySend() && witnesses.startRound(audit.getReportedSyncCount())) {
+            raftLog.requestSync(runtime.loop(), () -> {});
+        }
+    }
+
+    private boolean areAllGroupsVerified() {
+        return !groups.isEmpty()
+                && groups.values().stream().allMatch(HostedGroup::isVerified)
+                && groups.keySet().containsAll(getStoredGroupIds());
     }
 
     /** Repeats unfinished exchanges, and tells all voters, not only the leaders, of a new sync count. */

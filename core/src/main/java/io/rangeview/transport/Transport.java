@@ -37,6 +37,9 @@ public interface Transport {
 
     void addPeerListener(PeerListener listener);
 
+    /** Returns the address at which this node listens. */
+    InetSocketAddress getLocalAddress();
+
     /** Returns whether the node is this one, or is connected and has sent any bytes within about a second. */
     boolean isReachable(long nodeId);
 

@@ -97,6 +97,11 @@ public final class SimulatedTransport implements Transport {
     }
 
     @Override
+    public InetSocketAddress getLocalAddress() {
+        return process.getAddress();
+    }
+
+    @Override
     public boolean isReachable(long nodeId) {
         Endpoint endpoint = endpoints.get(nodeId);
         return nodeId == shard.nodeId() || (endpoint != null && endpoint.isReachable);

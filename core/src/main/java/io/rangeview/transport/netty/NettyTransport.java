@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The {@link Transport} of one shard. {@link Preamble} describes the wire protocol. */
 public final class NettyTransport implements Transport {
     private final long nodeId;
+    private final InetSocketAddress localAddress;
     private final NettyEventLoop loop;
     private final @Nullable MessageHandler[] handlers = new MessageHandler[Channel.values().length];
     private final PeerTable peers = new PeerTable();
@@ -24,6 +25,7 @@ public final class NettyTransport implements Transport {
 
     NettyTransport(ShardRuntime runtime, NettyEventLoop loop, TransportOptions options) {
         this.nodeId = runtime.nodeId();
+        this.localAddress = options.listenAddress();
         this.loop = loop;
         this.localQueue = new LocalQueue(
                 loop,
@@ -55,6 +57,11 @@ public final class NettyTransport implements Transport {
     @Override
     public void addPeerListener(PeerListener listener) {
         peers.addListener(listener);
+    }
+
+    @Override
+    public InetSocketAddress getLocalAddress() {
+        return localAddress;
     }
 
     @Override
