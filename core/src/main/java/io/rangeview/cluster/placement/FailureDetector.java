@@ -60,7 +60,8 @@ public final class FailureDetector {
         return new ClusterHealth(downDurations, deadNodeIds, new TreeMap<>(diskUsages));
     }
 
-    private static List<Long> listIsolatedFailures(List<Member> members, Set<Long> downIds) {
+    /** Returns the active members among {@code downIds} that are not part of an outage. */
+    static List<Long> listIsolatedFailures(List<Member> members, Set<Long> downIds) {
         // A member that timed out still counts, so that an outage that spreads slowly is recognized.
         List<Member> counted = members.stream()
                 .filter(member -> member.isActive() || member.leaveCause() == LeaveCause.DOWN_TIMEOUT)

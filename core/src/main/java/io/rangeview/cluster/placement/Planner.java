@@ -55,7 +55,8 @@ public record Planner(Duration nodeDownTimeout, int maxMovesPerReceiver) {
             if (isBlockingJob
                     && health.isDownFor(nodeId, nodeDownTimeout)
                     && !movePlanner.hasMovesFrom(nodeId)
-                    && !isAwaitingRemoval(metadata, member)) {
+                    && !isAwaitingRemoval(metadata, member)
+                    && !isAwaitingReplacement(metadata, health, nodeId)) {
                 commands.add(new ExcludeFromJobs(nodeId));
             }
         }
@@ -79,6 +80,13 @@ public record Planner(Duration nodeDownTimeout, int maxMovesPerReceiver) {
 
     private static boolean isAwaitingRemoval(ClusterMetadata metadata, Member member) {
         return !member.isActive() && !metadata.hasRangesOn(member.getId());
+    }
+
+    /** An outage restarts a node's timeout, so a node can be down for longer than that and still be replaced soon. */
+    private static boolean isAwaitingReplacement(ClusterMetadata metadata, ClusterHealth health, long nodeId) {
+        return metadata.countActiveMembers() > metadata.getRequiredNodeCount()
+                && FailureDetector.listIsolatedFailures(metadata.members(), health.downDurations().keySet())
+                        .contains(nodeId);
     }
 
     /** Waits for the voters too, so that a cluster that serves also survives the loss of its founder. */
