@@ -1,5 +1,7 @@
 package io.rangeview.cli;
 
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.ClusterStatus.RangeSummary;
 import io.rangeview.cli.client.ClusterClient;
@@ -24,22 +26,30 @@ final class RecoverRangeCommand extends BaseCommand {
             names = "--ranges",
             required = true,
             paramLabel = "A-B",
-            description = "Base range indexes, inclusive. Those that still have a live majority are skipped.")
+            description = "Base range indexes, inclusive. Without --keep, those with a live majority are skipped.")
     RangeInterval ranges;
 
     @Option(names = "--accept-data-loss", description = "Confirm that the other replicas will never return.")
     boolean isDataLossAccepted;
 
+    @Option(
+            names = "--keep",
+            paramLabel = "ADDRESS",
+            description = "Continue every range in --ranges from this node's replica, even if a majority is live. For"
+                    + " replicas that disagree, or that cannot verify their disks.")
+    @Nullable
+    String keptAddress;
+
     @Mixin
     ConnectionArguments connection;
 
-    /** A range without a live majority. */
+    /** A range that continues from one replica. */
     record Recovery(int range, String survivorAddress, boolean isCopyComplete, List<String> lostAddresses) {}
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         ClusterClient client = connection.createClusterClient();
-        List<Recovery> recoveries = planRecoveries(client.getStatus(), ranges);
+        List<Recovery> recoveries = keptAddress == null ? planRecoveries(client.getStatus(), ranges) : planForcedRecoveries(client.getStatus(), ranges, keptAddress);
         for (Recovery recovery : recoveries) {
             getOutput()
                     .printf(
@@ -61,7 +71,7 @@ final class RecoverRangeCommand extends BaseCommand {
             throw new CommandException("nothing was changed; add --accept-data-loss to proceed");
         }
         for (Recovery recovery : recoveries) {
-            client.connectToLiveNode().overrideRange(recovery.range(), recovery.survivorAddress());
+            client.connectToLiveNode().overrideRange(recovery.range(), recovery.survivorAddress(), keptAddress != null);
         }
         client.waitForStatus(
                 "the ranges have leaders",
@@ -78,17 +88,36 @@ final class RecoverRangeCommand extends BaseCommand {
     }
 
     static List<Recovery> planRecoveries(ClusterStatus status, RangeInterval interval) {
-        if (interval.lastRange() >= status.ranges().size()) {
-            throw new CommandException(
-                    "--ranges must be within 0-" + (status.ranges().size() - 1) + ", got " + interval.lastRange());
-        }
-        List<Recovery> recoveries = status.ranges().subList(interval.firstRange(), interval.lastRange() + 1).stream()
+        List<Recovery> recoveries = listRanges(status, interval).stream()
                 .flatMap(range -> planRecovery(range).stream())
                 .toList();
         if (recoveries.isEmpty()) {
             throw new CommandException("every range in --ranges has a live majority; use remove-node for a dead node");
         }
         return recoveries;
+    }
+
+    static List<Recovery> planForcedRecoveries(ClusterStatus status, RangeInterval interval, String address) {
+        List<Recovery> recoveries = new ArrayList<>();
+        for (RangeSummary range : listRanges(status, interval)) {
+            if (!range.liveReplicas().contains(address)) {
+                throw new CommandException("--keep must be one of " + range.liveReplicas()
+                        + ", the live replicas of range " + range.range() + ", got " + address);
+            }
+            List<String> discardedAddresses =
+                    range.replicas().stream().filter(other -> !other.equals(address)).toList();
+            recoveries.add(new Recovery(
+                    range.range(), address, !range.restoringReplicas().contains(address), discardedAddresses));
+        }
+        return recoveries;
+    }
+
+    private static List<RangeSummary> listRanges(ClusterStatus status, RangeInterval interval) {
+        if (interval.lastRange() >= status.ranges().size()) {
+            throw new CommandException(
+                    "--ranges must be within 0-" + (status.ranges().size() - 1) + ", got " + interval.lastRange());
+        }
+        return status.ranges().subList(interval.firstRange(), interval.lastRange() + 1);
     }
 
     private static Optional<Recovery> planRecovery(RangeSummary range) {

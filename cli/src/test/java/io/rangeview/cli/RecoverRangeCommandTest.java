@@ -1,6 +1,7 @@
 package io.rangeview.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.ClusterStatus.RangeSummary;
@@ -22,5 +23,17 @@ class RecoverRangeCommandTest {
         assertThat(RecoverRangeCommand.planRecoveries(status, new RangeInterval(0, 2)))
                 .containsExactly(
                         new Recovery(1, "b", true, List.of("a", "c")), new Recovery(2, "c", false, List.of("a", "b")));
+    }
+
+    @Test
+    void keepsNamedReplicaDespiteLiveMajorityIfItIsLive() {
+        List<RangeSummary> ranges = List.of(new RangeSummary(0, REPLICAS, List.of("a", "b"), List.of(), 2, "a", ""));
+        var status = new ClusterStatus(false, List.of(), "test", "id", 1, List.of(), ranges, List.of(), List.of());
+        var interval = new RangeInterval(0, 0);
+
+        assertThat(RecoverRangeCommand.planForcedRecoveries(status, interval, "b"))
+                .containsExactly(new Recovery(0, "b", true, List.of("a", "c")));
+        assertThatThrownBy(() -> RecoverRangeCommand.planForcedRecoveries(status, interval, "c"))
+                .hasMessageContaining("--keep must be one of [a, b]");
     }
 }

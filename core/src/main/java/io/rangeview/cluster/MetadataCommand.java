@@ -31,8 +31,14 @@ public sealed interface MetadataCommand
      * Makes {@code survivorId} the only replica of a range that lost its majority for good, in a new epoch. Writes that
      * the survivor had not received are lost. Refused unless the range is in {@code expectedEpoch} and a majority of its
      * replicas is unreachable.
+     *
+     * @param isForced accept a range with a reachable majority, whose replicas disagree or cannot verify their disks
      */
-    record OverrideRange(int range, int expectedEpoch, long survivorId) implements MetadataCommand {}
+    record OverrideRange(int range, int expectedEpoch, long survivorId, boolean isForced) implements MetadataCommand {
+        public OverrideRange(int range, int expectedEpoch, long survivorId) {
+            this(range, expectedEpoch, survivorId, false);
+        }
+    }
 
     /** Starts an operator's {@code REBUILD} or {@code REPAIR}. */
     record StartJob(JobSpecification specification) implements MetadataCommand {}

@@ -88,8 +88,8 @@ public final class AdminClient {
     }
 
     /** May lose acknowledged writes: see {@link RangeOverrideRequest}. */
-    public void overrideRange(int range, String survivorAddress) {
-        RangeOverrideRequest request = new RangeOverrideRequest(survivorAddress);
+    public void overrideRange(int range, String survivorAddress, boolean isForced) {
+        RangeOverrideRequest request = new RangeOverrideRequest(survivorAddress, isForced);
         sendRequest("POST", "/v1/ranges/" + range + "/override", request, MessageResponse.class);
     }
 

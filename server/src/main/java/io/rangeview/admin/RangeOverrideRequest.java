@@ -5,5 +5,6 @@ package io.rangeview.admin;
  * lost.
  *
  * @param survivor the address of that replica's node
+ * @param force whether to accept a range whose majority is reachable
  */
-public record RangeOverrideRequest(String survivor) {}
+public record RangeOverrideRequest(String survivor, boolean force) {}

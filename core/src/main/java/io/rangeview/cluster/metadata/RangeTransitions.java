@@ -117,7 +117,7 @@ record RangeTransitions(MetadataDraft draft) {
             return CommandResult.createRefusal(
                     "range " + range + " is in epoch " + placement.epoch() + ", expected " + command.expectedEpoch());
         }
-        if (placement.hasLiveMajority(draft::isReachable)) {
+        if (!command.isForced() && placement.hasLiveMajority(draft::isReachable)) {
             return CommandResult.createRefusal("range " + range + " has a reachable majority and needs no override");
         }
         ReplicaMove move = placement.move();

@@ -80,8 +80,8 @@ final class AdminRoutes {
     }
 
     private MessageResponse overrideRange(Request request) {
-        String survivorAddress = request.decodeBody(RangeOverrideRequest.class).survivor();
-        return cluster.overrideRange(request.getNumericPathParameter(), survivorAddress);
+        RangeOverrideRequest body = request.decodeBody(RangeOverrideRequest.class);
+        return cluster.overrideRange(request.getNumericPathParameter(), body.survivor(), body.force());
     }
 
     private void skipWrites(Request request) {

@@ -38,7 +38,7 @@ final class ClusterOperations {
         return new MessageResponse("node " + address + " (id " + member.getId() + ") is leaving");
     }
 
-    MessageResponse overrideRange(long range, @Nullable String survivorAddress) {
+    MessageResponse overrideRange(long range, @Nullable String survivorAddress, boolean isForced) {
         ClusterMetadata metadata = metadataAccess.readLatest();
         if (range >= metadata.ranges().size()) {
             throw new AdminException(
@@ -47,7 +47,7 @@ final class ClusterOperations {
         }
         long survivorId = findNewestMember(metadata, survivorAddress).getId();
         int epoch = metadata.ranges().get((int) range).epoch();
-        metadataAccess.submitCommand(new MetadataCommand.OverrideRange((int) range, epoch, survivorId));
+        metadataAccess.submitCommand(new MetadataCommand.OverrideRange((int) range, epoch, survivorId, isForced));
         return new MessageResponse(
                 "range " + range + " continues from " + survivorAddress + " in epoch " + (epoch + 1));
     }
