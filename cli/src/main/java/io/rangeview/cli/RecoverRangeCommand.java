@@ -1,14 +1,14 @@
 package io.rangeview.cli;
 
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.ClusterStatus.RangeSummary;
 import io.rangeview.cli.client.ClusterClient;
 import io.rangeview.cli.console.Poller;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -49,7 +49,9 @@ final class RecoverRangeCommand extends BaseCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         ClusterClient client = connection.createClusterClient();
-        List<Recovery> recoveries = keptAddress == null ? planRecoveries(client.getStatus(), ranges) : planForcedRecoveries(client.getStatus(), ranges, keptAddress);
+        List<Recovery> recoveries = keptAddress == null
+                ? planRecoveries(client.getStatus(), ranges)
+                : planForcedRecoveries(client.getStatus(), ranges, keptAddress);
         for (Recovery recovery : recoveries) {
             getOutput()
                     .printf(
@@ -104,8 +106,9 @@ final class RecoverRangeCommand extends BaseCommand {
                 throw new CommandException("--keep must be one of " + range.liveReplicas()
                         + ", the live replicas of range " + range.range() + ", got " + address);
             }
-            List<String> discardedAddresses =
-                    range.replicas().stream().filter(other -> !other.equals(address)).toList();
+            List<String> discardedAddresses = range.replicas().stream()
+                    .filter(other -> !other.equals(address))
+                    .toList();
             recoveries.add(new Recovery(
                     range.range(), address, !range.restoringReplicas().contains(address), discardedAddresses));
         }

@@ -1,8 +1,8 @@
 package io.rangeview.node;
 
 import io.rangeview.cluster.LeaveCause;
-import io.rangeview.cluster.Member;
 import io.rangeview.cluster.LocalReplica;
+import io.rangeview.cluster.Member;
 import io.rangeview.cluster.ReplicaReconciler;
 import io.rangeview.coordinator.AdmissionController;
 import io.rangeview.coordinator.ShardCoordinator;

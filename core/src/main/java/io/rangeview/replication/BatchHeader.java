@@ -14,7 +14,8 @@ import io.rangeview.codec.DecodingException;
  * @param addressHash identifies the sender's address, so that peers notice a new disk at the address of an earlier one
  * @param isReplyRequested whether the sender needs a header in return to complete the exchange
  */
-record BatchHeader(DiskVersion current, DiskVersion observed, DiskVersion checked, long addressHash, boolean isReplyRequested) {
+record BatchHeader(
+        DiskVersion current, DiskVersion observed, DiskVersion checked, long addressHash, boolean isReplyRequested) {
     private static final int FORMAT_VERSION = 1;
 
     static BatchHeader readFrom(ByteReader in) {
@@ -23,7 +24,11 @@ record BatchHeader(DiskVersion current, DiskVersion observed, DiskVersion checke
             throw new DecodingException("Raft format version must be " + FORMAT_VERSION + ", got " + formatVersion);
         }
         return new BatchHeader(
-                DiskVersion.readFrom(in), DiskVersion.readFrom(in), DiskVersion.readFrom(in), in.readLong(), in.readBoolean());
+                DiskVersion.readFrom(in),
+                DiskVersion.readFrom(in),
+                DiskVersion.readFrom(in),
+                in.readLong(),
+                in.readBoolean());
     }
 
     void writeTo(ByteWriter out) {

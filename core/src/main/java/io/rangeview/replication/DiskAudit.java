@@ -1,12 +1,12 @@
 package io.rangeview.replication;
 
-import java.nio.charset.StandardCharsets;
-import java.util.UUID;
-import java.net.InetSocketAddress;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.log.RaftLog;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.UUID;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -40,8 +40,8 @@ final class DiskAudit {
     DiskAudit(ShardRuntime runtime, RaftLog raftLog, InetSocketAddress address) {
         this.runtime = runtime;
         this.raftLog = raftLog;
-        addressHash = UUID.nameUUIDFromBytes(
-                        (address.getAddress().getHostAddress() + ":" + address.getPort()).getBytes(StandardCharsets.UTF_8))
+        addressHash = UUID.nameUUIDFromBytes((address.getAddress().getHostAddress() + ":" + address.getPort())
+                        .getBytes(StandardCharsets.UTF_8))
                 .getMostSignificantBits();
         keys = new NodeValueKeys(runtime.shardIndex());
         valuesAtStart = raftLog.getNodeValues();

@@ -1,10 +1,10 @@
 package io.rangeview.replication;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.rangeview.raft.Membership;
 import io.rangeview.raft.RaftNode;
 import io.rangeview.transport.Transport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Verifies a restarted replica by its peers' records when neither a leader nor a unanimous election can, because a

@@ -1,8 +1,8 @@
 package io.rangeview.replication;
 
-import io.rangeview.simulation.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -116,7 +116,8 @@ class WitnessSetTest {
         TestNode.Backup backup = restored.createBackup();
         lagging.process.kill();
         restoreWithoutCurrentNode(backup);
-        cluster.waitUntil("the old disk is verified", () -> restored.getReplica(0).group.isVerified());
+        cluster.waitUntil(
+                "the old disk is verified", () -> restored.getReplica(0).group.isVerified());
     }
 
     private void restoreCopyFromAbsenceOfLaggingNode() {

@@ -15,6 +15,8 @@ public final class SimulatedStore implements Store {
     private final SplittableRandom random;
     private @Nullable PersistentTree[] trees = new PersistentTree[Family.values().length];
     private @Nullable PersistentTree[] durableTrees = trees;
+    private @Nullable PersistentTree[] measuredTrees = trees;
+    private long diskBytes;
     private double automaticFlushProbability = 0.01;
     private Consumer<WriteSet> writeListener = _ -> {};
     private boolean isNearWriteStall;
@@ -75,7 +77,13 @@ public final class SimulatedStore implements Store {
 
     @Override
     public long getDiskBytes() {
-        return Arrays.stream(durableTrees).mapToLong(PersistentTree::countBytes).sum();
+        if (!Arrays.equals(measuredTrees, durableTrees)) {
+            measuredTrees = durableTrees;
+            diskBytes = Arrays.stream(durableTrees)
+                    .mapToLong(PersistentTree::countBytes)
+                    .sum();
+        }
+        return diskBytes;
     }
 
     /** Discards everything written since the last flush. */

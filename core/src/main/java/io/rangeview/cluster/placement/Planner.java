@@ -85,7 +85,8 @@ public record Planner(Duration nodeDownTimeout, int maxMovesPerReceiver) {
     /** An outage restarts a node's timeout, so a node can be down for longer than that and still be replaced soon. */
     private static boolean isAwaitingReplacement(ClusterMetadata metadata, ClusterHealth health, long nodeId) {
         return metadata.countActiveMembers() > metadata.getRequiredNodeCount()
-                && FailureDetector.listIsolatedFailures(metadata.members(), health.downDurations().keySet())
+                && FailureDetector.listIsolatedFailures(
+                                metadata.members(), health.downDurations().keySet())
                         .contains(nodeId);
     }
 

@@ -126,7 +126,8 @@ public final class IncomingFeed {
         writes.put(Family.STATE, key, writer.toByteArray());
     }
 
-    private static IncomingFeed decode(byte[] key, byte[] record, RangeLayout layout) {
+    /** Decodes one record of the STATE family. */
+    public static IncomingFeed decode(byte[] key, byte[] record, RangeLayout layout) {
         ByteReader keyReader = new ByteReader(key);
         IncomingFeed feed = new IncomingFeed(keyReader.readInt(), layout.getRange(keyReader.readLong()), layout);
         ByteReader reader = new ByteReader(record);

@@ -181,7 +181,8 @@ class PlannerTest {
     void overridesRangeWithReachableMajorityIfForced() {
         MetadataFixture cluster = new MetadataFixture("abc", 4);
         long survivorId = cluster.getPlacement(0).replicas().get(1);
-        assertThat(cluster.submit(new OverrideRange(0, 0, survivorId, true)).isAccepted()).isTrue();
+        assertThat(cluster.submit(new OverrideRange(0, 0, survivorId, true)).isAccepted())
+                .isTrue();
         assertThat(cluster.getPlacement(0).replicas()).containsExactly(survivorId);
         cluster.runUntilStable();
         assertThat(cluster.getPlacement(0).replicas()).hasSize(3);

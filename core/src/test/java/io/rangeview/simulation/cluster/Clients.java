@@ -34,22 +34,22 @@ final class Clients {
 
     private final SimulatedCluster cluster;
     private final Simulator simulator;
-    private final History history;
     private final SplittableRandom random;
     private final WriteGenerator generator;
     private final List<PendingRequest> pendingRequests = new ArrayList<>();
     private final long meanIntervalNanos;
     private List<Integer> guaranteedTableIds = List.of();
     private boolean isStopped;
+    private boolean isSuspended;
     private long failureCount;
 
     Clients(SimulatedCluster cluster) {
         this.cluster = cluster;
         this.simulator = cluster.getSimulator();
-        this.history = cluster.getHistory();
         this.random = simulator.getRandom().split();
         this.generator = new WriteGenerator(simulator);
         this.meanIntervalNanos = simulator.drawDelayNanos(10_000_000, 100_000_000);
+        cluster.setCatchUpListener(this::readInexactSegment);
     }
 
     void start() {
@@ -66,6 +66,10 @@ final class Clients {
 
     void stop() {
         isStopped = true;
+    }
+
+    void setSuspended(boolean newIsSuspended) {
+        isSuspended = newIsSuspended;
     }
 
     /** Makes every later refusal or timeout of a request for these tables a failure of the run. */
@@ -97,10 +101,22 @@ final class Clients {
         }
     }
 
+    private void readInexactSegment(Machine machine, Table view, int viewRange) {
+        if (!isStopped && pendingRequests.size() < MAX_PENDING_REQUESTS) {
+            cluster.countEvent("read_during_catch_up");
+            ClusterMetadata metadata = machine.getMetadata();
+            KeyRange keys = RowKeys.getKeyRange(view.id(), metadata.getLayout(), viewRange);
+            sendRead(
+                    machine,
+                    view,
+                    ModelRow.createRequest(view, metadata.schema().version(), keys, false, 1_000, false));
+        }
+    }
+
     private void sendRequest() {
         Machine machine = cluster.drawMachine();
         pendingRequests.removeIf(request -> !request.process().isAlive());
-        if (!machine.isRunning() || pendingRequests.size() >= MAX_PENDING_REQUESTS) {
+        if (isSuspended || !machine.isRunning() || pendingRequests.size() >= MAX_PENDING_REQUESTS) {
             return;
         }
         ClusterMetadata metadata = machine.getMetadata();
@@ -108,10 +124,14 @@ final class Clients {
             return;
         }
         if (random.nextInt(3) > 0) {
+            Table table = cluster.drawElement(metadata.schema().tables().stream()
+                    .filter(candidate -> !candidate.isView())
+                    .toList());
+            int writeId = cluster.getHistory(table).getNextWriteId();
             sendWrite(
                     machine,
-                    generator.drawWrite(
-                            history.getNextWriteId(), metadata.schema().version()));
+                    table,
+                    generator.drawWrite(table, writeId, metadata.schema().version()));
         } else {
             Table table = cluster.drawElement(metadata.schema().tables());
             sendRead(machine, table, drawRead(metadata, table));
@@ -133,7 +153,9 @@ final class Clients {
                 table, metadata.schema().version(), keys, isReversed, rowLimit, random.nextInt(3) == 0);
     }
 
-    private void sendWrite(Machine machine, WriteGenerator.GeneratedWrite write) {
+    private void sendWrite(Machine machine, Table table, WriteGenerator.GeneratedWrite write) {
+        long startNanos = simulator.getNowNanos();
+        History history = cluster.getHistory(table);
         ModelWrite model = write.model();
         if (model.getRowNumbers().stream()
                 .anyMatch(row -> history.countUnknownWrites(row) >= MAX_UNKNOWN_WRITES_PER_ROW)) {
@@ -142,15 +164,19 @@ final class Clients {
         history.addWrite(model);
         send(
                 machine,
-                Shipments.TABLE.id(),
+                table.id(),
                 "write " + model.getId(),
                 database -> database.write(write.request()),
-                _ -> model.complete(ModelWrite.Outcome.APPLIED, simulator.getNowNanos()),
+                _ -> {
+                    checkNotDropped(table, startNanos);
+                    model.complete(ModelWrite.Outcome.APPLIED, simulator.getNowNanos());
+                },
                 failure -> {
                     if (failure.getKind() != RequestException.Kind.TIMEOUT) {
                         model.complete(ModelWrite.Outcome.NOT_APPLIED, simulator.getNowNanos());
                     }
-                    return write.isRefusable() && failure.getKind() == RequestException.Kind.INVALID;
+                    return isCausedByDrop(failure, table)
+                            || (write.isRefusable() && failure.getKind() == RequestException.Kind.INVALID);
                 });
     }
 
@@ -162,13 +188,34 @@ final class Clients {
                 (request.isSerial() ? "serial read of " : "read of ") + table.name(),
                 database -> database.read(request),
                 result -> {
+                    if (!table.isView() || request.isSerial()) {
+                        checkNotDropped(table, startNanos);
+                    }
                     if (!cluster.wasDamagedSince(startNanos)) {
-                        history.addRead(ModelRead.of(
-                                table, request, result, startNanos, simulator.getNowNanos(), machine.toString()));
+                        cluster.getHistory(table)
+                                .addRead(ModelRead.of(
+                                        table,
+                                        request,
+                                        result,
+                                        startNanos,
+                                        simulator.getNowNanos(),
+                                        machine.toString()));
                     }
                 },
-                failure -> failure.getKind() == RequestException.Kind.STALE_SCHEMA
-                        && cluster.getLatestMetadata().schema().findTable(table.id()) == null);
+                failure -> isCausedByDrop(failure, table));
+    }
+
+    private boolean isCausedByDrop(RequestException failure, Table table) {
+        return failure.getKind() == RequestException.Kind.STALE_SCHEMA
+                && cluster.getLatestMetadata().schema().findTable(table.id()) == null;
+    }
+
+    /** After a TRUNCATE, such a write would be lost, and such a read would return removed rows. */
+    private void checkNotDropped(Table table, long startNanos) {
+        if (cluster.wasDroppedBefore(table.id(), startNanos)) {
+            throw new AssertionError(
+                    "a request sent at " + startNanos / 1e9 + " s succeeded on the dropped " + table.name());
+        }
     }
 
     /** Records a failure, and returns whether it is the right answer to its request. */

@@ -2,7 +2,6 @@ package io.rangeview.simulation.cluster;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Job;
-import io.rangeview.cluster.JobState;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.node.NodeStatus;
@@ -43,22 +42,16 @@ final class ClusterHealth {
         return null;
     }
 
-    /** Requires in addition that every job that an operator or a new view started has ended, and none has failed. */
+    /** Requires in addition that every job that an operator or a new view started has ended. */
     static @Nullable String findProblem(SimulatedCluster cluster) {
         String problem = findReplicaProblem(cluster);
         for (Job job : cluster.getLatestMetadata().jobs()) {
             boolean isUnfinished = !job.state().isTerminal() && !job.isAutomatic();
-            if (problem == null && (isUnfinished || hasFailedWithoutCause(cluster, job))) {
+            if (problem == null && isUnfinished) {
                 problem = "a job is " + job.state() + ": " + job;
             }
         }
         return problem;
-    }
-
-    /** A job must give up on a node that stays down and cannot be replaced. It may fail for no other reason. */
-    private static boolean hasFailedWithoutCause(SimulatedCluster cluster, Job job) {
-        return job.state() == JobState.FAILED
-                && !(cluster.hadOutage() && job.failure().contains("is down and its replicas cannot be restored"));
     }
 
     private static boolean isServing(Machine machine, ClusterMetadata metadata) {

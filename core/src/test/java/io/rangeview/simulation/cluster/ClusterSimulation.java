@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>that no node reports drift or discards its disk unless that fault was injected, which exposes a break of I5 or
  *       I7 even if the cluster heals it;
  *   <li>in the scenarios that promise it, that no request is refused: P6;
+ *   <li>that a job fails only for the cause that {@link OutageTracker} allows;
  *   <li>that all jobs and moves end (I9), and that every stored replica then equals the model and its peers.
  * </ul>
  */
@@ -46,7 +47,6 @@ final class ClusterSimulation {
 
     /** Runs to the end, or throws an {@link AssertionError} whose message starts with the command that replays it. */
     Result run() {
-        History history = cluster.getHistory();
         try {
             try {
                 startCluster();
@@ -54,7 +54,7 @@ final class ClusterSimulation {
                 checkConvergence();
             } finally {
                 // A wrong answer explains more than the failure that follows it, so it replaces that failure.
-                history.check();
+                cluster.getHistories().forEach(History::check);
             }
         } catch (RuntimeException | AssertionError failure) {
             throw new AssertionError(describeFailure(failure), failure);
@@ -62,8 +62,10 @@ final class ClusterSimulation {
         return new Result(
                 simulator.getTraceHash(),
                 simulator.getEventCount(),
-                history.countAppliedWrites(),
-                history.getReadCount(),
+                cluster.getHistories().stream()
+                        .mapToLong(History::countAppliedWrites)
+                        .sum(),
+                cluster.getHistories().stream().mapToLong(History::getReadCount).sum(),
                 clients.getFailureCount());
     }
 
@@ -95,6 +97,7 @@ final class ClusterSimulation {
         // Longer than the delay of any fault that is still to come, such as the return of an old disk.
         simulator.runFor(Duration.ofSeconds(12));
         waitUntilSolved("faults", RECOVERY_TIMEOUT, () -> faults.hasActiveFault() ? "a fault is active" : null);
+        new RangeRecovery(cluster).resolveDisagreement(clients);
         waitUntilSolved("recovery", RECOVERY_TIMEOUT, this::findRecoveryProblem);
     }
 

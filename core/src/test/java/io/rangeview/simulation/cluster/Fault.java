@@ -19,6 +19,8 @@ enum Fault {
     CONNECTION_RESET,
     /** A view is created on existing rows, or such a view is dropped. */
     SCHEMA_CHANGE,
+    /** A second base table and its view are created, truncated or dropped. */
+    TABLE_CHANGE,
     /** One node serves rebuild tasks slowly, so that other faults hit them midway. */
     SLOW_COPY,
     REBUILD,
@@ -32,5 +34,7 @@ enum Fault {
     /** One replica silently applies a write as if it changed nothing. */
     SKIPPED_WRITE,
     /** Stored base or view rows of a stopped node are damaged, and a repair follows. */
-    STORED_DRIFT
+    STORED_DRIFT,
+    /** Two replicas of a range never return, and the operator overrides it. It overlaps with no other failure. */
+    LOST_MAJORITY
 }

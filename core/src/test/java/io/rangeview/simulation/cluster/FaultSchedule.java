@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 
 /** Causes random overlapping faults. Each ends by itself, some only after the views' staleness bound. */
@@ -43,7 +44,13 @@ final class FaultSchedule {
     void start() {
         simulator.schedule((long) (random.nextExponential() * meanGapNanos), () -> {
             if (!isStopped && !faults.isEmpty()) {
-                cause(cluster.drawElement(faults), cluster.drawMachine());
+                Fault fault = cluster.drawElement(faults);
+                long logCount = cluster.getLoggedEventCount();
+                cause(fault, cluster.drawMachine());
+                // A fault whose precondition does not hold logs nothing.
+                if (cluster.getLoggedEventCount() > logCount) {
+                    cluster.countEvent(fault.name().toLowerCase(Locale.ROOT));
+                }
                 start();
             }
         });
@@ -109,6 +116,8 @@ final class FaultSchedule {
             }
             case CONNECTION_RESET -> resetConnection(machine, cluster.drawMachine());
             case SCHEMA_CHANGE -> operator.createOrDropView();
+            case TABLE_CHANGE -> operator.changeSecondTable();
+            case LOST_MAJORITY -> replicaFaults.loseMajority();
             case SLOW_COPY -> {
                 Duration delay = Duration.ofNanos(simulator.drawDelayNanos(10 * MILLISECOND, 500 * MILLISECOND));
                 cluster.logEvent("delay each copy chunk of " + machine + " by " + delay);
@@ -167,7 +176,6 @@ final class FaultSchedule {
         long durationNanos = random.nextBoolean()
                 ? random.nextLong(MAX_DURATION_NANOS)
                 : simulator.drawDelayNanos(10 * MILLISECOND, MAX_DURATION_NANOS);
-        cluster.markOutage();
         activeFaultCount++;
         simulator.schedule(durationNanos, () -> {
             cluster.logEvent("end " + description);

@@ -33,6 +33,7 @@ final class Machine {
     private boolean isNodeStarted;
     private boolean isDiskOld;
     private boolean isRetired;
+    private boolean isSkipInjected;
 
     Machine(SimulatedCluster cluster, int index, SimulatedDisk disk) {
         this.cluster = cluster;
@@ -67,6 +68,7 @@ final class Machine {
             node = startedNode;
             node.getFaultInjector().setChunkDivisor(shape.chunkDivisor());
             isNodeStarted = true;
+            cluster.getOutageTracker().observe(this);
             process.getShard(0).loop().scheduleRepeatedly(POLL_INTERVAL_NANOS, this::pollNode);
         });
     }
@@ -111,6 +113,16 @@ final class Machine {
 
     boolean isAlive() {
         return process != null && process.isAlive();
+    }
+
+    /** Makes the node skip its next write, unless it ends first. */
+    void skipWrite() {
+        isSkipInjected = true;
+        callNode(startedNode -> startedNode.getFaultInjector().skipWrites(1));
+    }
+
+    boolean isSkipInjected() {
+        return isSkipInjected;
     }
 
     boolean isRetired() {
@@ -179,6 +191,7 @@ final class Machine {
     }
 
     private void restartOnEmptyDisk(String reason) {
+        cluster.countEvent("disk_set_aside");
         cluster.logEvent(this + " sets its data aside: " + reason);
         replaceDisk(new SimulatedDisk(simulator));
         simulator.schedule(POLL_INTERVAL_NANOS, this::start);

@@ -10,6 +10,7 @@ import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.simulation.Simulator;
 import io.rangeview.simulation.model.Shipments;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,7 +21,8 @@ final class Operator {
     /** The base table and the two views that are never dropped. */
     static final List<Integer> PERMANENT_TABLE_IDS = List.of(1, 2, 3);
 
-    private static final int MAX_TABLE_COUNT = 5;
+    private static final int PERMANENT_VIEW_COUNT = 2;
+    private static final int MAX_VIEW_COUNT = 4;
     private static final long RETRY_INTERVAL_NANOS = 1_000_000_000;
 
     private final SimulatedCluster cluster;
@@ -45,12 +47,30 @@ final class Operator {
         boolean isDropPreferred = simulator.drawBoolean(0.3);
         boolean isVersionView = simulator.drawBoolean(0.5);
         changeSchema(schema -> {
-            int tableCount = schema.tables().size();
-            if (tableCount >= MAX_TABLE_COUNT || (isDropPreferred && tableCount > PERMANENT_TABLE_IDS.size())) {
-                return schema.withTables(schema.tables().subList(0, tableCount - 1));
+            List<Table> views = schema.getViewsOf(Shipments.TABLE.id());
+            if (views.size() >= MAX_VIEW_COUNT || (isDropPreferred && views.size() > PERMANENT_VIEW_COUNT)) {
+                return schema.withTables(schema.tables().stream()
+                        .filter(table -> !table.equals(views.getLast()))
+                        .toList());
             }
             int id = schema.nextTableId();
             return schema.withTable(isVersionView ? Shipments.createVersionView(id) : Shipments.createDriverView(id));
+        });
+    }
+
+    /** Creates, truncates or drops a second base table with one view. As in CQL, TRUNCATE gives both new ids. */
+    void changeSecondTable() {
+        boolean isDropPreferred = simulator.drawBoolean(0.25);
+        changeSchema(schema -> {
+            List<Table> tables = new ArrayList<>(schema.getViewsOf(Shipments.TABLE.id()));
+            tables.addFirst(Shipments.TABLE);
+            if (!isDropPreferred || tables.size() == schema.tables().size()) {
+                Table table = Shipments.createTable(schema.nextTableId());
+                Table view = Shipments.createDriverView(table.id() + 1);
+                tables.add(table);
+                tables.add(view.withView(view.view().withBaseTableId(table.id())));
+            }
+            return schema.withTables(tables);
         });
     }
 
@@ -91,7 +111,8 @@ final class Operator {
         }
     }
 
-    private void submit(MetadataCommand command) {
+    void submit(MetadataCommand command) {
+        cluster.logEvent("request " + command);
         cluster.drawMachine()
                 .callNode(node -> node.getMetadataService()
                         .submit(command)
@@ -99,8 +120,22 @@ final class Operator {
     }
 
     private void changeSchema(UnaryOperator<Schema> change) {
+        cluster.logEvent("request a schema change");
+        List<Table> droppedTables = new ArrayList<>();
+        UnaryOperator<Schema> recordingChange = schema -> {
+            Schema newSchema = change.apply(schema);
+            droppedTables.clear();
+            droppedTables.addAll(schema.tables());
+            droppedTables.removeAll(newSchema.tables());
+            return newSchema;
+        };
         cluster.drawMachine()
-                .callNode(node -> node.getDatabase().changeSchema(change).thenRun(this::logTables));
+                .callNode(node -> node.getDatabase()
+                        .changeSchema(recordingChange)
+                        .thenRun(() -> {
+                            droppedTables.forEach(table -> cluster.recordDrop(table.id()));
+                            logTables();
+                        }));
     }
 
     private void logTables() {

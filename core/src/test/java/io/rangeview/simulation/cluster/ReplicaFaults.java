@@ -7,6 +7,7 @@ import io.rangeview.repair.DriftKind;
 import io.rangeview.schema.Table;
 import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.Simulator;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -16,6 +17,7 @@ import java.util.List;
 final class ReplicaFaults {
     private static final long SECOND = 1_000_000_000;
     private static final int MAX_MACHINE_COUNT = 7;
+    private static final int METADATA_VOTER_COUNT = 5;
 
     private final SimulatedCluster cluster;
     private final Simulator simulator;
@@ -43,7 +45,7 @@ final class ReplicaFaults {
     }
 
     void destroyNode(Machine machine) {
-        if (beginLoss("destroy " + machine)) {
+        if (!isCopyLost && LossLimits.areDispensable(cluster, List.of(machine)) && beginLoss("destroy " + machine)) {
             machine.retire();
             cluster.addMachine().start();
             if (simulator.drawBoolean(0.5)) {
@@ -60,26 +62,51 @@ final class ReplicaFaults {
         }
     }
 
-    /** The copy is older than the last second, which is what peers may not have recorded yet. */
+    /** Other nodes may be down when the copy is made. It is restored only if it is within {@link LossLimits}. */
     void restoreOldDisk(Machine machine) {
-        if (beginLoss("copy the disk of " + machine)) {
-            SimulatedDisk copy = machine.getDisk().copy();
-            simulator.schedule(simulator.getRandom().nextLong(3 * SECOND, 8 * SECOND), () -> {
-                if (machine.getDisk().getNodeId() == copy.getNodeId()) {
-                    cluster.logEvent("restore the old disk of " + machine);
-                    swapDisk(machine, copy);
-                } else {
-                    endLossOnceHealthy();
-                }
-            });
+        if (beginLoss("back up " + machine)) {
+            simulator.schedule(
+                    simulator.drawBoolean(0.5) ? 0 : simulator.getRandom().nextLong(6 * SECOND), () -> {
+                        cluster.logEvent("copy the disk of " + machine);
+                        SimulatedDisk copy = machine.getDisk().copy();
+                        simulator.schedule(
+                                simulator.getRandom().nextLong(SECOND / 2, 6 * SECOND),
+                                () -> restoreCopy(machine, copy));
+                    });
         }
+    }
+
+    void loseMajority() {
+        if (cluster.getMachines().size() < METADATA_VOTER_COUNT) {
+            addNode();
+            return;
+        }
+        if (!beginLoss("plan the loss of a majority")) {
+            return;
+        }
+        // The delay lets a new node become a metadata voter, and all followers catch up.
+        simulator.schedule(3 * SECOND, () -> {
+            List<Long> replicas =
+                    cluster.drawElement(cluster.getLatestMetadata().ranges()).replicas();
+            List<Machine> lostMachines = new ArrayList<>(cluster.getMachines());
+            lostMachines.removeIf(
+                    machine -> !replicas.contains(machine.getDisk().getNodeId()));
+            Machine survivor = lostMachines.remove(simulator.getRandom().nextInt(lostMachines.size()));
+            if (ClusterHealth.findReplicaProblem(cluster) == null && LossLimits.areDispensable(cluster, lostMachines)) {
+                cluster.logEvent("destroy " + lostMachines + ", leaving " + survivor);
+                cluster.countEvent("override_of_lost_majority");
+                new RangeRecovery(cluster).loseMajority(lostMachines, survivor, this::endLossOnceHealthy);
+            } else {
+                endLossOnceHealthy();
+            }
+        });
     }
 
     /** The skip happens at an unknown later time, so it is the run's last loss. */
     void skipWrite(Machine machine) {
         if (beginLoss("skip a write on " + machine)) {
             cluster.markDriftInjected();
-            machine.callNode(node -> node.getFaultInjector().skipWrites(1));
+            machine.skipWrite();
         }
     }
 
@@ -104,8 +131,25 @@ final class ReplicaFaults {
             operator.repairEverything(() -> {
                 cluster.logEvent("the repair is done");
                 cluster.markRepaired();
+                if (machine.isAlive() && simulator.drawBoolean(0.5)) {
+                    machine.crash(); // It must not undo the repair.
+                    machine.start();
+                }
                 endLossOnceHealthy();
             });
+        }
+    }
+
+    private void restoreCopy(Machine machine, SimulatedDisk copy) {
+        if (machine.getDisk().getNodeId() != copy.getNodeId()) {
+            endLossOnceHealthy();
+        } else if (LossLimits.isDetectable(cluster, copy)) {
+            cluster.logEvent("restore the old disk of " + machine);
+            cluster.countEvent("old_disk_restored");
+            swapDisk(machine, copy);
+        } else {
+            cluster.countEvent("old_disk_beyond_limit");
+            endLossOnceHealthy();
         }
     }
 

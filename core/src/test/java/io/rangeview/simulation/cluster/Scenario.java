@@ -11,7 +11,7 @@ enum Scenario {
     /** No request may fail. */
     FAULT_FREE(),
     /** Views are built, rebuilt and repaired, and nodes come and go. No request may fail. */
-    OPERATIONS(Fault.SCHEMA_CHANGE, Fault.REBUILD, Fault.REPAIR, Fault.ADD_NODE, Fault.REMOVE_NODE),
+    OPERATIONS(Fault.SCHEMA_CHANGE, Fault.TABLE_CHANGE, Fault.REBUILD, Fault.REPAIR, Fault.ADD_NODE, Fault.REMOVE_NODE),
     /** One node dies for good and its share is restored. No request to another node may fail (P6). */
     DEAD_NODE(Fault.DEAD_NODE),
     CRASHES(Fault.CRASH, Fault.CRASH_ALL, Fault.SCHEMA_CHANGE, Fault.SLOW_COPY, Fault.REBUILD, Fault.REPAIR),
@@ -30,7 +30,9 @@ enum Scenario {
     MEMBERSHIP(Fault.ADD_NODE, Fault.REMOVE_NODE, Fault.DEAD_NODE, Fault.CRASH, Fault.SCHEMA_CHANGE),
     DISK_LOSS(Fault.EMPTY_DISK, Fault.OLD_DISK, Fault.CRASH),
     DRIFT(Fault.SKIPPED_WRITE, Fault.STORED_DRIFT, Fault.CRASH),
-    /** A random subset of all faults, because some bugs need the absence of a fault. */
+    TRUNCATION(Fault.TABLE_CHANGE, Fault.CRASH, Fault.PARTITION, Fault.CHANNEL_LOSS, Fault.SLOW_COPY, Fault.REPAIR),
+    OVERRIDE(Fault.LOST_MAJORITY, Fault.SCHEMA_CHANGE, Fault.SLOW_COPY, Fault.REBUILD, Fault.REPAIR),
+    /** A random subset of all other faults, because some bugs need the absence of a fault. */
     MIXED(Fault.values());
 
     private final Set<Fault> faults = EnumSet.noneOf(Fault.class);
@@ -41,7 +43,7 @@ enum Scenario {
 
     List<Fault> drawFaults(SplittableRandom random) {
         return faults.stream()
-                .filter(_ -> this != MIXED || random.nextInt(3) == 0)
+                .filter(fault -> this != MIXED || (fault != Fault.LOST_MAJORITY && random.nextInt(3) == 0))
                 .toList();
     }
 

@@ -2,14 +2,19 @@ package io.rangeview.simulation.cluster;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.node.NodeStatus;
+import io.rangeview.schema.RangeLayout;
+import io.rangeview.schema.Table;
 import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.SimulatedNetwork;
 import io.rangeview.simulation.Simulator;
 import io.rangeview.simulation.model.History;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,10 +27,19 @@ final class SimulatedCluster {
     private final ClusterShape shape;
     private final long founderId;
     private final List<Machine> machines = new ArrayList<>();
-    private final History history = new History();
-    private boolean hadOutage;
+    private final Map<Integer, History> historiesByTableId = new TreeMap<>();
+    private final Map<Integer, Long> dropNanosByTableId = new TreeMap<>();
+    private final Map<String, Long> eventCounts = new TreeMap<>();
+    private final OutageTracker outageTracker = new OutageTracker(this);
+    private CatchUpListener catchUpListener = (_, _, _) -> {};
+    private long loggedEventCount;
     private boolean isDriftInjected;
     private long damageEndNanos = -1;
+
+    /** Learns that a machine has just stored a segment whose cursor is below its high-water mark. */
+    interface CatchUpListener {
+        void handleInexactSegment(Machine machine, Table view, int viewRange);
+    }
 
     SimulatedCluster(Simulator simulator) {
         this(simulator, ClusterShape.draw(simulator.getRandom()));
@@ -84,13 +98,41 @@ final class SimulatedCluster {
         }
     }
 
-    /** Records a fault that can make a node seem down for longer than the node timeout. */
-    void markOutage() {
-        hadOutage = true;
+    /** Counts an injected fault, or a rare path that the run has reached. */
+    void countEvent(String name) {
+        eventCounts.merge(name, 1L, Long::sum);
     }
 
-    boolean hadOutage() {
-        return hadOutage;
+    Map<String, Long> getEventCounts() {
+        return eventCounts;
+    }
+
+    OutageTracker getOutageTracker() {
+        return outageTracker;
+    }
+
+    /** Records that {@code ranges} have just lost their majority, and with it any writes from {@code sinceNanos} on. */
+    void recordLoss(List<Integer> ranges, long sinceNanos) {
+        for (History history : getHistories()) {
+            ranges.forEach(range -> history.addLoss(range, sinceNanos, simulator.getNowNanos()));
+        }
+    }
+
+    /** Records that the operator has just learned that the table or view was dropped or truncated. */
+    void recordDrop(int tableId) {
+        dropNanosByTableId.putIfAbsent(tableId, simulator.getNowNanos());
+    }
+
+    boolean wasDroppedBefore(int tableId, long timeNanos) {
+        return dropNanosByTableId.getOrDefault(tableId, Long.MAX_VALUE) < timeNanos;
+    }
+
+    CatchUpListener getCatchUpListener() {
+        return catchUpListener;
+    }
+
+    void setCatchUpListener(CatchUpListener listener) {
+        catchUpListener = listener;
     }
 
     void markDriftInjected() {
@@ -112,7 +154,12 @@ final class SimulatedCluster {
     }
 
     void logEvent(String event) {
+        loggedEventCount++;
         LOGGER.info("{}", event);
+    }
+
+    long getLoggedEventCount() {
+        return loggedEventCount;
     }
 
     Simulator getSimulator() {
@@ -131,7 +178,14 @@ final class SimulatedCluster {
         return founderId;
     }
 
-    History getHistory() {
-        return history;
+    /** Returns the history of {@code table}, or of its base table if it is a view. */
+    History getHistory(Table table) {
+        return historiesByTableId.computeIfAbsent(
+                table.isView() ? table.view().baseTableId() : table.id(),
+                _ -> new History(new RangeLayout(shape.identity().rangeCount())));
+    }
+
+    Collection<History> getHistories() {
+        return historiesByTableId.values();
     }
 }

@@ -11,10 +11,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import org.slf4j.LoggerFactory;
 
 /** The program behind scripts/simulate: it replays one seed with its log, or runs many seeds on many threads. */
@@ -30,6 +32,7 @@ final class SimulationMain {
     private final LongAdder writeCount = new LongAdder();
     private final LongAdder readCount = new LongAdder();
     private final LongAdder failedRequestCount = new LongAdder();
+    private final Map<String, Long> eventCounts = new ConcurrentSkipListMap<>();
 
     private SimulationMain() {}
 
@@ -78,22 +81,29 @@ final class SimulationMain {
             }
         }
         System.out.printf(
-                "%d runs, %d failed; the others had %d acknowledged writes, %d checked reads, %d refusals and timeouts%n",
-                runCount.sum(), failedRunCount.sum(), writeCount.sum(), readCount.sum(), failedRequestCount.sum());
+                "SUMMARY runs=%d failures=%d acknowledged_writes=%d checked_reads=%d refusals_and_timeouts=%d %s%n",
+                runCount.sum(),
+                failedRunCount.sum(),
+                writeCount.sum(),
+                readCount.sum(),
+                failedRequestCount.sum(),
+                eventCounts.entrySet().stream().map(Map.Entry::toString).collect(Collectors.joining(" ")));
         return failedRunCount.sum() == 0;
     }
 
     private void runSeed(Scenario scenario, long seed) {
         runCount.increment();
+        ClusterSimulation simulation = new ClusterSimulation(scenario, seed);
         try {
-            ClusterSimulation.Result result = new ClusterSimulation(scenario, seed).run();
+            ClusterSimulation.Result result = simulation.run();
             writeCount.add(result.writeCount());
             readCount.add(result.readCount());
             failedRequestCount.add(result.failedRequestCount());
-        } catch (AssertionError | OutOfMemoryError | StackOverflowError failure) {
+        } catch (AssertionError | LinkageError | VirtualMachineError failure) {
             failedRunCount.increment();
             System.out.println("FAILED " + scenario + " " + seed + ", " + failure.getMessage());
         }
+        simulation.getCluster().getEventCounts().forEach((name, count) -> eventCounts.merge(name, count, Long::sum));
     }
 
     /** Prints the nodes' log with simulated times and addresses. */

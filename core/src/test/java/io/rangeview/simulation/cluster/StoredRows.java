@@ -37,7 +37,7 @@ final class StoredRows {
                     cluster.getSimulator().runFor(Duration.ofNanos(1_000));
                     long nowNanos = cluster.getSimulator().getNowNanos();
                     ReadResult result = RowReader.readRows(getStore(machine, table.isView()), request, List.of());
-                    cluster.getHistory()
+                    cluster.getHistory(table)
                             .addRead(
                                     ModelRead.of(table, request, result, nowNanos, nowNanos, "the disk of " + machine));
                 }

@@ -1,5 +1,6 @@
 package io.rangeview.simulation.cluster;
 
+import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
@@ -10,6 +11,9 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.ReadRequest;
 import io.rangeview.table.RowReader;
+import io.rangeview.view.feed.FeedPosition;
+import io.rangeview.view.feed.SegmentState;
+import io.rangeview.view.subscriber.IncomingFeed;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -17,7 +21,8 @@ import java.util.TreeMap;
 
 /**
  * Watches one process's view store for P4 and I6: the row under a key never goes back to an older version, even if it
- * was deleted in between. A range deletion drops a whole replica, so what follows it is a new one.
+ * was deleted in between. A range deletion drops a whole replica, so what follows it is a new one. It also reports
+ * segments that are catching up, so that clients can aim reads at them.
  */
 final class ViewOrderChecker {
     private final SimulatedCluster cluster;
@@ -39,7 +44,22 @@ final class ViewOrderChecker {
                 lastWritesByKey.subMap(range.start(), range.end()).clear();
             } else if (operation instanceof WriteSet.Put put && put.family() == Family.ROWS) {
                 checkRow(put.key());
+            } else if (operation instanceof WriteSet.Put put && put.family() == Family.STATE) {
+                reportInexactSegment(put);
             }
+        }
+    }
+
+    /** A catch-up lasts milliseconds, so random reads would rarely meet one. */
+    private void reportInexactSegment(WriteSet.Put feedRecord) {
+        ClusterMetadata metadata = machine.getMetadata();
+        IncomingFeed feed = IncomingFeed.decode(feedRecord.key(), feedRecord.value(), metadata.getLayout());
+        Table view = metadata.schema().findTable(feed.getViewId());
+        int viewRange =
+                cluster.getSimulator().getRandom().nextInt(metadata.identity().rangeCount());
+        FeedPosition position = feed.findPosition(viewRange);
+        if (view != null && position != null && position.state() == SegmentState.COMPLETE && !position.isExact()) {
+            cluster.getCatchUpListener().handleInexactSegment(machine, view, viewRange);
         }
     }
 
@@ -52,12 +72,14 @@ final class ViewOrderChecker {
         ReadRequest request = ModelRow.createRequest(view, 0, keys, false, 1, false);
         for (ModelRow row :
                 ModelRow.decodeRows(view, RowReader.readRows(machine.getDisk().getViewStore(), request, List.of()))) {
-            ModelWrite write = cluster.getHistory().findWrite(row.values().getOrDefault(Shipments.VERSION, -1));
+            ModelWrite write = cluster.getHistory(view).findWrite(row.values().getOrDefault(Shipments.VERSION, -1));
             if (write == null) {
                 throw new AssertionError(machine + " stored " + row + " in " + view.name() + ", which nobody wrote");
             }
             ModelWrite replaced = lastWritesByKey.put(key, write);
-            if (replaced != null && write.precedes(replaced)) {
+            if (replaced != null
+                    && write.precedes(replaced)
+                    && !cluster.getHistory(view).mayBeLost(replaced)) {
                 throw new AssertionError(machine + " replaced " + replaced + " with the older " + write + " in "
                         + view.name() + ": " + row);
             }

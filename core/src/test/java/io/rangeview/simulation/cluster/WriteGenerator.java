@@ -2,6 +2,7 @@ package io.rangeview.simulation.cluster;
 
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.SimulatedClock;
 import io.rangeview.simulation.Simulator;
@@ -38,7 +39,7 @@ final class WriteGenerator {
         this.random = simulator.getRandom().split();
     }
 
-    GeneratedWrite drawWrite(int writeId, long schemaVersion) {
+    GeneratedWrite drawWrite(Table table, int writeId, long schemaVersion) {
         int partition = random.nextInt(random.nextInt(Shipments.PARTITION_COUNT) + 1);
         int stop = random.nextInt(Shipments.STOP_COUNT);
         List<byte[]> partitionKey = List.of(Values.encodeInt(partition));
@@ -50,7 +51,7 @@ final class WriteGenerator {
         int choice = random.nextInt(100);
         if (choice < 2) {
             operation = new RowOperation.DeleteRange(
-                    KeyRange.ofPrefix(RowKeys.encodeRowKey(Shipments.TABLE, partitionKey, List.of())));
+                    KeyRange.ofPrefix(RowKeys.encodeRowKey(table, partitionKey, List.of())));
             rowNumbers = IntStream.range(0, Shipments.STOP_COUNT)
                     .mapToObj(anyStop -> partition * Shipments.STOP_COUNT + anyStop)
                     .toList();
@@ -65,8 +66,7 @@ final class WriteGenerator {
         boolean isOrderedById = timestampKind == TimestampKind.ONE_WRITER || timestampKind == TimestampKind.EXPLICIT;
         WriteTimestamp timestamp = drawTimestamp(timestampKind, writeId);
         return new GeneratedWrite(
-                new PartitionWrite(
-                        Shipments.TABLE.id(), schemaVersion, partitionKey, List.of(operation), timestamp, true),
+                new PartitionWrite(table.id(), schemaVersion, partitionKey, List.of(operation), timestamp, true),
                 new ModelWrite(writeId, kind, rowNumbers, assignments, isOrderedById, simulator.getNowNanos()),
                 timestampKind == TimestampKind.SKEWED_WRITERS);
     }

@@ -2,6 +2,7 @@ package io.rangeview.simulation.model;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
@@ -17,7 +18,7 @@ final class HistoryTest {
     private static final long SECOND = 1_000_000_000;
     private static final Table VIEW = Shipments.createDriverView(2);
 
-    private final History history = new History();
+    private final History history = new History(new RangeLayout(1));
 
     @Test
     void acceptsEitherOrderOfConcurrentWrites() {
@@ -93,10 +94,42 @@ final class HistoryTest {
         assertThatThrownBy(history::check).hasMessageContaining("no state of the last 10 s");
     }
 
+    @Test
+    void rejectsViewRowsOfOneBaseRangeThatNeverCoexisted() {
+        addWrite(0, 1, Outcome.APPLIED, 0, 1);
+        addWrite(1, 1, Outcome.APPLIED, 2, 3);
+        Map<Integer, ModelRow> rows =
+                Map.of(1, new ModelRow(Map.of(Shipments.ID, 0, Shipments.STOP, 1, Shipments.DRIVER, 1)));
+        var keys = RowKeys.getTokenKeyRange(VIEW.id(), Long.MIN_VALUE, Long.MAX_VALUE);
+        history.addRead(new ModelRead(VIEW, keys, rows, false, 4 * SECOND, 5 * SECOND, "test"));
+        assertThatThrownBy(history::check).hasMessageContaining("no state that coexisted");
+    }
+
+    @Test
+    void acceptsLossOfWritesAfterItsStartOnly() {
+        addWrite(1, Outcome.APPLIED, 0, 1);
+        addWrite(2, Outcome.APPLIED, 3, 4);
+        history.addLoss(0, 2 * SECOND, 5 * SECOND);
+        addRead(Shipments.TABLE, 1, true, 6);
+        history.check();
+        history.addLoss(0, 8 * SECOND, 9 * SECOND);
+        addRead(Shipments.TABLE, null, true, 10);
+        assertThatThrownBy(history::check).hasMessageContaining("not linearizable");
+    }
+
     private void addWrite(int driver, Outcome outcome, long start, long end) {
+        addWrite(0, driver, outcome, start, end);
+    }
+
+    private void addWrite(int rowNumber, int driver, Outcome outcome, long start, long end) {
         List<Assignment> assignments = List.of(new Assignment(Shipments.DRIVER, Values.encodeInt(driver)));
         var write = new ModelWrite(
-                history.getNextWriteId(), ModelWrite.Kind.UPDATE, List.of(0), assignments, false, start * SECOND);
+                history.getNextWriteId(),
+                ModelWrite.Kind.UPDATE,
+                List.of(rowNumber),
+                assignments,
+                false,
+                start * SECOND);
         write.complete(outcome, end * SECOND);
         history.addWrite(write);
     }

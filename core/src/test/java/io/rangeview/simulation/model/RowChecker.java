@@ -40,24 +40,29 @@ final class RowChecker {
 
     private final int rowNumber;
     private final List<ModelWrite> writes;
+    private final List<Loss> losses;
     private final List<ModelRead> reads;
     private final List<@Nullable Object> pending = new ArrayList<>();
     private final NavigableMap<Long, Set<RowState>> possibleStatesByTime = new TreeMap<>();
     private final Map<ProjectionKey, Projection> projections = new HashMap<>();
     private Set<Configuration> configurations;
+    private boolean isLinearizable;
 
-    RowChecker(int rowNumber, List<ModelWrite> writes, List<ModelRead> reads) {
+    RowChecker(int rowNumber, List<ModelWrite> writes, List<Loss> losses, List<ModelRead> reads) {
         this.rowNumber = rowNumber;
         this.writes = writes;
+        this.losses = losses;
         this.reads = reads;
         configurations = Set.of(new Configuration(RowState.createEmpty(rowNumber), 0));
         possibleStatesByTime.put(Long.MIN_VALUE, getPossibleStates());
     }
 
-    /** Throws {@link Violation} for a read that no order of the writes explains. */
-    void check() {
+    /** Throws {@link Violation} for a current read that no order of the writes explains. */
+    void checkLinearizability() {
         for (Event event : listEvents()) {
-            if (event.isEnd()) {
+            if (event.operation() instanceof Loss loss) {
+                applyLoss(loss);
+            } else if (event.isEnd()) {
                 endOperation(event.operation());
             } else {
                 startOperation(event.operation());
@@ -68,11 +73,11 @@ final class RowChecker {
                 possibleStatesByTime.put(Math.max(event.timeNanos(), possibleStatesByTime.lastKey() + 1), states);
             }
         }
-        for (ModelRead read : reads) {
-            if (!read.isCurrent()) {
-                checkStaleness(read);
-            }
-        }
+        isLinearizable = true;
+    }
+
+    boolean isLinearizable() {
+        return isLinearizable;
     }
 
     private List<Event> listEvents() {
@@ -85,8 +90,14 @@ final class RowChecker {
                 events.add(new Event(write.getEndNanos(), true, write));
             }
         }
+        losses.forEach(loss -> events.add(new Event(loss.timeNanos(), false, loss)));
+        byte[] baseKey = null;
         for (ModelRead read : reads) {
-            if (read.isCurrent()) {
+            if (baseKey == null && !read.table().isView()) {
+                baseKey = Shipments.encodeRowKey(read.table(), rowNumber);
+            }
+            // A base read of other keys matches every state, because ModelRead has checked its rows' keys.
+            if (read.isCurrent() && (read.table().isView() || read.keys().contains(baseKey))) {
                 events.add(new Event(read.startNanos(), false, read));
                 events.add(new Event(read.endNanos(), true, read));
             }
@@ -103,6 +114,10 @@ final class RowChecker {
             throw new IllegalStateException("more than " + Long.SIZE + " concurrent operations on row " + rowNumber);
         }
         pending.set(pending.indexOf(null), operation);
+        expandConfigurations();
+    }
+
+    private void expandConfigurations() {
         Deque<Configuration> unexpanded = new ArrayDeque<>(configurations);
         configurations = new HashSet<>();
         while (!unexpanded.isEmpty()) {
@@ -145,16 +160,46 @@ final class RowChecker {
         configurations = remaining;
     }
 
-    private void checkStaleness(ModelRead read) {
-        long firstTime = possibleStatesByTime.floorKey(read.startNanos() - MAX_STALENESS_NANOS);
-        NavigableMap<Long, Set<RowState>> window = possibleStatesByTime.subMap(firstTime, true, read.endNanos(), true);
-        for (Set<RowState> states : window.descendingMap().values()) {
-            if (states.stream().anyMatch(state -> matches(read, state))) {
-                return;
+    /** Returns the latest time up to {@code maxNanos}, and within 10 s of the read, at which the row may have matched. */
+    long findLastMatch(ModelRead read, long maxNanos) {
+        long minNanos = read.startNanos() - MAX_STALENESS_NANOS;
+        long timeNanos = maxNanos;
+        while (timeNanos >= minNanos) {
+            Map.Entry<Long, Set<RowState>> interval = possibleStatesByTime.floorEntry(timeNanos);
+            for (RowState state : interval.getValue()) {
+                if (matches(read, state)) {
+                    return timeNanos;
+                }
             }
+            timeNanos = Math.max(interval.getKey(), minNanos) - 1;
         }
-        Set<RowState> allowed = window.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
-        throw createViolation("matches no state of the last 10 s", read, allowed);
+        if (maxNanos == read.endNanos()) {
+            throw createViolation("matches no state of the last 10 s", read, listStates(minNanos, maxNanos));
+        }
+        findLastMatch(read, read.endNanos());
+        throw createViolation(
+                "matches no state that coexisted with the read's other rows of its base range, which are from "
+                        + maxNanos / 1e9 + " s or earlier",
+                read,
+                listStates(minNanos, maxNanos));
+    }
+
+    private void applyLoss(Loss loss) {
+        Set<Configuration> rewound = new HashSet<>();
+        for (RowState state : listStates(loss.sinceNanos(), Long.MAX_VALUE)) {
+            configurations.forEach(configuration -> rewound.add(new Configuration(state, configuration.doneSlots())));
+        }
+        configurations = rewound;
+        expandConfigurations();
+    }
+
+    private Set<RowState> listStates(long minNanos, long maxNanos) {
+        return possibleStatesByTime
+                .subMap(possibleStatesByTime.floorKey(minNanos), true, maxNanos, true)
+                .values()
+                .stream()
+                .flatMap(Set::stream)
+                .collect(Collectors.toSet());
     }
 
     private boolean matches(ModelRead read, RowState state) {

@@ -4,6 +4,7 @@ import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnFilter;
 import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.Operator;
+import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
@@ -78,6 +79,26 @@ public final class Shipments {
                 createColumns(ColumnKind.CLUSTERING, ID, STOP),
                 createColumns(ColumnKind.REGULAR, MANIFEST),
                 List.of());
+    }
+
+    /** Returns a copy of {@link #TABLE} under another id. */
+    public static Table createTable(int tableId) {
+        return new Table(
+                tableId,
+                KEYSPACE,
+                "shipments_" + tableId,
+                TABLE.partitionKey(),
+                TABLE.clusteringKey(),
+                TABLE.regularColumns(),
+                Map.of(),
+                null);
+    }
+
+    static byte[] encodeRowKey(Table baseTable, int rowNumber) {
+        return RowKeys.encodeRowKey(
+                baseTable,
+                List.of(Values.encodeInt(rowNumber / STOP_COUNT)),
+                List.of(Values.encodeInt(rowNumber % STOP_COUNT)));
     }
 
     private static Table createView(
