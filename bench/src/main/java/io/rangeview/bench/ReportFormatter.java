@@ -49,12 +49,14 @@ public final class ReportFormatter {
     public static String formatInterval(Statistics statistics) {
         return String.format(
                 Locale.ROOT,
-                "%,7.0f writes/s, p99 write %.1f read %.1f lag %.1f ms, %d errors",
+                "%,7.0f writes/s, p99 write %.1f read %.1f lag %.1f ms, max write %.0f ms, %d errors (%d refused reads)",
                 statistics.getWritesPerSecond(),
                 statistics.writeLatency().p99Millis(),
                 statistics.readLatency().p99Millis(),
                 statistics.viewLag().p99Millis(),
-                statistics.getErrorCount());
+                statistics.writeLatency().maxMillis(),
+                statistics.getErrorCount(),
+                statistics.refusedReadCount());
     }
 
     static String formatWorkload(WorkloadOptions workload) {
