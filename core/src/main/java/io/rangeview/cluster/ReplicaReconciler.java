@@ -106,7 +106,7 @@ public final class ReplicaReconciler {
         }
         RaftGroup group = replica.getRaftGroup();
         if (group.isLeader() && reconcileMembership(range, held, group)) {
-            reconcileLeadership(held, group);
+            reconcileLeadership(held, replica);
         } else {
             held.postponeTransfer(runtime.getNowNanos() + TRANSFER_DELAY_NANOS);
         }
@@ -143,10 +143,14 @@ public final class ReplicaReconciler {
         return false;
     }
 
-    private void reconcileLeadership(HeldRange held, RaftGroup group) {
+    /** A leader answers a write after applying it, so a complete log alone does not make a node ready to lead. */
+    private void reconcileLeadership(HeldRange held, LocalReplica replica) {
+        RaftGroup group = replica.getRaftGroup();
         long preferredId = held.placement.preferredLeaderId();
         long nowNanos = runtime.getNowNanos();
-        if (preferredId == runtime.nodeId() || !transport.isReachable(preferredId) || !group.isCaughtUp(preferredId)) {
+        boolean isPreferredReady =
+                transport.isReachable(preferredId) && group.isCaughtUp(preferredId) && !replica.hasBacklog(preferredId);
+        if (preferredId == runtime.nodeId() || !isPreferredReady) {
             held.postponeTransfer(nowNanos + TRANSFER_DELAY_NANOS);
         } else if (nowNanos - held.transferAtNanos >= 0
                 && remainingTransferCount > 0

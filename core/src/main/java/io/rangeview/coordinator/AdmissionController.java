@@ -80,6 +80,7 @@ public final class AdmissionController {
         reportsByNodeId
                 .values()
                 .removeIf(report -> context.getNowNanos() - report.receivedNanos() >= REPORT_LIFETIME_NANOS);
+        context.setBackloggedNodeIds(Set.copyOf(reportsByNodeId.keySet()));
         updateLimits();
     }
 

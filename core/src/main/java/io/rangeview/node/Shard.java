@@ -134,6 +134,11 @@ final class Shard {
                         && getRaftGroup().getCommitIndex() - replica.getAppliedIndex() <= MAX_PROMOTION_LAG_ENTRIES
                         && areViewsComplete(range);
             }
+
+            @Override
+            public boolean hasBacklog(long nodeId) {
+                return context.hasBacklog(nodeId);
+            }
         };
     }
 

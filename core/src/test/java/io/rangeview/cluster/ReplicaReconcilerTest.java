@@ -89,6 +89,18 @@ class ReplicaReconcilerTest {
         assertThat(group.transferTargetIds).containsExactly(2L);
     }
 
+    @Test
+    void keepsLeadershipWhileThePreferredReplicaReplaysItsLog() {
+        group.arePeersCaughtUp = true;
+        group.havePeersBacklog = true;
+        publishPlacement(new RangePlacement(1, 0, REPLICAS, REPLICAS, null, 2));
+        simulator.runFor(Duration.ofSeconds(10));
+        assertThat(group.transferTargetIds).isEmpty();
+        group.havePeersBacklog = false;
+        simulator.runFor(Duration.ofSeconds(5));
+        assertThat(group.transferTargetIds).containsExactly(2L);
+    }
+
     private void commitChange() {
         group.isCommitted = true;
         simulator.runFor(Duration.ofSeconds(1));

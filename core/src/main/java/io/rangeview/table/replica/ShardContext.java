@@ -8,6 +8,7 @@ import io.rangeview.table.Counters;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.transport.Transport;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** What the components of one shard share. Only the shard's event loop calls it. */
@@ -24,6 +25,7 @@ public final class ShardContext {
     private final Counters counters;
     private final RangeLayout layout;
     private ClusterMetadata metadata;
+    private Set<Long> backloggedNodeIds = Set.of();
 
     public ShardContext(
             ShardRuntime runtime,
@@ -84,6 +86,15 @@ public final class ShardContext {
     /** Returns whether the transport may soon drop messages to {@code nodeId}, so that bulk data has to wait. */
     public boolean isSendQueueLong(long nodeId) {
         return transport.getQueuedBytes(nodeId) > LONG_SEND_QUEUE_BYTES;
+    }
+
+    /** Returns whether this shard of {@code nodeId}, which may be this node, currently reports a backlog. */
+    public boolean hasBacklog(long nodeId) {
+        return backloggedNodeIds.contains(nodeId);
+    }
+
+    public void setBackloggedNodeIds(Set<Long> nodeIds) {
+        backloggedNodeIds = nodeIds;
     }
 
     /** Returns the replicas of {@code range} in slot order; empty until the cluster has a range map. */

@@ -12,7 +12,7 @@ final class Subscription {
     private static final long FIRST_FRAME_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long PROGRESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int MAX_TIMEOUT_FACTOR = 4;
-    private static final long MIN_PAIRING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MIN_PAIRING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long MAX_PAIRING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private long id;
@@ -22,7 +22,7 @@ final class Subscription {
     private int failureCount;
     private int slotOffset;
     private long pairingDelayNanos = MIN_PAIRING_DELAY_NANOS;
-    private long startNanos;
+    private long pairingDelayStartNanos;
     private final Set<Long> trimmedSourceIds = new HashSet<>();
 
     boolean isActive() {
@@ -55,7 +55,7 @@ final class Subscription {
         id = newId;
         sourceId = newSourceId;
         frameCount = 0;
-        startNanos = nowNanos;
+        pairingDelayStartNanos = nowNanos;
         lastProgressNanos = nowNanos;
     }
 
@@ -95,9 +95,15 @@ final class Subscription {
         return nowNanos - lastProgressNanos >= timeoutNanos * Math.min(failureCount + 1, MAX_TIMEOUT_FACTOR);
     }
 
-    /** Returns whether to try the paired source again, and if so prepares that attempt. */
-    boolean startPairingIfDue(long nowNanos) {
-        if (failureCount > 0 || nowNanos - startNanos < pairingDelayNanos) {
+    /**
+     * Returns whether to try the paired source again, and if so prepares that attempt. {@code isPairReady} must hold for
+     * the whole delay, because a node that has just started is reachable before it reports its backlog.
+     */
+    boolean startPairingIfDue(boolean isPairReady, long nowNanos) {
+        if (!isPairReady) {
+            pairingDelayStartNanos = nowNanos;
+        }
+        if (failureCount > 0 || nowNanos - pairingDelayStartNanos < pairingDelayNanos) {
             return false;
         }
         pairingDelayNanos = Math.min(2 * pairingDelayNanos, MAX_PAIRING_DELAY_NANOS);

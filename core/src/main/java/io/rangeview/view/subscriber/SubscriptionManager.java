@@ -96,7 +96,7 @@ final class SubscriptionManager {
             renewSubscription(group);
         } else if (subscription.hasTimedOut(context.getNowNanos())) {
             handleFailure(group);
-        } else if (canReturnToPair(group) && subscription.startPairingIfDue(context.getNowNanos())) {
+        } else if (subscription.startPairingIfDue(canReturnToPair(group), context.getNowNanos())) {
             renewSubscription(group);
         }
     }
@@ -196,6 +196,7 @@ final class SubscriptionManager {
     private boolean canReturnToPair(SegmentGroup group) {
         long pairedId = context.findReachableReplica(group.getFeed().getBaseRange(), findPairedSlot(group));
         return group.getSubscription().getSourceId() != pairedId
+                && !context.hasBacklog(pairedId)
                 && group.getPosition().isExact();
     }
 
