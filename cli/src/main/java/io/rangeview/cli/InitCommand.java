@@ -58,8 +58,8 @@ final class InitCommand extends BaseCommand {
                 .initializeCluster(settings, configuration.dataDirectory());
         getOutput()
                 .printf(
-                        "Created cluster %s (%s) with %d ranges.%n",
-                        identity.clusterName(), identity.clusterId(), rangeCount);
+                        "Created cluster %s (%s) with %d ranges. It serves once its node count reaches %d (--nodes).%n",
+                        identity.clusterName(), identity.clusterId(), rangeCount, initialNodeCount);
         getOutput().println("Start this node with: rangeview node --config " + configurationFile);
         getOutput()
                 .println("Copy " + configuration.clusterDirectory() + " to each other node, and list "
