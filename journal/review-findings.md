@@ -1,8 +1,8 @@
 # Review of the data path
 
 A model read the `table`, `view`, `repair`, `coordinator` and `node` packages, looking for what the random simulation
-cannot reach. Its workload has 64 small rows with `int` keys, and its transport had no queue limit. Every bug below is
-outside those bounds. `ScriptedCluster` now runs scripted cases, and the simulated transport drops messages once 4.5 MiB
+cannot reach. Its workload has 64 small rows with `int` keys, and its transport had no queue limit. The bugs below need
+inputs that it never makes. `ScriptedCluster` now runs scripted cases, and the simulated transport drops messages once 4.5 MiB
 are queued for a peer. Each bug had a failing test before its fix.
 
 ## Bugs
@@ -17,6 +17,7 @@ are queued for a peer. Each bug had a failing test before its fix.
 | Snapshot chunks ignored the send queue | With 5 MiB rows every transfer lost a chunk, and the replica was never restored | A chunk waits for a short send queue | `LargeRowTest` |
 | Nothing limited the key bytes of one entry or of a partition header | A small write could make a change log record or header above the message limit of a snapshot | Limits of 16 MiB and 8 MiB | `BatchApplierTest` |
 | A repair's two-minute stall timeout included its own scans | A 160 s scan that found drift failed the job instead of repairing it | The timeout starts at the first failed attempt, and clearing and empty snapshot chunks count as progress | `SlowRepairTest` |
+| Pausing a rebuild of all views, which the admin API can start, paused nothing | Rows were still copied | The pause applies to every view of the job | `PausedRebuildTest` |
 
 For the first bug, a step could instead skip the rows written since the delete began. That accepts the write, but each
 one adds a key range to the replicated state of the delete. Comparing timestamps does not work: a cell from a client

@@ -10,6 +10,10 @@ package io.rangeview.cluster;
 public record JobSpecification(JobKind kind, int viewId, int firstRange, int lastRange, boolean isDryRun) {
     public static final int ALL_VIEWS = 0;
 
+    public boolean containsView(int tableId) {
+        return viewId == ALL_VIEWS || viewId == tableId;
+    }
+
     public boolean containsRange(int range) {
         return firstRange <= range && range <= lastRange;
     }

@@ -69,8 +69,7 @@ public record JobEnvironment(ShardContext context, List<RepairShard> shards, Vie
     List<Integer> listViewIds(JobSpecification specification) {
         return context.getMetadata().schema().getViews().stream()
                 .map(Table::id)
-                .filter(viewId ->
-                        specification.viewId() == JobSpecification.ALL_VIEWS || specification.viewId() == viewId)
+                .filter(specification::containsView)
                 .toList();
     }
 }

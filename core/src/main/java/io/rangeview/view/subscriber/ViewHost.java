@@ -164,7 +164,7 @@ public final class ViewHost {
     private static boolean isPausedBuild(Job job, int viewId) {
         return job.state() == JobState.PAUSED
                 && job.getKind() != JobKind.REPAIR
-                && job.specification().viewId() == viewId;
+                && job.specification().containsView(viewId);
     }
 
     private static BitSet subtract(BitSet minuend, BitSet subtrahend) {

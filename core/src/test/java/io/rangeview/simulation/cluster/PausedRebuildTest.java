@@ -1,0 +1,57 @@
+package io.rangeview.simulation.cluster;
+
+import static io.rangeview.table.apply.TestRange.DEPOT;
+import static io.rangeview.table.apply.TestRange.TABLE;
+import static io.rangeview.table.apply.TestRange.VIEW;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.cluster.JobKind;
+import io.rangeview.cluster.JobSpecification;
+import io.rangeview.cluster.JobState;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.node.Node;
+import io.rangeview.table.apply.TestRange;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class PausedRebuildTest {
+    private static final int ROW_COUNT = 50;
+
+    private final ScriptedCluster cluster = new ScriptedCluster(1, Duration.ofDays(1), List.of(TABLE, VIEW));
+
+    @ParameterizedTest(name = "view id {0}")
+    @ValueSource(ints = {TestRange.VIEW_ID, JobSpecification.ALL_VIEWS})
+    void copiesNoRowsUntilResumed(int viewId) {
+        for (int stop = 0; stop < ROW_COUNT; stop++) {
+            cluster.write(TABLE, TestRange.ROUTE, List.of(TestRange.update(stop, DEPOT, "north")));
+        }
+        cluster.getMachine(0).callNode(node -> {
+            node.getFaultInjector().setChunkDivisor(Integer.MAX_VALUE);
+            node.getFaultInjector().setCopyChunkDelay(Duration.ofMillis(100));
+        });
+        long jobId =
+                submitCommand(new MetadataCommand.StartJob(new JobSpecification(JobKind.REBUILD, viewId, 0, 0, false)));
+        cluster.runFor(Duration.ofSeconds(1));
+
+        submitCommand(new MetadataCommand.SetJobState(jobId, JobState.PAUSED));
+        long copiedRowCount = getCopiedRowCount();
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(getCopiedRowCount()).isPositive().isEqualTo(copiedRowCount);
+
+        submitCommand(new MetadataCommand.SetJobState(jobId, JobState.RUNNING));
+        cluster.waitUntilServing();
+        assertThat(cluster.countRows(0, VIEW)).isEqualTo(ROW_COUNT);
+    }
+
+    /** Returns the id of the job that {@code command} started, if any. */
+    private long submitCommand(MetadataCommand command) {
+        return cluster.callNode(0, node -> node.getMetadataService().submit(command))
+                .jobId();
+    }
+
+    private long getCopiedRowCount() {
+        return cluster.callNode(0, Node::getLocalStatus).counters().get("copied_view_rows");
+    }
+}
