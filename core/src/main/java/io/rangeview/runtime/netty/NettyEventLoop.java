@@ -29,6 +29,7 @@ public final class NettyEventLoop implements EventLoop {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isDrainQueued = new AtomicBoolean();
     private final Runnable drainTask = this::drainTasks;
+    private final RepeatingTasks repeatingTasks = new RepeatingTasks(this);
 
     public NettyEventLoop(String threadName, SocketProvider socketProvider, FailStop failStop) {
         ThreadFactory threadFactory = task -> {
@@ -60,11 +61,7 @@ public final class NettyEventLoop implements EventLoop {
 
     @Override
     public void scheduleRepeatedly(long intervalNanos, Runnable task) {
-        try {
-            nettyLoop.scheduleWithFixedDelay(() -> failStop.runTask(task), intervalNanos, intervalNanos, NANOSECONDS);
-        } catch (RejectedExecutionException exception) {
-            failStop.reportFailure(exception);
-        }
+        execute(() -> repeatingTasks.addTask(intervalNanos, task));
     }
 
     /** Runs {@code task} after all other tasks of the current turn. */
