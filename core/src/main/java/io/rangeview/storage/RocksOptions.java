@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -32,6 +33,8 @@ final class RocksOptions implements AutoCloseable {
     static final long SOFT_PENDING_COMPACTION_BYTES = 64L << 30;
 
     private static final long MIB = 1 << 20;
+    private static final int CHANGE_LOG_PREFIX_BYTES = 8;
+    private static final int FEED_KEY_BYTES = 20;
 
     private final List<AbstractNativeReference> nativeObjects = new ArrayList<>();
     private final Role role;
@@ -94,7 +97,7 @@ final class RocksOptions implements AutoCloseable {
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinL0FilterAndIndexBlocksInCache(true);
         // The deletion collector exists only on Options, so the family's options are copied from one.
-        Options options = own(new Options())
+        Options options = createHintedOptions(family)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setWriteBufferSize(Math.min(memtableBytes, 256 * MIB))
                 .setArenaBlockSize(256 << 10)
@@ -109,6 +112,22 @@ final class RocksOptions implements AutoCloseable {
             case STATE -> options.setLevel0FileNumCompactionTrigger(8);
         }
         return own(new ColumnFamilyOptions(options.setTableFormatConfig(table)));
+    }
+
+    /**
+     * Lets the memtable remember where it last inserted a key with the same prefix, which spares it the skip list search.
+     * A change log record follows its range's previous one, and a feed's record replaces the one with the same key.
+     */
+    private Options createHintedOptions(Family family) {
+        if (family != Family.CHANGE_LOG && family != Family.STATE) {
+            return own(new Options());
+        }
+        int prefixBytes = family == Family.CHANGE_LOG ? CHANGE_LOG_PREFIX_BYTES : FEED_KEY_BYTES;
+        // RocksJava has no setter for this option.
+        Properties properties = new Properties();
+        properties.setProperty("memtable_insert_with_hint_prefix_extractor", "rocksdb.FixedPrefix." + prefixBytes);
+        ColumnFamilyOptions hinted = own(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties));
+        return own(new Options(own(new DBOptions()), hinted));
     }
 
     private void tuneRows(Options options, BlockBasedTableConfig table) {
