@@ -24,6 +24,9 @@ import java.util.Set;
  *
  * <p>A transfer whose best target is at {@code maxMovesPerReceiver} is applied to the model but not started. It thus
  * waits for that target, and does not go to a node that would have to pass the replica on again.
+ *
+ * <p>A target gets its moves in waves, the next when at most a quarter of the limit is still running. The view replicas of
+ * one wave share a scan of the base table, whereas moves that start one by one would each need their own.
  */
 final class MovePlanner {
     /** A target that restarts keeps its copy; one that stays down this long loses it. */
@@ -36,6 +39,7 @@ final class MovePlanner {
     private final PlacementModel model;
     private final DiskBudget diskBudget;
     private final Map<Long, Integer> incomingCounts = new HashMap<>();
+    private final Set<Long> busyTargetIds = new HashSet<>();
     private final Set<Long> sourceIds = new HashSet<>();
     private final boolean[] isMovable;
     private final List<MetadataCommand> commands = new ArrayList<>();
@@ -57,7 +61,9 @@ final class MovePlanner {
             ReplicaMove move = placement.move();
             isMovable[range] = move == null && model.getReplicas(range).stream().allMatch(this::isLiveAndActive);
             if (move != null && placement.hasLiveMajority(health::isLive)) {
-                incomingCounts.merge(move.targetId(), 1, Integer::sum);
+                if (incomingCounts.merge(move.targetId(), 1, Integer::sum) > maxMovesPerReceiver / 4) {
+                    busyTargetIds.add(move.targetId());
+                }
                 sourceIds.add(move.sourceId());
             }
         }
@@ -79,7 +85,7 @@ final class MovePlanner {
         if (!hasWaitingTransfer) {
             model.balanceReplicas(
                     range -> isMovable[range],
-                    node -> isReceiver(node) && getIncomingCount(node) < maxMovesPerReceiver,
+                    node -> isReceiver(node) && getIncomingCount(node) < getMoveLimit(node.getId()),
                     transfer -> addTransfer(transfer, ReplicaMove.Reason.REBALANCE));
         }
         return commands;
@@ -148,7 +154,7 @@ final class MovePlanner {
         model.applyTransfer(transfer);
         isMovable[transfer.range()] = false;
         sourceIds.add(sourceId);
-        if (incomingCounts.merge(targetId, 1, Integer::sum) > maxMovesPerReceiver) {
+        if (incomingCounts.merge(targetId, 1, Integer::sum) > getMoveLimit(targetId)) {
             hasWaitingTransfer = true;
             return;
         }
@@ -159,6 +165,10 @@ final class MovePlanner {
 
     private boolean isReceiver(PlacementModel.Node node) {
         return health.isLive(node.getId()) && diskBudget.hasRoomFor(node.getId(), getIncomingCount(node) + 1);
+    }
+
+    private int getMoveLimit(long targetId) {
+        return busyTargetIds.contains(targetId) ? 0 : maxMovesPerReceiver;
     }
 
     private int getIncomingCount(PlacementModel.Node node) {
