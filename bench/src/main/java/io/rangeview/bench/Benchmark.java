@@ -52,7 +52,7 @@ public final class Benchmark {
             if (!measurements.isEmpty() && warmUp.compareTo(MAX_WARM_UP_AFTER_RATE_CHANGE) > 0) {
                 warmUp = MAX_WARM_UP_AFTER_RATE_CHANGE;
             }
-            measurements.add(measureTraffic(createTrafficOptions(rate, measurements), warmUp));
+            measurements.add(measureTraffic(createTrafficOptions(rate, measurements), warmUp, options.getDuration(measurements.size())));
         }
         progressListener.accept("comparing the base table and the views with the record");
         FinalCheckResult finalCheck = workload.runFinalCheck();
@@ -111,22 +111,22 @@ public final class Benchmark {
                 ? TrafficOptions.DEFAULT_CLOSED_LOOP_IN_FLIGHT
                 : TrafficOptions.DEFAULT_OPEN_LOOP_IN_FLIGHT;
         int probesPerSecond = (int) Math.ceil(
-                options.lagSampleCount() * LAG_PROBE_MARGIN / options.duration().toSeconds());
+                options.lagSampleCount() * LAG_PROBE_MARGIN / options.getDuration(earlierMeasurements.size()).toSeconds());
         return new TrafficOptions(
                 writesPerSecond,
-                Objects.requireNonNullElse(options.maxInFlight(), defaultInFlight),
+                options.getMaxInFlight(earlierMeasurements.size(), defaultInFlight),
                 probesPerSecond,
                 options.isSerialReadEnabled());
     }
 
-    private Measurement measureTraffic(TrafficOptions traffic, Duration warmUp) {
+    private Measurement measureTraffic(TrafficOptions traffic, Duration warmUp, Duration duration) {
         workload.startTraffic(traffic);
         reportProgressFor("warm-up", warmUp);
         StatisticsWindow throughputWindow = workload.openStatisticsWindow();
         StatisticsWindow latencyWindow = workload.openStatisticsWindow();
         CpuMeter serverMeter = new CpuMeter(servers);
         CpuMeter clientMeter = new CpuMeter(List.of(ProcessHandle.current()));
-        reportProgressFor("measure", options.duration());
+        reportProgressFor("measure", duration);
         Statistics throughput = throughputWindow.takeStatistics();
         CpuUsage serverCpu = serverMeter.takeUsage(throughput);
         CpuUsage clientCpu = clientMeter.takeUsage(throughput);

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * One benchmark run: a load, a measurement for each rate, and a final check.
  *
  * @param warmUp unmeasured traffic before the first measurement
- * @param maxInFlight null selects the default of the open or closed loop
+ * @param durations one for each rate; the last also applies to further rates
+ * @param inFlightLimits as {@code durations}; empty selects the default of the open or closed loop
  * @param lagSampleCount the number of lag probes to aim for in each measurement
  * @param serverPids the local processes whose CPU time is measured; may be empty
  */
@@ -17,15 +18,17 @@ public record BenchmarkOptions(
         WorkloadOptions workload,
         List<Rate> rates,
         Duration warmUp,
-        Duration duration,
+        List<Duration> durations,
         Duration progressInterval,
-        @Nullable Integer maxInFlight,
+        List<Integer> inFlightLimits,
         int lagSampleCount,
         boolean isSerialReadEnabled,
         List<Long> serverPids) {
 
     public BenchmarkOptions {
         rates = List.copyOf(rates);
+durations = List.copyOf(durations);
+inFlightLimits = List.copyOf(inFlightLimits);
         serverPids = serverPids.stream().distinct().toList();
         if (rates.isEmpty() || rates.getFirst() instanceof Rate.Relative) {
             throw new IllegalArgumentException("the first rate must be max or a number of writes a second");
@@ -33,13 +36,15 @@ public record BenchmarkOptions(
         if (warmUp.isNegative()) {
             throw new IllegalArgumentException("warmUp must not be negative, got " + warmUp.toSeconds() + " s");
         }
-        requireAtLeast("duration in seconds", duration.toSeconds(), 1);
+        requireAtLeast("the number of durations", durations.size(), 1);
+durations.forEach(duration -> requireAtLeast("duration in seconds", duration.toSeconds(), 1));
         requireAtLeast("progressInterval in seconds", progressInterval.toSeconds(), 1);
         requireAtLeast("lagSampleCount", lagSampleCount, 0);
-        if (maxInFlight != null) {
-            requireAtLeast("maxInFlight", maxInFlight, 1);
-        }
-    }
+        inFlightLimits.forEach(limit -> requireAtLeast("maxInFlight", limit, 1)); }
+
+Duration getDuration(int rateIndex) { return durations.get(Math.min(rateIndex, durations.size() - 1)); }
+
+int getMaxInFlight(int rateIndex, int defaultLimit) { return inFlightLimits.isEmpty() ? defaultLimit : inFlightLimits.get(Math.min(rateIndex, inFlightLimits.size() - 1)); }
 
     private static void requireAtLeast(String name, long value, long minValue) {
         if (value < minValue) {

@@ -1,5 +1,6 @@
 package io.rangeview.cli;
 
+import java.util.ArrayList;
 import io.rangeview.bench.Benchmark;
 import io.rangeview.bench.BenchmarkOptions;
 import io.rangeview.bench.BenchmarkReport;
@@ -72,18 +73,14 @@ final class BenchCommand implements Callable<Integer> {
                     "Writes a second, or max for a closed loop. A list gives several measurements after one load; P%% is a share of the first one's result.")
     List<String> rates;
 
-    @Option(names = "--seconds", paramLabel = "N", defaultValue = "60", description = "Length of each measurement.")
-    int measuredSeconds;
+    @Option(names = "--seconds", split = ",", paramLabel = "N", defaultValue = "60", description = "Length of each measurement, or a list with one length for each rate.") List<Integer> measuredSeconds;
 
     @Option(names = "--warm-up-seconds", paramLabel = "N", defaultValue = "10", description = "Unmeasured traffic.")
     int warmUpSeconds;
 
     @Option(
             names = "--in-flight",
-            paramLabel = "N",
-            description = "Limit on concurrent requests (default: 1024 for max, else 8192).")
-    @Nullable
-    Integer maxInFlight;
+            split = ",", paramLabel = "N", description = "Limit on concurrent requests, or a list with one for each rate (default: 1024 for max, else 8192).") List<Integer> inFlightLimits = new ArrayList<>();
 
     @Option(names = "--constant-rows", description = "Use 3%% inserts and 3%% deletes, not 5%% and 1%%.")
     boolean isRowCountConstant;
@@ -188,10 +185,9 @@ final class BenchCommand implements Callable<Integer> {
                 new WorkloadOptions(WorkloadOptions.DEFAULT_KEYSPACE, profile, rowCount, runSeed, isRowCountConstant),
                 rates.stream().map(Rate::parseRate).toList(),
                 Duration.ofSeconds(warmUpSeconds),
-                Duration.ofSeconds(measuredSeconds),
+                measuredSeconds.stream().map(Duration::ofSeconds).toList(),
                 Duration.ofSeconds(progressSeconds),
-                maxInFlight,
-                lagSampleCount,
+                inFlightLimits, lagSampleCount,
                 isSerialReadEnabled,
                 serverPids == null ? List.of() : serverPids);
     }

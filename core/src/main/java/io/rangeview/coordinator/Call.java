@@ -12,6 +12,7 @@ final class Call {
     private final long id;
     private final int range;
     private final Operation operation;
+    private final Admission admission;
     private final long deadlineNanos;
     private final int firstSlot;
     private int attemptCount;
@@ -20,7 +21,10 @@ final class Call {
     private int unansweredAttemptCount;
     private @Nullable RequestException lastCause;
 
-    /** The part of a call that depends on the kind of request. */
+    /** What the call took from the {@link ConcurrencyLimiter}, and when. */
+record Admission(int permitCount, long startNanos) {}
+
+/** The part of a call that depends on the kind of request. */
     interface Operation {
         /** Returns whether the leader must serve it, and an attempt without a reply may have changed data. */
         boolean isWrite();
@@ -38,10 +42,11 @@ final class Call {
         void fail(RequestException failure);
     }
 
-    Call(long id, int range, Operation operation, long deadlineNanos, int firstSlot) {
+    Call(long id, int range, Operation operation, Admission admission, long deadlineNanos, int firstSlot) {
         this.id = id;
         this.range = range;
         this.operation = operation;
+        this.admission = admission;
         this.deadlineNanos = deadlineNanos;
         this.firstSlot = firstSlot;
     }
@@ -57,6 +62,8 @@ final class Call {
     Operation getOperation() {
         return operation;
     }
+
+    Admission getAdmission() { return admission; }
 
     int getAttemptCount() {
         return attemptCount;

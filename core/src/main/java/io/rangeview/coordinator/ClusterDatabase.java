@@ -13,6 +13,7 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Tokens;
+import io.rangeview.table.Counters;
 import io.rangeview.table.PartitionWrite;
 import io.rangeview.table.ReadRequest;
 import io.rangeview.table.ReadResult;
@@ -37,6 +38,7 @@ public final class ClusterDatabase implements Database {
     private final long nodeId;
     private final MetadataService metadataService;
     private final List<ShardCoordinator> coordinators;
+    private final Counters counters;
     private final RangeLayout layout;
     private final SchemaChanger schemaChanger;
     private final Set<Long> reachableNodeIds = ConcurrentHashMap.newKeySet();
@@ -46,6 +48,7 @@ public final class ClusterDatabase implements Database {
         this.nodeId = firstShard.getNodeId();
         this.metadataService = firstShard.getMetadataService();
         this.coordinators = coordinators;
+        this.counters = firstShard.getCounters();
         this.layout = firstShard.getLayout();
         this.schemaChanger = new SchemaChanger(metadataService, version -> awaitSchema(version, 0));
         reachableNodeIds.add(nodeId);
@@ -85,6 +88,17 @@ public final class ClusterDatabase implements Database {
     }
 
     @Override
+    public boolean refuseIfOverloaded() {
+        for (ShardCoordinator coordinator : coordinators) {
+            if (!coordinator.isAtLimit()) {
+                return false;
+            }
+        }
+        counters.increment(Counters.Counter.OVERLOADED_REQUESTS);
+        return true;
+    }
+
+    @Override
     public CompletableFuture<Void> write(PartitionWrite write) {
         byte[] encodedWrite = write.toBytes();
         if (encodedWrite.length > PartitionWrite.MAX_BYTES) {
@@ -93,9 +107,8 @@ public final class ClusterDatabase implements Database {
                     "The write has " + encodedWrite.length + " bytes; the limit is " + PartitionWrite.MAX_BYTES));
         }
         int range = layout.getRange(Tokens.computeToken(Tokens.serializePartitionKey(write.partitionKey())));
-        ShardCoordinator coordinator = getCoordinator(range);
         CompletableFuture<Void> future = new CompletableFuture<>();
-        coordinator.getLoop().execute(() -> coordinator.startWrite(range, write, encodedWrite, future));
+        getCoordinator(range).submitWrite(range, write, encodedWrite, future);
         return future;
     }
 
@@ -152,8 +165,7 @@ public final class ClusterDatabase implements Database {
     private CompletableFuture<@Nullable ReadResult> startRead(
             int range, int tableId, IntFunction<RangeRequest> requestFactory) {
         ReadOperation operation = new ReadOperation(tableId, requestFactory, new CompletableFuture<>());
-        ShardCoordinator coordinator = getCoordinator(range);
-        coordinator.getLoop().execute(() -> coordinator.startCall(range, operation));
+        getCoordinator(range).submitRead(range, operation);
         return operation.future();
     }
 

@@ -33,6 +33,14 @@ public interface Database {
     /** Returns whether this node currently hears from {@code nodeId}. */
     boolean isReachable(long nodeId);
 
+    /**
+     * Returns whether any read or write would now fail as {@code OVERLOADED}, and then counts one refusal. The caller
+     * can refuse a request without the cost of decoding it.
+     */
+    default boolean refuseIfOverloaded() {
+        return false;
+    }
+
     /** Completes when a majority has synced {@code write} and the leader has applied it. It is applied at most once. */
     CompletableFuture<Void> write(PartitionWrite write);
 

@@ -2,7 +2,9 @@ package io.rangeview.coordinator;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.runtime.EventLoop;
+import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.table.Reply;
+import io.rangeview.table.RequestException;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.transport.Channel;
 
@@ -15,6 +17,9 @@ import io.rangeview.transport.Channel;
  * </pre>
  */
 final class RequestChannel {
+    private static final int MAX_SMALL_RESULT_BYTES = 64 << 10;
+    private static final int MIN_CONGESTED_BYTES = 1 << 20;
+
     private final ShardContext context;
     private final RequestHandler requestHandler;
     private final ReplyHandler replyHandler;
@@ -63,8 +68,22 @@ final class RequestChannel {
                     senderId,
                     reader.readVarInt(),
                     RangeRequest.readFrom(reader),
-                    reply -> sendReply(senderId, callId, attempt, reply));
+                    reply -> sendReply(senderId, callId, attempt, refuseIfCongested(senderId, reply)));
         }
+    }
+
+    /** Rows must not fill the connection's queue, because the transport would then drop Raft messages too. */
+    private Reply refuseIfCongested(long nodeId, Reply reply) {
+        if (reply instanceof Reply.Success success
+                && success.result() != null
+                && success.result().rows().length > MAX_SMALL_RESULT_BYTES
+                && context.getTransport().getQueuedBytes(nodeId)
+                        > Math.max(MIN_CONGESTED_BYTES, context.getQueueBytes() / 4)) {
+            String cause = "its replica has " + context.getTransport().getQueuedBytes(nodeId)
+                    + " unsent bytes for the coordinator";
+            return new Reply.Retry(new RequestException(RequestException.Kind.OVERLOADED, cause), ShardRuntime.NO_NODE);
+        }
+        return reply;
     }
 
     private void sendReply(long nodeId, long callId, int attempt, Reply reply) {

@@ -2,9 +2,9 @@ package io.rangeview.coordinator;
 
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.table.ReadRequest;
+import io.rangeview.table.ReadThrottle;
 import io.rangeview.table.Reply;
 import io.rangeview.table.RequestException;
-import io.rangeview.table.RowReader;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.ReplicaHost;
 import io.rangeview.table.replica.ShardContext;
@@ -101,10 +101,9 @@ final class RequestHandler {
                 callback.accept(Reply.createUnavailable("no majority of its replicas confirmed the read"));
                 return;
             }
+            ReadThrottle.Read throttledRead = context.getReadThrottle().createRead(callback);
             replica.readSnapshot(
-                    context.getRuntime().foregroundWorkers(),
-                    snapshot -> RowReader.readRows(snapshot, read, List.of()),
-                    result -> {
+                    throttledRead, snapshot -> throttledRead.readRows(snapshot, read, List.of()), result -> {
                         if (result == null) {
                             callback.accept(Reply.createUnavailable("its replica stopped serving during the read"));
                         } else if (replica.isDropped(read.tableId())) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +27,14 @@ import org.jspecify.annotations.Nullable;
 public final class ShardCoordinator {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(450);
+    private static final int ATTEMPT_TIMEOUT_PER_STANDING_LATENCY = 4;
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
     private static final int MAX_IMMEDIATE_ATTEMPTS = RangePlacement.REPLICA_COUNT + 1;
 
     private final ShardContext context;
     private final ReplicaHost replicas;
     private final AdmissionController admission;
+    private final ConcurrencyLimiter limiter;
     private final RequestChannel channel;
     private final WriteSequencer sequencer;
     private final long requestTimeoutNanos;
@@ -52,6 +55,7 @@ public final class ShardCoordinator {
         this.context = context;
         this.replicas = replicas;
         this.admission = admission;
+        this.limiter = new ConcurrencyLimiter(context.getRuntime().shardCount(), context.getNowNanos());
         this.channel =
                 new RequestChannel(context, new RequestHandler(context, replicas, viewReader), this::handleReply);
         this.sequencer = new WriteSequencer(context.getRuntime().incarnation());
@@ -66,19 +70,44 @@ public final class ShardCoordinator {
         });
     }
 
-    EventLoop getLoop() {
+    /** Any thread may call this. */
+    void submitWrite(int range, PartitionWrite write, byte[] encodedWrite, CompletableFuture<Void> future) {
+        submitCall(range, ConcurrencyLimiter.countPermits(encodedWrite.length), () -> sequencer.createOperation(range, write, encodedWrite, future), future);
+    }
+
+    /** Any thread may call this. */
+    void submitRead(int range, ReadOperation operation) {
+        submitCall(range, 1, () -> operation, operation.future());
+    }
+
+    /** Returns whether the next request would be refused. Any thread may call this. */
+    boolean isAtLimit() {
+        return limiter.isAtLimit();
+    }
+
+    /** Takes the permits on the caller's thread, so that the limit also covers the event loop's task queue. */
+    private void submitCall(int range, int permitCount, Supplier<Call.Operation> operationFactory, CompletableFuture<?> future) {
+        if (limiter.tryAcquirePermits(permitCount)) {
+            long startNanos = context.getNowNanos();
+            getLoop().execute(() -> startCall(range, operationFactory.get(), new Call.Admission(permitCount, startNanos)));
+        } else {
+            context.getCounters().increment(Counters.Counter.OVERLOADED_REQUESTS);
+            future.completeExceptionally(new RequestException(
+                    RequestException.Kind.OVERLOADED,
+                    "The request was not executed: the coordinator has reached its limit of unfinished requests"));
+        }
+    }
+
+    private EventLoop getLoop() {
         return context.getRuntime().loop();
     }
 
-    void startWrite(int range, PartitionWrite write, byte[] encodedWrite, CompletableFuture<Void> future) {
-        startCall(range, sequencer.createOperation(range, write, encodedWrite, future));
-    }
-
-    void startCall(int range, Call.Operation operation) {
+    private void startCall(int range, Call.Operation operation, Call.Admission callAdmission) {
         int localSlot = context.getReplicas(range).indexOf(context.getNodeId());
         int firstSlot =
                 localSlot >= 0 ? localSlot : context.getRuntime().random().nextInt(RangePlacement.REPLICA_COUNT);
-        Call call = new Call(nextCallId++, range, operation, context.getNowNanos() + requestTimeoutNanos, firstSlot);
+        Call call = new Call(
+                nextCallId++, range, operation, callAdmission, context.getNowNanos() + requestTimeoutNanos, firstSlot);
         String overloadCause = findOverloadCause(operation);
         calls.put(call.getId(), call);
         queuedBytes += operation.getWeightBytes();
@@ -155,6 +184,7 @@ public final class ShardCoordinator {
                 if (call.getOperation().isWrite() && call.isCurrentAttempt(attempt)) {
                     leaderHints[call.getRange()] = call.getTargetId();
                 }
+                recordLatency(call, true);
                 removeCall(call);
                 call.getOperation().complete(success.result());
             }
@@ -207,7 +237,11 @@ public final class ShardCoordinator {
                 .takeWhile(call -> call.isExpired(nowNanos))
                 .toList()
                 .forEach(this::giveUp);
-        retryCalls(call -> call.hasWaitedFor(ATTEMPT_TIMEOUT_NANOS, nowNanos));
+        // While every request waits in queues, a slow attempt is not a lost one, and a second would double the load.
+        long queueingTimeoutNanos = Math.min(
+                ATTEMPT_TIMEOUT_PER_STANDING_LATENCY * limiter.getStandingLatencyNanos(), requestTimeoutNanos / 2);
+        long attemptTimeoutNanos = Math.max(ATTEMPT_TIMEOUT_NANOS, queueingTimeoutNanos);
+        retryCalls(call -> call.hasWaitedFor(attemptTimeoutNanos, nowNanos));
         isTickScheduled = false;
         scheduleTick();
     }
@@ -221,11 +255,19 @@ public final class ShardCoordinator {
                             case TIMEOUT -> Counters.Counter.TIMED_OUT_REQUESTS;
                             case UNAVAILABLE, INVALID, STALE_SCHEMA -> Counters.Counter.UNAVAILABLE_REQUESTS;
                         });
+        if (failure.getKind() == RequestException.Kind.TIMEOUT) {
+            recordLatency(call, false);
+        }
         removeCall(call);
         call.getOperation().fail(failure);
     }
 
+    private void recordLatency(Call call, boolean isSuccess) {
+        limiter.recordLatency(call.getOperation().isWrite(), isSuccess ? call.getAdmission().permitCount() : 0, call.getAdmission().startNanos(), context.getNowNanos());
+    }
+
     private void removeCall(Call call) {
+        limiter.releasePermits(call.getAdmission().permitCount());
         calls.remove(call.getId());
         queuedBytes -= call.getOperation().getWeightBytes();
     }

@@ -48,8 +48,7 @@ final class NodeAssembler implements ViewReplicaControl {
             ReplicatedMetadataService metadataService = new ReplicatedMetadataService(
                     runtime, transport, raftHost, environment.metadataFile(), environment.metadataOptions());
             metadataService.start();
-            addShard(
-                    new ShardContext(runtime, transport, metadataService, faults, counters), raftHost, metadataService);
+            addShard(createContext(runtime, transport, metadataService), raftHost, metadataService);
         });
         return future;
     }
@@ -78,10 +77,7 @@ final class NodeAssembler implements ViewReplicaControl {
             Transport transport = createTransport(runtime.shardIndex());
             RaftHost nextRaftHost = new RaftHost(runtime, transport, environment.raftLog());
             metadataService.maintainPeerAddresses(runtime.loop(), transport);
-            addShard(
-                    new ShardContext(runtime, transport, metadataService, faults, counters),
-                    nextRaftHost,
-                    metadataService);
+            addShard(createContext(runtime, transport, metadataService), nextRaftHost, metadataService);
         });
     }
 
@@ -94,6 +90,17 @@ final class NodeAssembler implements ViewReplicaControl {
         Database database = new ClusterDatabase(
                 context, shards.stream().map(Shard::getCoordinator).toList());
         future.complete(new Node(environment, List.copyOf(shards), metadataService, database, gate));
+    }
+
+    private ShardContext createContext(
+            ShardRuntime runtime, Transport transport, ReplicatedMetadataService metadataService) {
+        return new ShardContext(
+                runtime,
+                transport,
+                metadataService,
+                faults,
+                counters,
+                environment.options().queueBytes());
     }
 
     private Transport createTransport(int shardIndex) {

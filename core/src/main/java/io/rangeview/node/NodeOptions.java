@@ -8,7 +8,8 @@ import java.time.Duration;
  * @param requestTimeout how long a coordinator retries one request
  * @param changeLogRetention how long an outage of a view replica the change log can bridge
  * @param changeLogMaxBytes the most change log that this node keeps, whatever its age
- * @param queueBytes the size limit of each of a shard's queues of requests and view writes
+ * @param queueBytes the size limit of each of a shard's queues: requests, proposals, cached log entries, running
+ *     apply tasks, view writes and read results
  */
 public record NodeOptions(
         Duration requestTimeout, Duration changeLogRetention, long changeLogMaxBytes, long queueBytes) {

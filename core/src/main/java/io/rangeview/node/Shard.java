@@ -49,6 +49,7 @@ final class Shard {
         ShardRuntime runtime = context.getRuntime();
         this.context = context;
         this.raftHost = raftHost;
+        raftHost.setMaxCachedBytes(options.queueBytes());
         this.gate = shared.gate();
         this.replicas =
                 new ReplicaHost(context, environment.baseStore(), raftHost, new FeedSource(context, this::findReplica));

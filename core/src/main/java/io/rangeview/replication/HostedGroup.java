@@ -177,6 +177,14 @@ final class HostedGroup implements RaftGroup {
         return isOpen && node.isCaughtUp(nodeId);
     }
 
+    long getCachedBytes() {
+        return node.getCachedBytes();
+    }
+
+    void limitCachedBytes(long byteCount) {
+        node.limitCachedBytes(byteCount);
+    }
+
     void handleMessage(long senderId, int messageEpoch, Message message) {
         if (messageEpoch == epoch) {
             node.handleMessage(senderId, message);

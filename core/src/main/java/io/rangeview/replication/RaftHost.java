@@ -44,6 +44,7 @@ public final class RaftHost {
     private final Int2ObjectHashMap<HostedGroup> groups = new Int2ObjectHashMap<>();
     private long tickNumber;
     private long announcedSyncCount;
+    private long maxCachedBytes = Long.MAX_VALUE;
 
     public RaftHost(ShardRuntime runtime, Transport transport, RaftLog raftLog) {
         this(runtime, transport, raftLog, RaftOptions.DEFAULT);
@@ -108,6 +109,11 @@ public final class RaftHost {
         audit.getWitnesses().markLost(nodeId);
     }
 
+    /** Limits the committed entries that all groups together keep in memory. The others are read from the log. */
+    public void setMaxCachedBytes(long byteCount) {
+        maxCachedBytes = byteCount;
+    }
+
     public RaftLog getRaftLog() {
         return raftLog;
     }
@@ -163,6 +169,7 @@ public final class RaftHost {
         for (HostedGroup group : groups.values()) {
             group.handleTick(tickNumber);
         }
+        divideCache();
         if (tickNumber % MAINTENANCE_TICKS == 0) {
             maintainLog();
             maintainWitnesses();
@@ -170,6 +177,18 @@ public final class RaftHost {
         }
         if (tickNumber % SAVE_RECORDS_TICKS == 0 && audit.saveRecords()) {
             raftLog.requestSync(runtime.loop(), () -> {});
+        }
+    }
+
+    /** Any group may use the free part of the cache until the next tick. If none is free, each gets an equal share. */
+    private void divideCache() {
+        long freeBytes = maxCachedBytes;
+        for (HostedGroup group : groups.values()) {
+            freeBytes -= group.getCachedBytes();
+        }
+        for (HostedGroup group : groups.values()) {
+            long equalShareBytes = maxCachedBytes / groups.size();
+            group.limitCachedBytes(freeBytes < 0 ? equalShareBytes : group.getCachedBytes() + freeBytes);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.rangeview.protocol;
 
 import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import com.datastax.oss.protocol.internal.response.Event;
 import io.netty.buffer.ByteBuf;
@@ -113,7 +114,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
             responses.writeMessageAndClose(header.streamId(), fatalError);
             return false;
         }
-        Message refusal = tryAddRequest(header.bodyLength());
+        Message refusal = tryAddRequest(header);
         if (refusal != null) {
             responses.writeMessage(header.streamId(), refusal);
         }
@@ -155,13 +156,19 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     }
 
     /** Counts the request and returns null, or returns its refusal. */
-    private @Nullable Message tryAddRequest(int bodyLength) {
+    private @Nullable Message tryAddRequest(FrameHeader header) {
+        int bodyLength = header.bodyLength();
         if (bodyLength > limits.maxFrameBytes()) {
             return ErrorResponses.createError(
                     ErrorCode.INVALID, describeOversizedFrame(bodyLength, limits.maxFrameBytes()));
         }
         if (server.connections().isShuttingDown()) {
             return ErrorResponses.createShuttingDown();
+        }
+        // Drivers read the system tables with QUERY, and must be able to connect to an overloaded node.
+        if (header.opcode() == ProtocolConstants.Opcode.EXECUTE
+                && server.database().refuseIfOverloaded()) {
+            return ErrorResponses.createOverloaded("the node has reached its limit of unfinished requests");
         }
         String reachedLimit = usage.tryAddRequest(bodyLength);
         return reachedLimit == null ? null : ErrorResponses.createOverloaded(reachedLimit);

@@ -18,6 +18,7 @@ public final class RaftNode {
     private final Replica replica;
     private final ReplicaLog log;
     private long appliedIndex;
+    private int maxCachedBytes;
 
     /**
      * Opens a replica.
@@ -33,6 +34,7 @@ public final class RaftNode {
             RandomGenerator random) {
         replica = new Replica(nodeId, options, state, output, random);
         log = replica.log;
+        maxCachedBytes = options.maxCachedBytes();
         restoreFromSnapshot(applied);
         List<Long> voters = getMembership().voters();
         if (!voters.isEmpty() && voters.getFirst() == nodeId) {
@@ -161,6 +163,17 @@ public final class RaftNode {
         replica.setEligible(isEligible);
     }
 
+    /** Returns the size of the entries in memory. */
+    public long getCachedBytes() {
+        return log.getCachedBytes();
+    }
+
+    /** Keeps at most {@code byteCount} of committed entries in memory, and never more than the options allow. */
+    public void limitCachedBytes(long byteCount) {
+        maxCachedBytes = (int) Math.min(byteCount, replica.options.maxCachedBytes());
+        evictEntries();
+    }
+
     /** Allows the entries up to {@code index} to leave memory. */
     public void setAppliedIndex(long index) {
         appliedIndex = index;
@@ -277,6 +290,6 @@ public final class RaftNode {
 
     private void evictEntries() {
         long unusedIndex = replica.getRole() instanceof Leader leader ? leader.computeUnusedIndex() : Long.MAX_VALUE;
-        log.evictEntries(Math.min(appliedIndex, unusedIndex), replica.options.maxCachedBytes());
+        log.evictEntries(Math.min(appliedIndex, unusedIndex), maxCachedBytes);
     }
 }

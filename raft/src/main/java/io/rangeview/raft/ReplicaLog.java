@@ -73,6 +73,10 @@ final class ReplicaLog {
         return uncommittedBytes;
     }
 
+    long getCachedBytes() {
+        return cache.getByteCount();
+    }
+
     long getFirstCachedIndex() {
         return cache.getFirstIndex();
     }

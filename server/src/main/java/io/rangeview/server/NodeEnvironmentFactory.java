@@ -17,6 +17,9 @@ import java.util.List;
 
 /** Translates a node's configuration into the options of its protocol logic. */
 final class NodeEnvironmentFactory {
+    /** A shard has six queues, which are never all full. Query results and temporary copies take the rest. */
+    private static final int QUEUES_PER_HEAP = 12;
+
     private final NodeConfiguration configuration;
     private final ClusterIdentity clusterIdentity;
     private final DataDirectory directory;
@@ -63,7 +66,8 @@ final class NodeEnvironmentFactory {
                 configuration.changeLogRetention(),
                 configuration.changeLogMaxBytes(),
                 Math.min(
-                        NodeOptions.DEFAULT.queueBytes(), configuration.memory().getHeapBytes() / 8));
+                        NodeOptions.DEFAULT.queueBytes(),
+                        configuration.memory().getHeapBytes() / QUEUES_PER_HEAP / clusterIdentity.shardCount()));
     }
 
     private DiskUsage measureDiskUsage(RocksStores stores) {

@@ -22,20 +22,27 @@ import java.util.concurrent.TimeUnit;
 final class ApplyScheduler {
     private static final int MAX_RUNNING_TASKS = 8;
     private static final int MAX_TASK_ENTRIES = 128;
+    private static final int MAX_TASK_BYTES = 2 << 20;
+    private static final int ESTIMATE_DECAY_DIVISOR = 8;
     private static final long PARALLEL_TASK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private final ShardRuntime runtime;
     private final Store store;
-
+    private final long maxRunningBytes;
     private final CoalescedTask dispatcher;
     private final LinkedHashSet<BaseReplica> readyReplicas = new LinkedHashSet<>();
     private final Set<BaseReplica> applyingReplicas = new HashSet<>();
     private int runningTaskCount;
     private long lastTaskStartNanos;
+    private long estimatedTaskBytes;
 
     private record Work(BaseReplica replica, List<Entry> entries) {}
 
-    ApplyScheduler(ShardRuntime runtime, Store store) {
+    /** The batches of a task's first works, and the bytes of their rows and view deltas. */
+    private record TaskResult(List<CheckedRead<AppliedBatch>> batches, long byteCount) {}
+
+    ApplyScheduler(ShardRuntime runtime, Store store, long maxRunningBytes) {
+        this.maxRunningBytes = maxRunningBytes;
         this.runtime = runtime;
         this.store = store;
 
@@ -55,12 +62,13 @@ final class ApplyScheduler {
     private void dispatchTasks() {
         boolean isBacklogged =
                 runningTaskCount == 0 || runtime.getNowNanos() - lastTaskStartNanos >= PARALLEL_TASK_DELAY_NANOS;
-        while (isBacklogged && runningTaskCount < MAX_RUNNING_TASKS && !readyReplicas.isEmpty()) {
+        long maxTaskCount = Math.clamp(maxRunningBytes / (estimatedTaskBytes + 1), 1, MAX_RUNNING_TASKS);
+        while (isBacklogged && runningTaskCount < maxTaskCount && !readyReplicas.isEmpty()) {
             List<Work> works = collectWork();
             if (!works.isEmpty()) {
                 runningTaskCount++;
                 lastTaskStartNanos = runtime.getNowNanos();
-                runtime.foregroundWorkers().submit(() -> applyWork(works), batches -> finishTask(works, batches));
+                runtime.foregroundWorkers().submit(() -> applyWork(works), result -> finishTask(works, result));
             }
         }
     }
@@ -68,7 +76,8 @@ final class ApplyScheduler {
     private List<Work> collectWork() {
         List<Work> works = new ArrayList<>();
         int entryCount = 0;
-        while (entryCount < MAX_TASK_ENTRIES && !readyReplicas.isEmpty()) {
+        long entryBytes = 0;
+        while (entryCount < MAX_TASK_ENTRIES && entryBytes < MAX_TASK_BYTES && !readyReplicas.isEmpty()) {
             BaseReplica replica = readyReplicas.removeFirst();
             List<Entry> entries = replica.isClosed() ? List.of() : replica.fetchCommittedEntries();
             if (!entries.isEmpty()) {
@@ -76,35 +85,51 @@ final class ApplyScheduler {
                 replica.getMember().getBarrier().beginTask();
                 works.add(new Work(replica, entries));
                 entryCount += entries.size();
+                for (Entry entry : entries) {
+                    entryBytes += entry.getByteCount();
+                }
             }
         }
         return works;
     }
 
-    private List<CheckedRead<AppliedBatch>> applyWork(List<Work> works) {
+    /** Leaves the last works to a later task if rows are large: a short entry can move a row of megabytes. */
+    private TaskResult applyWork(List<Work> works) {
         WriteSet writes = new WriteSet();
         List<CheckedRead<AppliedBatch>> batches = new ArrayList<>(works.size());
-        for (Work work : works) {
-            batches.add(CheckedRead.run(() -> work.replica().applyEntries(work.entries(), writes)));
+        long deltaBytes = 0;
+        while (batches.size() < works.size() && deltaBytes < MAX_TASK_BYTES) {
+            Work work = works.get(batches.size());
+            CheckedRead<AppliedBatch> batch =
+                    CheckedRead.run(() -> work.replica().applyEntries(work.entries(), writes));
+            batches.add(batch);
+            deltaBytes += batch.value() == null ? 0 : batch.value().deltaBytes();
         }
         store.write(writes);
-        return batches;
+        return new TaskResult(batches, writes.getByteCount() + deltaBytes);
     }
 
-    private void finishTask(List<Work> works, List<CheckedRead<AppliedBatch>> batches) {
+    private void finishTask(List<Work> works, TaskResult result) {
         runningTaskCount--;
+        estimatedTaskBytes =
+                Math.max(result.byteCount(), estimatedTaskBytes - estimatedTaskBytes / ESTIMATE_DECAY_DIVISOR);
         for (int index = 0; index < works.size(); index++) {
             BaseReplica replica = works.get(index).replica();
-            CheckedRead<AppliedBatch> batch = batches.get(index);
-            if (batch.driftCause() != null) {
-                replica.reportDrift(batch.driftCause());
-            } else if (!replica.isClosed()) {
-                replica.publishBatch(requireNonNull(batch.value()));
+            if (index < result.batches().size()) {
+                finishBatch(replica, result.batches().get(index));
             }
             applyingReplicas.remove(replica);
             replica.getMember().getBarrier().endTask();
             scheduleApply(replica);
         }
         dispatcher.requestRun();
+    }
+
+    private static void finishBatch(BaseReplica replica, CheckedRead<AppliedBatch> batch) {
+        if (batch.driftCause() != null) {
+            replica.reportDrift(batch.driftCause());
+        } else if (!replica.isClosed()) {
+            replica.publishBatch(requireNonNull(batch.value()));
+        }
     }
 }

@@ -51,7 +51,7 @@ public final class ReplicaHost {
         this.raftHost = raftHost;
         this.observer = observer;
         this.flusher = new StoreFlusher(context.getRuntime(), store);
-        this.applyScheduler = new ApplyScheduler(context.getRuntime(), store);
+        this.applyScheduler = new ApplyScheduler(context.getRuntime(), store, context.getQueueBytes());
         this.snapshotSender = new SnapshotSender(context);
         unopenedRanges.addAll(RangeKeyspace.listStoredRanges(store, context.getLayout()));
         unopenedRanges.addAll(raftHost.getStoredGroupIds());

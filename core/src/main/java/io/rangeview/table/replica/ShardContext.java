@@ -6,6 +6,7 @@ import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.table.Counters;
 import io.rangeview.table.FaultInjector;
+import io.rangeview.table.ReadThrottle;
 import io.rangeview.transport.Transport;
 import java.util.List;
 import java.util.Set;
@@ -23,21 +24,27 @@ public final class ShardContext {
     private final MetadataService metadataService;
     private final FaultInjector faults;
     private final Counters counters;
+    private final long queueBytes;
+    private final ReadThrottle readThrottle;
     private final RangeLayout layout;
     private ClusterMetadata metadata;
     private Set<Long> backloggedNodeIds = Set.of();
+    private long proposedBytes;
 
     public ShardContext(
             ShardRuntime runtime,
             Transport transport,
             MetadataService metadataService,
             FaultInjector faults,
-            Counters counters) {
+            Counters counters,
+            long queueBytes) {
         this.runtime = runtime;
         this.transport = transport;
         this.metadataService = metadataService;
         this.faults = faults;
         this.counters = counters;
+        this.queueBytes = queueBytes;
+        this.readThrottle = new ReadThrottle(runtime, queueBytes);
         this.metadata = metadataService.getMetadata();
         this.layout = metadata.getLayout();
     }
@@ -60,6 +67,24 @@ public final class ShardContext {
 
     public Counters getCounters() {
         return counters;
+    }
+
+    /** Returns the size limit of each of the shard's queues, however many ranges share it. */
+    public long getQueueBytes() {
+        return queueBytes;
+    }
+
+    /** Returns the size of the unanswered writes of all ranges that this shard leads. */
+    long getProposedBytes() {
+        return proposedBytes;
+    }
+
+    void addProposedBytes(long byteCount) {
+        proposedBytes += byteCount;
+    }
+
+    public ReadThrottle getReadThrottle() {
+        return readThrottle;
     }
 
     public RangeLayout getLayout() {

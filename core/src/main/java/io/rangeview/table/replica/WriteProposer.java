@@ -9,7 +9,8 @@ import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +18,13 @@ import org.jspecify.annotations.Nullable;
 public final class WriteProposer {
     private static final long MAX_PENDING_BYTES = 8 << 20;
     private static final int MAX_PENDING_WRITES = 8192;
+    private static final long GUARANTEED_PENDING_BYTES = 128 << 10;
+    private static final int GUARANTEED_PENDING_WRITES = 512;
+    private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
     private final ShardContext context;
     private final BaseReplica replica;
-    private final Map<WriteKey, PendingWrite> pendingWrites = new LinkedHashMap<>();
+    private final SequencedMap<WriteKey, PendingWrite> pendingWrites = new LinkedHashMap<>();
     private long pendingBytes;
     private long proposedSchemaVersion;
     private long deleteStepIndex;
@@ -31,7 +35,7 @@ public final class WriteProposer {
         }
     }
 
-    private record PendingWrite(int byteCount, Consumer<Reply> callback) {}
+    private record PendingWrite(int byteCount, long startNanos, Consumer<Reply> callback) {}
 
     WriteProposer(ShardContext context, BaseReplica replica) {
         this.context = context;
@@ -43,7 +47,7 @@ public final class WriteProposer {
         WriteKey key = WriteKey.fromId(id);
         PendingWrite earlierAttempt = pendingWrites.get(key);
         if (earlierAttempt != null) {
-            pendingWrites.put(key, new PendingWrite(earlierAttempt.byteCount(), callback));
+            pendingWrites.put(key, new PendingWrite(earlierAttempt.byteCount(), earlierAttempt.startNanos(), callback));
             return;
         }
         Reply refusal = findRefusal(schemaVersion);
@@ -52,8 +56,8 @@ public final class WriteProposer {
         } else if (propose(Command.encodeWrite(getLeaderTimeMicros(), id, encodedWrite)) < 0) {
             callback.accept(createRetry(RequestException.Kind.UNAVAILABLE, "its leadership is being transferred"));
         } else {
-            pendingWrites.put(key, new PendingWrite(encodedWrite.length, callback));
-            pendingBytes += encodedWrite.length;
+            pendingWrites.put(key, new PendingWrite(encodedWrite.length, context.getNowNanos(), callback));
+            addPendingBytes(encodedWrite.length);
         }
     }
 
@@ -82,7 +86,7 @@ public final class WriteProposer {
             for (WriteOutcome outcome : outcomes) {
                 PendingWrite pending = pendingWrites.remove(WriteKey.fromId(outcome.id()));
                 if (pending != null) {
-                    pendingBytes -= pending.byteCount();
+                    addPendingBytes(-pending.byteCount());
                     pending.callback()
                             .accept(outcome.failure() == null ? Reply.DONE : new Reply.Failure(outcome.failure()));
                 }
@@ -97,7 +101,7 @@ public final class WriteProposer {
     void abandonProposals() {
         List<PendingWrite> abandonedWrites = List.copyOf(pendingWrites.values());
         pendingWrites.clear();
-        pendingBytes = 0;
+        addPendingBytes(-pendingBytes);
         proposedSchemaVersion = 0;
         deleteStepIndex = 0;
         for (PendingWrite write : abandonedWrites) {
@@ -117,12 +121,31 @@ public final class WriteProposer {
                         RequestException.Kind.UNAVAILABLE, "its leader lacks schema version " + schemaVersion);
             }
         }
-        if (Math.max(pendingBytes, group.getUncommittedBytes()) >= MAX_PENDING_BYTES
-                || pendingWrites.size() >= MAX_PENDING_WRITES) {
+        if (isOverloaded()) {
             return createRetry(
                     RequestException.Kind.OVERLOADED, "its leader has " + pendingWrites.size() + " unfinished writes");
         }
         return null;
+    }
+
+    private boolean isOverloaded() {
+        if (Math.max(pendingBytes, replica.getRaftGroup().getUncommittedBytes()) >= MAX_PENDING_BYTES
+                || pendingWrites.size() >= MAX_PENDING_WRITES) {
+            return true;
+        }
+        // Ranges that cannot commit must not block the others, so a range with few bytes pending ignores the shard's
+        // total.
+        if (pendingBytes >= GUARANTEED_PENDING_BYTES && context.getProposedBytes() >= context.getQueueBytes()) {
+            return true;
+        }
+        // A coordinator's limit does not fall for one hot range, as long as the other ranges answer quickly.
+        return pendingWrites.size() >= GUARANTEED_PENDING_WRITES
+                && context.getNowNanos() - pendingWrites.firstEntry().getValue().startNanos() >= MAX_QUEUE_NANOS;
+    }
+
+    private void addPendingBytes(long byteCount) {
+        pendingBytes += byteCount;
+        context.addProposedBytes(byteCount);
     }
 
     private long getSchemaVersion() {

@@ -6,9 +6,9 @@ import io.rangeview.schema.Table;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.table.ReadRequest;
+import io.rangeview.table.ReadThrottle;
 import io.rangeview.table.Reply;
 import io.rangeview.table.RequestException;
-import io.rangeview.table.RowReader;
 import io.rangeview.table.replica.CheckedRead;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.view.feed.ProbeStamp;
@@ -115,7 +115,8 @@ public final class ViewReader {
     }
 
     private void startRead(GatedRead read) {
-        context.getRuntime().foregroundWorkers().submit(() -> CheckedRead.run(() -> readSnapshot(read)), result -> {
+        ReadThrottle.Read throttledRead = context.getReadThrottle().createRead(read.callback());
+        throttledRead.submit(() -> CheckedRead.run(() -> readSnapshot(read, throttledRead)), result -> {
             Reply reply = result.value();
             if (reply == null) {
                 LOGGER.warn("View range {} has drifted and will be rebuilt: {}", read.viewRange(), result.driftCause());
@@ -126,7 +127,7 @@ public final class ViewReader {
         });
     }
 
-    private Reply readSnapshot(GatedRead read) {
+    private Reply readSnapshot(GatedRead read, ReadThrottle.Read throttledRead) {
         while (true) {
             long closeCount = gate.getCloseCount();
             GateStatus status = getStatus(read);
@@ -138,7 +139,7 @@ public final class ViewReader {
             try (StoreSnapshot snapshot = store.openSnapshot()) {
                 if (gate.getCloseCount() == closeCount) {
                     List<String> warnings = isProvenAfterArrival ? List.of() : createWarnings(read, status);
-                    return new Reply.Success(RowReader.readRows(snapshot, read.request(), warnings));
+                    return new Reply.Success(throttledRead.readRows(snapshot, read.request(), warnings));
                 }
             }
         }

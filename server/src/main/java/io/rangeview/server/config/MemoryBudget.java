@@ -15,7 +15,10 @@ public record MemoryBudget(long totalBytes) {
     /** A queue can exceed its limit by one message, and reaching the JVM's limit would stop the node. */
     private static final long DIRECT_SLACK_BYTES = 128 * MEBIBYTE;
 
-    /** Memory beyond this heap size is more useful as block cache. */
+    /** A write is copied into the log, a buffer for each peer and a frame for each view. See journal/admission-control.md. */
+private static final long HEAP_BYTES_PER_REQUEST_BYTE = 64;
+
+/** Memory beyond this heap size is more useful as block cache. */
     private static final long MAX_HEAP_BYTES = 8192 * MEBIBYTE;
 
     public MemoryBudget {
@@ -34,7 +37,10 @@ public record MemoryBudget(long totalBytes) {
         return Math.min(MAX_HEAP_BYTES, getSharedBytes() / 2);
     }
 
-    /** Returns the budget of socket buffers, half for internode queues and half for CQL. */
+    /** Returns the size of the largest request that the heap can take while other large ones are in progress. */
+public long getMaxRequestBytes() { return getHeapBytes() / HEAP_BYTES_PER_REQUEST_BYTE; }
+
+/** Returns the budget of socket buffers, half for internode queues and half for CQL. */
     public long getDirectBytes() {
         return Math.min(MAX_DIRECT_BYTES, getSharedBytes() / 6);
     }

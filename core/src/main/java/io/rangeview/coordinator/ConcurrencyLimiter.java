@@ -1,0 +1,95 @@
+package io.rangeview.coordinator;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Limits one shard's unfinished requests to what the cluster can finish well within the request timeout, so that excess
+ * load is refused at once and no work goes into requests that time out. See journal/admission-control.md.
+ *
+ * <p>If even the fastest write or the fastest read of a window took longer than the target latency, requests are
+ * queueing, and the limit becomes the number that finished per target latency. An election or one slow node delays only
+ * some requests, so it does not lower the limit. Otherwise the limit grows, up to one second of the recent peak rate.
+ *
+ * <p>Any thread may acquire permits. Only the shard's event loop calls the other methods.
+ */
+final class ConcurrencyLimiter {
+    private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long MAX_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MIN_LIMIT_PER_NODE = 512;
+
+    /** What an idle node accepts at once. */
+    private static final int BURST_LIMIT_PER_NODE = 4096;
+
+    private static final int WRITE_BYTES_PER_PERMIT = 8 << 10;
+private static final double GROWTH_PER_WINDOW = 1.125;
+    private static final double PEAK_RATE_DECAY_PER_WINDOW = 0.95;
+    private static final long NO_SAMPLE = Long.MAX_VALUE;
+
+    private final int minLimit;
+    private final int burstLimit;
+    private final AtomicInteger permitCount = new AtomicInteger();
+    private volatile int limit;
+    private long windowStartNanos;
+    private int successCount;
+    private long minWriteLatencyNanos = NO_SAMPLE;
+    private long minReadLatencyNanos = NO_SAMPLE;
+    private long standingLatencyNanos;
+    private double peakSuccessesPerNano;
+
+    ConcurrencyLimiter(int shardCount, long nowNanos) {
+        this.minLimit = Math.ceilDiv(MIN_LIMIT_PER_NODE, shardCount);
+        this.burstLimit = Math.ceilDiv(BURST_LIMIT_PER_NODE, shardCount);
+        this.limit = burstLimit;
+        this.windowStartNanos = nowNanos;
+    }
+
+    /** Returns the permits that a request takes: one, and more if it carries a large write. */
+static int countPermits(int writeBytes) { return 1 + writeBytes / WRITE_BYTES_PER_PERMIT; }
+
+/** Succeeds while any permit is free, so that a request larger than the limit can run too. */
+boolean tryAcquirePermits(int count) { if (permitCount.getAndAdd(count) < limit) { return true; } releasePermits(count); return false; }
+
+void releasePermits(int count) { permitCount.addAndGet(-count); }
+
+    boolean isAtLimit() {
+        return permitCount.get() >= limit;
+    }
+
+    
+
+    /** Returns the latency of the fastest request of the slower kind, writes or reads, in the last window. */
+    long getStandingLatencyNanos() {
+        return standingLatencyNanos;
+    }
+
+    /** Records a request that succeeded or timed out. A refusal says nothing about the length of the queues. */
+    void recordLatency(boolean isWrite, int successfulPermitCount, long startNanos, long nowNanos) {
+successCount += successfulPermitCount;
+        if (isWrite) {
+            minWriteLatencyNanos = Math.min(minWriteLatencyNanos, nowNanos - startNanos);
+        } else {
+            minReadLatencyNanos = Math.min(minReadLatencyNanos, nowNanos - startNanos);
+        }
+        if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
+            finishWindow(nowNanos);
+        }
+    }
+
+    private void finishWindow(long nowNanos) {
+        double successesPerNano = (double) successCount / (nowNanos - windowStartNanos);
+        peakSuccessesPerNano = Math.max(successesPerNano, peakSuccessesPerNano * PEAK_RATE_DECAY_PER_WINDOW);
+        standingLatencyNanos = Math.max(
+                minWriteLatencyNanos == NO_SAMPLE ? 0 : minWriteLatencyNanos,
+                minReadLatencyNanos == NO_SAMPLE ? 0 : minReadLatencyNanos);
+        double newLimit = standingLatencyNanos > TARGET_LATENCY_NANOS
+                ? Math.min(limit, successesPerNano * TARGET_LATENCY_NANOS)
+                : Math.min(limit * GROWTH_PER_WINDOW, Math.max(burstLimit, peakSuccessesPerNano * MAX_BACKLOG_NANOS));
+        limit = (int) Math.max(minLimit, Math.ceil(newLimit));
+        windowStartNanos = nowNanos;
+        successCount = 0;
+        minWriteLatencyNanos = NO_SAMPLE;
+        minReadLatencyNanos = NO_SAMPLE;
+    }
+}
