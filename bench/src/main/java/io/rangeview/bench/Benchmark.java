@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.function.Consumer;
 
 /** One measured run: create the schema, load, warm up, measure each rate, and check the tables. */
@@ -52,7 +51,8 @@ public final class Benchmark {
             if (!measurements.isEmpty() && warmUp.compareTo(MAX_WARM_UP_AFTER_RATE_CHANGE) > 0) {
                 warmUp = MAX_WARM_UP_AFTER_RATE_CHANGE;
             }
-            measurements.add(measureTraffic(createTrafficOptions(rate, measurements), warmUp, options.getDuration(measurements.size())));
+            measurements.add(measureTraffic(
+                    createTrafficOptions(rate, measurements), warmUp, options.getDuration(measurements.size())));
         }
         progressListener.accept("comparing the base table and the views with the record");
         FinalCheckResult finalCheck = workload.runFinalCheck();
@@ -110,8 +110,9 @@ public final class Benchmark {
         int defaultInFlight = writesPerSecond == TrafficOptions.CLOSED_LOOP
                 ? TrafficOptions.DEFAULT_CLOSED_LOOP_IN_FLIGHT
                 : TrafficOptions.DEFAULT_OPEN_LOOP_IN_FLIGHT;
-        int probesPerSecond = (int) Math.ceil(
-                options.lagSampleCount() * LAG_PROBE_MARGIN / options.getDuration(earlierMeasurements.size()).toSeconds());
+        int probesPerSecond = (int) Math.ceil(options.lagSampleCount()
+                * LAG_PROBE_MARGIN
+                / options.getDuration(earlierMeasurements.size()).toSeconds());
         return new TrafficOptions(
                 writesPerSecond,
                 options.getMaxInFlight(earlierMeasurements.size(), defaultInFlight),

@@ -2,7 +2,6 @@ package io.rangeview.bench;
 
 import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One benchmark run: a load, a measurement for each rate, and a final check.
@@ -27,8 +26,8 @@ public record BenchmarkOptions(
 
     public BenchmarkOptions {
         rates = List.copyOf(rates);
-durations = List.copyOf(durations);
-inFlightLimits = List.copyOf(inFlightLimits);
+        durations = List.copyOf(durations);
+        inFlightLimits = List.copyOf(inFlightLimits);
         serverPids = serverPids.stream().distinct().toList();
         if (rates.isEmpty() || rates.getFirst() instanceof Rate.Relative) {
             throw new IllegalArgumentException("the first rate must be max or a number of writes a second");
@@ -37,14 +36,21 @@ inFlightLimits = List.copyOf(inFlightLimits);
             throw new IllegalArgumentException("warmUp must not be negative, got " + warmUp.toSeconds() + " s");
         }
         requireAtLeast("the number of durations", durations.size(), 1);
-durations.forEach(duration -> requireAtLeast("duration in seconds", duration.toSeconds(), 1));
+        durations.forEach(duration -> requireAtLeast("duration in seconds", duration.toSeconds(), 1));
         requireAtLeast("progressInterval in seconds", progressInterval.toSeconds(), 1);
         requireAtLeast("lagSampleCount", lagSampleCount, 0);
-        inFlightLimits.forEach(limit -> requireAtLeast("maxInFlight", limit, 1)); }
+        inFlightLimits.forEach(limit -> requireAtLeast("maxInFlight", limit, 1));
+    }
 
-Duration getDuration(int rateIndex) { return durations.get(Math.min(rateIndex, durations.size() - 1)); }
+    Duration getDuration(int rateIndex) {
+        return durations.get(Math.min(rateIndex, durations.size() - 1));
+    }
 
-int getMaxInFlight(int rateIndex, int defaultLimit) { return inFlightLimits.isEmpty() ? defaultLimit : inFlightLimits.get(Math.min(rateIndex, inFlightLimits.size() - 1)); }
+    int getMaxInFlight(int rateIndex, int defaultLimit) {
+        return inFlightLimits.isEmpty()
+                ? defaultLimit
+                : inFlightLimits.get(Math.min(rateIndex, inFlightLimits.size() - 1));
+    }
 
     private static void requireAtLeast(String name, long value, long minValue) {
         if (value < minValue) {

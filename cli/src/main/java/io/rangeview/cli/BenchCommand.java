@@ -1,6 +1,5 @@
 package io.rangeview.cli;
 
-import java.util.ArrayList;
 import io.rangeview.bench.Benchmark;
 import io.rangeview.bench.BenchmarkOptions;
 import io.rangeview.bench.BenchmarkReport;
@@ -15,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
@@ -73,14 +73,24 @@ final class BenchCommand implements Callable<Integer> {
                     "Writes a second, or max for a closed loop. A list gives several measurements after one load; P%% is a share of the first one's result.")
     List<String> rates;
 
-    @Option(names = "--seconds", split = ",", paramLabel = "N", defaultValue = "60", description = "Length of each measurement, or a list with one length for each rate.") List<Integer> measuredSeconds;
+    @Option(
+            names = "--seconds",
+            split = ",",
+            paramLabel = "N",
+            defaultValue = "60",
+            description = "Length of each measurement, or a list with one length for each rate.")
+    List<Integer> measuredSeconds;
 
     @Option(names = "--warm-up-seconds", paramLabel = "N", defaultValue = "10", description = "Unmeasured traffic.")
     int warmUpSeconds;
 
     @Option(
             names = "--in-flight",
-            split = ",", paramLabel = "N", description = "Limit on concurrent requests, or a list with one for each rate (default: 1024 for max, else 8192).") List<Integer> inFlightLimits = new ArrayList<>();
+            split = ",",
+            paramLabel = "N",
+            description =
+                    "Limit on concurrent requests, or a list with one for each rate (default: 1024 for max, else 8192).")
+    List<Integer> inFlightLimits = new ArrayList<>();
 
     @Option(names = "--constant-rows", description = "Use 3%% inserts and 3%% deletes, not 5%% and 1%%.")
     boolean isRowCountConstant;
@@ -187,7 +197,8 @@ final class BenchCommand implements Callable<Integer> {
                 Duration.ofSeconds(warmUpSeconds),
                 measuredSeconds.stream().map(Duration::ofSeconds).toList(),
                 Duration.ofSeconds(progressSeconds),
-                inFlightLimits, lagSampleCount,
+                inFlightLimits,
+                lagSampleCount,
                 isSerialReadEnabled,
                 serverPids == null ? List.of() : serverPids);
     }

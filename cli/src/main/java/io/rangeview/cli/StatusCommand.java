@@ -82,6 +82,7 @@ final class StatusCommand extends BaseCommand {
         }
         if (!status.views().isEmpty()) {
             printSection(createViewTable(status.views()));
+            status.views().forEach(this::printOmittedRows);
         }
         List<JobStatus> unfinishedJobs =
                 status.jobs().stream().filter(job -> !job.hasEnded()).toList();
@@ -97,6 +98,16 @@ final class StatusCommand extends BaseCommand {
                 .forEach(problem -> getOutput().println("  " + problem));
         if (problems.size() > MAX_PRINTED_PROBLEMS) {
             getOutput().println("  and " + (problems.size() - MAX_PRINTED_PROBLEMS) + " more; --json lists all");
+        }
+    }
+
+    private void printOmittedRows(ViewSummary view) {
+        if (!view.omittedRows().isEmpty()) {
+            getOutput()
+                    .printf(
+                            "%nWARNING: view %s omits base rows (at least %d) in which a value of its key exceeds 65535 bytes:%n",
+                            view.name(), view.omittedRows().size());
+            printProblems(view.omittedRows());
         }
     }
 

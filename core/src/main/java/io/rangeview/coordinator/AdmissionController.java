@@ -23,8 +23,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each shard measures its backlog, the time that committed entries wait to be applied and view rows to be stored,
  * and tells its peers on the LOAD channel (a varint of milliseconds) while it has one. The worst backlog delays new
- * writes a little. Writes are refused only when replicas in two racks are behind, as one slow replica merely leaves
+ * writes, by at most 5 ms if one rack has a backlog and 50 ms otherwise. Writes are refused only when replicas in two racks are behind, as one slow replica merely leaves
  * reads to the other two. A node that is down or far behind counts for nothing.
+ *
+ * <p>Views also fall behind in ways that neither queue shows: their source's log lags, or their feed is catching up.
+ * Old proofs show both. They count only while the shard refuses requests at its {@link ConcurrencyLimiter}, because
+ * otherwise their cause is a fault and not the load.
  */
 public final class AdmissionController {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -33,15 +37,21 @@ public final class AdmissionController {
     private static final long REFUSAL_BACKLOG_MILLIS = 600;
     private static final long IGNORED_BACKLOG_MILLIS = 2000;
     private static final long WRITE_STALL_BACKLOG_MILLIS = 300;
+    private static final long MIN_OLD_PROOF_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long MAX_OLD_PROOF_NANOS = TimeUnit.SECONDS.toNanos(60);
+    private static final int SATURATION_MEMORY_TICKS = 20;
     private static final long MAX_DELAY_MILLIS = 50;
+    private static final long MAX_DELAY_MILLIS_FOR_ONE_RACK = 5;
     private static final long BACKLOG_PER_DELAY = 8;
 
     private final ShardContext context;
     private final ReplicaHost replicas;
     private final ViewHost views;
     private final List<Store> stores;
+    private final ConcurrencyLimiter limiter;
     private final Map<Long, Report> reportsByNodeId = new TreeMap<>();
     private Map<BaseReplica, CommitSample> commitSamples = Map.of();
+    private int remainingSaturatedTickCount;
     private long writeDelayNanos;
     private @Nullable String refusalCause;
 
@@ -54,9 +64,14 @@ public final class AdmissionController {
         this.replicas = replicas;
         this.views = views;
         this.stores = stores;
+        this.limiter = new ConcurrencyLimiter(context.getRuntime().shardCount(), context.getNowNanos());
         context.getTransport()
                 .setHandler(Channel.LOAD, (senderId, reader) -> addReport(senderId, reader.readVarLong()));
         context.getRuntime().loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
+    }
+
+    ConcurrencyLimiter getLimiter() {
+        return limiter;
     }
 
     long getWriteDelayNanos() {
@@ -70,7 +85,9 @@ public final class AdmissionController {
     }
 
     private void handleTick() {
-        long backlogMillis = measureBacklogMillis();
+        remainingSaturatedTickCount =
+                limiter.consumeSaturation() ? SATURATION_MEMORY_TICKS : Math.max(0, remainingSaturatedTickCount - 1);
+        long backlogMillis = Math.max(measureBacklogMillis(), areViewsBehindUnderLoad() ? REFUSAL_BACKLOG_MILLIS : 0);
         if (backlogMillis >= DELAY_BACKLOG_MILLIS) {
             addReport(context.getNodeId(), backlogMillis);
             for (long peerId : context.getTransport().getReachablePeers()) {
@@ -86,6 +103,11 @@ public final class AdmissionController {
 
     private void addReport(long nodeId, long backlogMillis) {
         reportsByNodeId.put(nodeId, new Report(backlogMillis, context.getNowNanos()));
+    }
+
+    private boolean areViewsBehindUnderLoad() {
+        long proofAgeNanos = remainingSaturatedTickCount > 0 ? views.computeOldestProofAgeNanos() : 0;
+        return proofAgeNanos >= MIN_OLD_PROOF_NANOS && proofAgeNanos < MAX_OLD_PROOF_NANOS;
     }
 
     private long measureBacklogMillis() {
@@ -113,6 +135,7 @@ public final class AdmissionController {
 
     private void updateLimits() {
         long worstBacklogMillis = 0;
+        Set<String> reportingRacks = new TreeSet<>();
         Set<String> laggingRacks = new TreeSet<>();
         for (Map.Entry<Long, Report> entry : reportsByNodeId.entrySet()) {
             long backlogMillis = entry.getValue().backlogMillis();
@@ -120,12 +143,16 @@ public final class AdmissionController {
             if (backlogMillis < IGNORED_BACKLOG_MILLIS) {
                 worstBacklogMillis = Math.max(worstBacklogMillis, backlogMillis);
             }
+            if (member != null) {
+                reportingRacks.add(member.info().rack());
+            }
             if (member != null && backlogMillis >= REFUSAL_BACKLOG_MILLIS) {
                 laggingRacks.add(member.info().rack());
             }
         }
+        long maxDelayMillis = reportingRacks.size() > 1 ? MAX_DELAY_MILLIS : MAX_DELAY_MILLIS_FOR_ONE_RACK;
         long delayMillis =
-                Math.clamp((worstBacklogMillis - DELAY_BACKLOG_MILLIS) / BACKLOG_PER_DELAY, 0, MAX_DELAY_MILLIS);
+                Math.clamp((worstBacklogMillis - DELAY_BACKLOG_MILLIS) / BACKLOG_PER_DELAY, 0, maxDelayMillis);
         writeDelayNanos = TimeUnit.MILLISECONDS.toNanos(delayMillis);
         boolean isRefusing = !laggingRacks.isEmpty() && laggingRacks.size() >= Math.min(2, countRacks());
         refusalCause = isRefusing

@@ -22,9 +22,9 @@ final class Call {
     private @Nullable RequestException lastCause;
 
     /** What the call took from the {@link ConcurrencyLimiter}, and when. */
-record Admission(int permitCount, long startNanos) {}
+    record Admission(int permitCount, long startNanos) {}
 
-/** The part of a call that depends on the kind of request. */
+    /** The part of a call that depends on the kind of request. */
     interface Operation {
         /** Returns whether the leader must serve it, and an attempt without a reply may have changed data. */
         boolean isWrite();
@@ -63,7 +63,9 @@ record Admission(int permitCount, long startNanos) {}
         return operation;
     }
 
-    Admission getAdmission() { return admission; }
+    Admission getAdmission() {
+        return admission;
+    }
 
     int getAttemptCount() {
         return attemptCount;

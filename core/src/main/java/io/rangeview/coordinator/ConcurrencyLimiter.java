@@ -23,7 +23,7 @@ final class ConcurrencyLimiter {
     private static final int BURST_LIMIT_PER_NODE = 4096;
 
     private static final int WRITE_BYTES_PER_PERMIT = 8 << 10;
-private static final double GROWTH_PER_WINDOW = 1.125;
+    private static final double GROWTH_PER_WINDOW = 1.125;
     private static final double PEAK_RATE_DECAY_PER_WINDOW = 0.95;
     private static final long NO_SAMPLE = Long.MAX_VALUE;
 
@@ -31,6 +31,7 @@ private static final double GROWTH_PER_WINDOW = 1.125;
     private final int burstLimit;
     private final AtomicInteger permitCount = new AtomicInteger();
     private volatile int limit;
+    private volatile boolean hasReachedLimit;
     private long windowStartNanos;
     private int successCount;
     private long minWriteLatencyNanos = NO_SAMPLE;
@@ -46,18 +47,37 @@ private static final double GROWTH_PER_WINDOW = 1.125;
     }
 
     /** Returns the permits that a request takes: one, and more if it carries a large write. */
-static int countPermits(int writeBytes) { return 1 + writeBytes / WRITE_BYTES_PER_PERMIT; }
+    static int countPermits(int writeBytes) {
+        return 1 + writeBytes / WRITE_BYTES_PER_PERMIT;
+    }
 
-/** Succeeds while any permit is free, so that a request larger than the limit can run too. */
-boolean tryAcquirePermits(int count) { if (permitCount.getAndAdd(count) < limit) { return true; } releasePermits(count); return false; }
+    /** Succeeds while any permit is free, so that a request larger than the limit can run too. */
+    boolean tryAcquirePermits(int count) {
+        int earlierCount = permitCount.getAndAdd(count);
+        if (earlierCount + count >= limit) {
+            hasReachedLimit = true;
+        }
+        if (earlierCount < limit) {
+            return true;
+        }
+        releasePermits(count);
+        return false;
+    }
 
-void releasePermits(int count) { permitCount.addAndGet(-count); }
+    void releasePermits(int count) {
+        permitCount.addAndGet(-count);
+    }
+
+    /** Returns whether the limit was reached since the previous call. */
+    boolean consumeSaturation() {
+        boolean result = hasReachedLimit;
+        hasReachedLimit = false;
+        return result;
+    }
 
     boolean isAtLimit() {
         return permitCount.get() >= limit;
     }
-
-    
 
     /** Returns the latency of the fastest request of the slower kind, writes or reads, in the last window. */
     long getStandingLatencyNanos() {
@@ -66,7 +86,7 @@ void releasePermits(int count) { permitCount.addAndGet(-count); }
 
     /** Records a request that succeeded or timed out. A refusal says nothing about the length of the queues. */
     void recordLatency(boolean isWrite, int successfulPermitCount, long startNanos, long nowNanos) {
-successCount += successfulPermitCount;
+        successCount += successfulPermitCount;
         if (isWrite) {
             minWriteLatencyNanos = Math.min(minWriteLatencyNanos, nowNanos - startNanos);
         } else {

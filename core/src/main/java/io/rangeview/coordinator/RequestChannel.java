@@ -64,10 +64,14 @@ final class RequestChannel {
         if (isReply) {
             replyHandler.handleReply(callId, attempt, Reply.readFrom(reader));
         } else {
+            int range = reader.readVarInt();
+            RangeRequest request = RangeRequest.readFrom(reader);
+            RequestValidator.validateRequest(
+                    request, range, context.getLayout(), context.getMetadata().schema());
             requestHandler.handleRequest(
                     senderId,
-                    reader.readVarInt(),
-                    RangeRequest.readFrom(reader),
+                    range,
+                    request,
                     reply -> sendReply(senderId, callId, attempt, refuseIfCongested(senderId, reply)));
         }
     }

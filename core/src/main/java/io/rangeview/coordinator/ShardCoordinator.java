@@ -55,7 +55,7 @@ public final class ShardCoordinator {
         this.context = context;
         this.replicas = replicas;
         this.admission = admission;
-        this.limiter = new ConcurrencyLimiter(context.getRuntime().shardCount(), context.getNowNanos());
+        this.limiter = admission.getLimiter();
         this.channel =
                 new RequestChannel(context, new RequestHandler(context, replicas, viewReader), this::handleReply);
         this.sequencer = new WriteSequencer(context.getRuntime().incarnation());
@@ -72,7 +72,11 @@ public final class ShardCoordinator {
 
     /** Any thread may call this. */
     void submitWrite(int range, PartitionWrite write, byte[] encodedWrite, CompletableFuture<Void> future) {
-        submitCall(range, ConcurrencyLimiter.countPermits(encodedWrite.length), () -> sequencer.createOperation(range, write, encodedWrite, future), future);
+        submitCall(
+                range,
+                ConcurrencyLimiter.countPermits(encodedWrite.length),
+                () -> sequencer.createOperation(range, write, encodedWrite, future),
+                future);
     }
 
     /** Any thread may call this. */
@@ -86,10 +90,13 @@ public final class ShardCoordinator {
     }
 
     /** Takes the permits on the caller's thread, so that the limit also covers the event loop's task queue. */
-    private void submitCall(int range, int permitCount, Supplier<Call.Operation> operationFactory, CompletableFuture<?> future) {
+    private void submitCall(
+            int range, int permitCount, Supplier<Call.Operation> operationFactory, CompletableFuture<?> future) {
         if (limiter.tryAcquirePermits(permitCount)) {
             long startNanos = context.getNowNanos();
-            getLoop().execute(() -> startCall(range, operationFactory.get(), new Call.Admission(permitCount, startNanos)));
+            getLoop()
+                    .execute(() ->
+                            startCall(range, operationFactory.get(), new Call.Admission(permitCount, startNanos)));
         } else {
             context.getCounters().increment(Counters.Counter.OVERLOADED_REQUESTS);
             future.completeExceptionally(new RequestException(
@@ -263,7 +270,11 @@ public final class ShardCoordinator {
     }
 
     private void recordLatency(Call call, boolean isSuccess) {
-        limiter.recordLatency(call.getOperation().isWrite(), isSuccess ? call.getAdmission().permitCount() : 0, call.getAdmission().startNanos(), context.getNowNanos());
+        limiter.recordLatency(
+                call.getOperation().isWrite(),
+                isSuccess ? call.getAdmission().permitCount() : 0,
+                call.getAdmission().startNanos(),
+                context.getNowNanos());
     }
 
     private void removeCall(Call call) {

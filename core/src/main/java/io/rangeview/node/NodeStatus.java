@@ -34,6 +34,7 @@ public record NodeStatus(
      * @param oldestProofAgeMillis an upper bound of the lag of the complete ranges; 0 if there are none
      * @param taskCount the number of base ranges
      * @param finishedTaskCount base ranges whose segments are all complete and flushed
+     * @param omittedRows the primary keys of base rows whose view key is too long, as far as this node's scans found them
      */
     public record View(
             int viewId,
@@ -41,5 +42,6 @@ public record NodeStatus(
             List<Integer> readableRanges,
             long oldestProofAgeMillis,
             int taskCount,
-            int finishedTaskCount) {}
+            int finishedTaskCount,
+            List<String> omittedRows) {}
 }

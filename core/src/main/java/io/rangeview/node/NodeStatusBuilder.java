@@ -23,7 +23,10 @@ import java.util.concurrent.TimeUnit;
 /** Builds one {@link NodeStatus}, of the views and ranges in {@code metadata}. */
 record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters counters, ClusterMetadata metadata) {
     /** One shard's part of the status. */
-    record ShardStatus(List<NodeStatus.Replica> replicas, Map<Integer, ViewHost.TaskCounts> taskCountsByViewId) {}
+    record ShardStatus(
+            List<NodeStatus.Replica> replicas,
+            Map<Integer, ViewHost.TaskCounts> taskCountsByViewId,
+            Map<Integer, List<String>> omittedRowsByViewId) {}
 
     /** Call this on the shard's loop. */
     ShardStatus describeShard(Shard shard) {
@@ -32,10 +35,12 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
             replicas.add(describeReplica(member));
         }
         Map<Integer, ViewHost.TaskCounts> taskCounts = new TreeMap<>();
+        Map<Integer, List<String>> omittedRows = new TreeMap<>();
         for (Table view : metadata.schema().getViews()) {
             taskCounts.put(view.id(), shard.getViews().countTasks(view.id(), _ -> true));
+            omittedRows.put(view.id(), shard.getFeedSource().getOmittedRows().listPrimaryKeys(view.id()));
         }
-        return new ShardStatus(replicas, taskCounts);
+        return new ShardStatus(replicas, taskCounts, omittedRows);
     }
 
     NodeStatus buildStatus(List<ShardStatus> shardStatuses) {
@@ -45,7 +50,7 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
 
         List<NodeStatus.View> views = new ArrayList<>();
         for (Table view : metadata.schema().getViews()) {
-            views.add(describeView(view, sumTaskCounts(view.id(), shardStatuses)));
+            views.add(describeView(view, shardStatuses));
         }
         views.sort(Comparator.comparingInt(NodeStatus.View::viewId));
 
@@ -66,7 +71,11 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                 group.getCommitIndex());
     }
 
-    private NodeStatus.View describeView(Table view, ViewHost.TaskCounts tasks) {
+    private NodeStatus.View describeView(Table view, List<ShardStatus> shardStatuses) {
+        ViewHost.TaskCounts tasks = sumTaskCounts(view.id(), shardStatuses);
+        List<String> omittedRows = new ArrayList<>();
+        shardStatuses.forEach(status ->
+                omittedRows.addAll(requireNonNull(status.omittedRowsByViewId().get(view.id()))));
         Clock clock = getRuntime().clock();
         long maxAgeNanos =
                 TimeUnit.MILLISECONDS.toNanos(requireNonNull(view.view()).maxStalenessMillis());
@@ -89,7 +98,8 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                 readableRanges,
                 TimeUnit.NANOSECONDS.toMillis(oldestAgeNanos),
                 tasks.taskCount(),
-                tasks.finishedTaskCount());
+                tasks.finishedTaskCount(),
+                omittedRows);
     }
 
     private static ViewHost.TaskCounts sumTaskCounts(int viewId, List<ShardStatus> shardStatuses) {

@@ -35,6 +35,7 @@ final class Shard {
     private final ShardContext context;
     private final RaftHost raftHost;
     private final ViewGate gate;
+    private final FeedSource feedSource;
     private final ReplicaHost replicas;
     private final ViewHost views;
     private final ShardCoordinator coordinator;
@@ -51,8 +52,8 @@ final class Shard {
         this.raftHost = raftHost;
         raftHost.setMaxCachedBytes(options.queueBytes());
         this.gate = shared.gate();
-        this.replicas =
-                new ReplicaHost(context, environment.baseStore(), raftHost, new FeedSource(context, this::findReplica));
+        this.feedSource = new FeedSource(context, this::findReplica);
+        this.replicas = new ReplicaHost(context, environment.baseStore(), raftHost, feedSource);
         this.views = new ViewHost(context, shared.viewStorage(), gate, options.queueBytes());
         this.repairShard = new RepairShard(context, replicas, views);
         ViewReader viewReader = new ViewReader(context, environment.viewStore(), gate, shared.viewControl());
@@ -99,6 +100,10 @@ final class Shard {
 
     ReplicaHost getReplicas() {
         return replicas;
+    }
+
+    FeedSource getFeedSource() {
+        return feedSource;
     }
 
     ViewHost getViews() {

@@ -41,7 +41,8 @@ final class DigestSource {
 
     /** Passes the majority's digest to {@code callback}, or null. Without scrubbed digests, it starts a scrub. */
     void findDigest(DigestMessage.Request request, Consumer<@Nullable Long> callback) {
-        if (replica.getEpoch() != request.epoch()) {
+        if (replica.getEpoch() != request.epoch()
+                || request.viewRange() >= replica.getKeyspace().layout().rangeCount()) {
             callback.accept(null);
             return;
         }

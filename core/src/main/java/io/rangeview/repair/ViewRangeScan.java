@@ -1,5 +1,6 @@
 package io.rangeview.repair;
 
+import io.rangeview.codec.DecodingException;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.storage.Store;
@@ -50,7 +51,7 @@ final class ViewRangeScan implements AutoCloseable {
                     remainingKeys = remainingKeys.withStart(rows.getKey());
                     return true;
                 }
-                addRow(ViewRow.decode(rows.getKey(), rows.getValue()));
+                addRecord(rows.getKey(), rows.getValue());
             }
         }
         return false;
@@ -71,6 +72,16 @@ final class ViewRangeScan implements AutoCloseable {
     @Override
     public void close() {
         snapshot.close();
+    }
+
+    private void addRecord(byte[] key, byte[] record) {
+        try {
+            addRow(ViewRow.decode(key, record));
+        } catch (DecodingException _) {
+            // A malformed record does not say which segment it belongs to.
+            damagedSegments.set(0, layout.rangeCount());
+            scannedBytes += key.length + record.length;
+        }
     }
 
     private void addRow(ViewRow row) {

@@ -128,8 +128,12 @@ final class MessageCodec {
         int entryCount = in.readCount();
         List<Entry> entries = new ArrayList<>(entryCount);
         for (int offset = 1; offset <= entryCount; offset++) {
-            entries.add(
-                    new Entry(previous.index() + offset, in.readVarLong(), in.readEnum(ENTRY_TYPES), in.readBytes()));
+            Entry entry =
+                    new Entry(previous.index() + offset, in.readVarLong(), in.readEnum(ENTRY_TYPES), in.readBytes());
+            if (entry.type() == EntryType.MEMBERSHIP) {
+                Memberships.decodeMembership(entry.payload());
+            }
+            entries.add(entry);
         }
         return new Message.Append(term, generation, previous, commitIndex, entries);
     }

@@ -1,12 +1,12 @@
 package io.rangeview.table;
 
-import java.util.concurrent.TimeUnit;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.WorkerPool;
 import io.rangeview.storage.StoreReader;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -20,8 +20,8 @@ import java.util.function.Supplier;
 public final class ReadThrottle {
     private static final int INITIAL_RUNNING_READS = 4;
     private static final int MAX_RUNNING_READS = 256;
-private static final int GUARANTEED_WAITING_READS = 8;
-private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final int GUARANTEED_WAITING_READS = 8;
+    private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     /** A value is copied from the store into a growing buffer, and from there into the result. */
     private static final int PEAK_BYTES_PER_RESULT_BYTE = 4;
@@ -37,13 +37,15 @@ private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     private record WaitingRead(Read read, Runnable starter) {}
 
-/** One read. It takes one task, which calls {@link #readRows} at most once. */
+    /** One read. It takes one task, which calls {@link #readRows} at most once. */
     public final class Read implements WorkerPool {
         private final Consumer<Reply> refusalCallback;
-private final long arrivalNanos = runtime.getNowNanos();
-private int resultBytes;
+        private final long arrivalNanos = runtime.getNowNanos();
+        private int resultBytes;
 
-private Read(Consumer<Reply> refusalCallback) { this.refusalCallback = refusalCallback; }
+        private Read(Consumer<Reply> refusalCallback) {
+            this.refusalCallback = refusalCallback;
+        }
 
         @Override
         public <T> void submit(Supplier<T> task, Consumer<T> callback) {
@@ -61,27 +63,32 @@ private Read(Consumer<Reply> refusalCallback) { this.refusalCallback = refusalCa
 
         private <T> void startTask(Supplier<T> task, Consumer<T> callback) {
             runningReadCount++;
-            runtime.foregroundWorkers().<Optional<T>>submit(
-                    () -> undeliveredBytes.get() < maxBytes ? Optional.of(task.get()) : Optional.empty(), result -> {
-                        runningReadCount--;
-                        if (result.isPresent()) {
-                            recordDelivery(resultBytes);
-                            callback.accept(result.get());
-                        } else {
-                            waitingReads.addFirst(new WaitingRead(this, () -> startTask(task, callback)));
-                        }
-                        startWaitingReads();
-                    });
+            runtime.foregroundWorkers()
+                    .<Optional<T>>submit(
+                            () -> undeliveredBytes.get() < maxBytes ? Optional.of(task.get()) : Optional.empty(),
+                            result -> {
+                                runningReadCount--;
+                                if (result.isPresent()) {
+                                    recordDelivery(resultBytes);
+                                    callback.accept(result.get());
+                                } else {
+                                    waitingReads.addFirst(new WaitingRead(this, () -> startTask(task, callback)));
+                                }
+                                startWaitingReads();
+                            });
         }
     }
 
-    public ReadThrottle(ShardRuntime runtime, long maxBytes) { this.runtime = runtime;
+    public ReadThrottle(ShardRuntime runtime, long maxBytes) {
+        this.runtime = runtime;
         this.maxBytes = maxBytes;
         this.estimatedResultBytes = maxBytes / PEAK_BYTES_PER_RESULT_BYTE / INITIAL_RUNNING_READS;
     }
 
     /** If the read waits too long, its task does not run, and {@code refusalCallback} gets the reply instead. */
-public Read createRead(Consumer<Reply> refusalCallback) { return new Read(refusalCallback); }
+    public Read createRead(Consumer<Reply> refusalCallback) {
+        return new Read(refusalCallback);
+    }
 
     private void recordDelivery(int resultBytes) {
         undeliveredBytes.addAndGet(-resultBytes);
@@ -93,10 +100,13 @@ public Read createRead(Consumer<Reply> refusalCallback) { return new Read(refusa
         long maxRunningCount =
                 Math.clamp(maxBytes / (PEAK_BYTES_PER_RESULT_BYTE * estimatedResultBytes + 1), 1, MAX_RUNNING_READS);
         while (runningReadCount < maxRunningCount && !waitingReads.isEmpty()) {
-            waitingReads.removeFirst().starter().run(); }
-while (waitingReads.size() > GUARANTEED_WAITING_READS && runtime.getNowNanos() - waitingReads.getFirst().read().arrivalNanos > MAX_WAIT_NANOS) {
-RequestException cause = new RequestException(RequestException.Kind.OVERLOADED, "its replica has " + waitingReads.size() + " waiting reads");
-waitingReads.removeFirst().read().refusalCallback.accept(new Reply.Retry(cause, ShardRuntime.NO_NODE));
-}
+            waitingReads.removeFirst().starter().run();
+        }
+        while (waitingReads.size() > GUARANTEED_WAITING_READS
+                && runtime.getNowNanos() - waitingReads.getFirst().read().arrivalNanos > MAX_WAIT_NANOS) {
+            RequestException cause = new RequestException(
+                    RequestException.Kind.OVERLOADED, "its replica has " + waitingReads.size() + " waiting reads");
+            waitingReads.removeFirst().read().refusalCallback.accept(new Reply.Retry(cause, ShardRuntime.NO_NODE));
+        }
     }
 }

@@ -2,6 +2,7 @@ package io.rangeview.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
@@ -10,7 +11,9 @@ import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
 import io.rangeview.raft.LogPosition;
 import io.rangeview.raft.Message;
+import io.rangeview.simulation.ByteMutator;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -49,6 +52,21 @@ class MessageCodecTest {
         for (int length = 0; length < out.getLength(); length++) {
             ByteReader truncated = new ByteReader(out.getArray(), 0, length);
             assertThatThrownBy(() -> MessageCodec.readMessage(truncated)).isInstanceOf(DecodingException.class);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listMessages")
+    void decodesOrRejectsChangedBytes(Message message) {
+        ByteWriter out = new ByteWriter();
+        MessageCodec.writeMessage(message, out);
+        SplittableRandom random = new SplittableRandom(1);
+        for (int iteration = 0; iteration < 2_000; iteration++) {
+            ByteReader changed = new ByteReader(ByteMutator.mutateBytes(out.toByteArray(), random));
+            Throwable failure = catchThrowable(() -> MessageCodec.readMessage(changed));
+            if (failure != null) {
+                assertThat(failure).isInstanceOf(DecodingException.class);
+            }
         }
     }
 

@@ -11,6 +11,7 @@ public final class SimulatedDisk {
     private final SimulatedStore viewStore;
     private final SimulatedLogDirectory logDirectory;
     private final DurableFile metadataFile = new MemoryFile();
+    private long minLatencyNanos = 20_000;
     private long maxLatencyNanos = 2_000_000;
 
     public SimulatedDisk(Simulator simulator) {
@@ -56,6 +57,12 @@ public final class SimulatedDisk {
         maxLatencyNanos = latencyNanos;
     }
 
+    /** Makes every log sync and foreground worker task take exactly {@code latencyNanos}. */
+    public void setLatencyNanos(long latencyNanos) {
+        minLatencyNanos = latencyNanos;
+        maxLatencyNanos = latencyNanos;
+    }
+
     public long getNodeId() {
         return nodeId;
     }
@@ -77,7 +84,7 @@ public final class SimulatedDisk {
     }
 
     long drawLatencyNanos() {
-        return simulator.drawDelayNanos(Math.min(20_000, maxLatencyNanos), maxLatencyNanos);
+        return simulator.drawDelayNanos(Math.min(minLatencyNanos, maxLatencyNanos), maxLatencyNanos);
     }
 
     void rewindStores() {

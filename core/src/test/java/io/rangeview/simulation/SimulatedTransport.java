@@ -1,6 +1,7 @@
 package io.rangeview.simulation;
 
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Channel;
@@ -129,6 +130,16 @@ public final class SimulatedTransport implements Transport {
         Endpoint endpoint = endpoints.get(nodeId);
         if (endpoint != null) {
             process.schedule(0, () -> close(endpoint));
+        }
+    }
+
+    /** Passes {@code bytes} to their handler as a message of {@code senderId}, and returns whether they were decoded. */
+    public boolean injectMessage(long senderId, Channel channel, byte[] bytes) {
+        try {
+            dispatch(senderId, new Message(channel, bytes));
+            return true;
+        } catch (DecodingException exception) {
+            return false;
         }
     }
 

@@ -42,11 +42,17 @@ public record CqlLimits(
     }
 
     /** Returns these limits with a frame size of at most {@code byteCount}. */
-public CqlLimits withMaxFrameBytes(long byteCount) {
-return new CqlLimits((int) Math.min(maxFrameBytes, byteCount), maxConnections, perConnection, perNode, handshakeTimeout, stallTimeout);
-}
+    public CqlLimits withMaxFrameBytes(long byteCount) {
+        return new CqlLimits(
+                (int) Math.min(maxFrameBytes, byteCount),
+                maxConnections,
+                perConnection,
+                perNode,
+                handshakeTimeout,
+                stallTimeout);
+    }
 
-/** Returns the default limits of a JVM whose heap can grow to {@code maxHeapBytes}. */
+    /** Returns the default limits of a JVM whose heap can grow to {@code maxHeapBytes}. */
     public static CqlLimits createForHeap(long maxHeapBytes) {
         long requestBytes = Math.clamp(maxHeapBytes / 8, DEFAULT_MAX_FRAME_BYTES, MAX_DEFAULT_REQUEST_BYTES);
         long responseBytes = maxHeapBytes / 4;

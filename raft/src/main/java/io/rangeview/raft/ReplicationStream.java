@@ -39,6 +39,9 @@ final class ReplicationStream {
     }
 
     void handleAcknowledgement(Message.Acknowledgement acknowledgement, long tickCount) {
+        if (acknowledgement.durableIndex() > replica.log.getLastIndex()) {
+            return; // Only a faulty member acknowledges entries that this leader never had.
+        }
         progress.handleAcknowledgement(acknowledgement, tickCount);
         long durableIndex = acknowledgement.durableIndex();
         while (!inflightAppends.isEmpty() && inflightAppends.getFirst().lastIndex() <= durableIndex) {

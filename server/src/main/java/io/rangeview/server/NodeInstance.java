@@ -181,7 +181,8 @@ final class NodeInstance {
     private void startCqlServer(Node node, NettyRuntime runtime, @Nullable NodeSecurity security) {
         InetSocketAddress address = getAddress(configuration.cqlPort());
         // The default limits let buffers take 3/8 of the given size, and those buffers are direct.
-        CqlLimits limits = CqlLimits.createForHeap(configuration.memory().getCqlBufferBytes() / 3 * 8).withMaxFrameBytes(configuration.memory().getMaxRequestBytes());
+        CqlLimits limits = CqlLimits.createForHeap(configuration.memory().getCqlBufferBytes() / 3 * 8)
+                .withMaxFrameBytes(configuration.memory().getMaxRequestBytes());
         CqlServerOptions options = CqlServerOptions.createDefault(address).withLimits(limits);
         if (security != null) {
             options = options.withSslContext(security.cql())

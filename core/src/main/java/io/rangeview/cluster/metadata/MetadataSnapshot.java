@@ -9,7 +9,7 @@ import io.rangeview.codec.Json;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
-import io.rangeview.raft.Membership;
+import io.rangeview.replication.Memberships;
 
 /**
  * The state at one log position: the content of the metadata file, and what a lagging or joining node receives.
@@ -29,7 +29,7 @@ record MetadataSnapshot(int epoch, AppliedPosition position, MetadataState state
         }
         int epoch = reader.readVarInt();
         AppliedPosition position = new AppliedPosition(
-                reader.readVarLong(), reader.readVarLong(), Membership.fromBytes(reader.readBytes()));
+                reader.readVarLong(), reader.readVarLong(), Memberships.decodeMembership(reader.readBytes()));
         return new MetadataSnapshot(epoch, position, Json.decode(reader.readBytes(), MetadataState.class));
     }
 

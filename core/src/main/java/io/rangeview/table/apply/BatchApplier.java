@@ -1,5 +1,6 @@
 package io.rangeview.table.apply;
 
+import io.rangeview.codec.DecodingException;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
@@ -86,13 +87,22 @@ public final class BatchApplier {
                     + state.getPosition().index());
         }
         List<RowChange> rowChanges = recorder.startEntry(entry.index());
-        WriteOutcome outcome = entry.type() == EntryType.COMMAND ? applyCommand(Command.decode(entry.payload())) : null;
+        WriteOutcome outcome = entry.type() == EntryType.COMMAND ? applyCommand(decodeCommand(entry)) : null;
         if (outcome != null) {
             outcomes.add(outcome);
         }
         EntryChanges changes = EntryChanges.create(entry.index(), state.getChain(), outcome, rowChanges);
         state.addEntry(entry, changes);
         return changes;
+    }
+
+    /** A malformed entry is not drift: every replica has it, so no snapshot can help. */
+    private static Command decodeCommand(Entry entry) {
+        try {
+            return Command.decode(entry.payload());
+        } catch (DecodingException exception) {
+            throw new IllegalStateException("entry " + entry.index() + " is malformed", exception);
+        }
     }
 
     /** Returns the outcome of the write that {@code command} finished, if any. */

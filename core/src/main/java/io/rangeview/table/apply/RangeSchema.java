@@ -2,6 +2,7 @@ package io.rangeview.table.apply;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.codec.DecodingException;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.table.row.ViewFunction;
@@ -20,7 +21,10 @@ public final class RangeSchema {
         this.schema = schema;
         for (Table view : schema.getViews()) {
             Table baseTable = schema.findTable(requireNonNull(view.view()).baseTableId());
-            ViewFunction function = new ViewFunction(requireNonNull(baseTable), view);
+            if (baseTable == null) {
+                throw new DecodingException("view " + view.getQualifiedName() + " has no base table");
+            }
+            ViewFunction function = new ViewFunction(baseTable, view);
             viewsById.put(view.id(), function);
             viewsByBaseTableId
                     .computeIfAbsent(function.getBaseTableId(), _ -> new ArrayList<>())

@@ -7,6 +7,7 @@ import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
 import io.rangeview.raft.Membership;
+import io.rangeview.replication.Memberships;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.storage.CorruptionException;
@@ -118,7 +119,7 @@ public final class RangeState {
 
     public static AppliedPosition readPosition(ByteReader reader) {
         return new AppliedPosition(
-                reader.readVarLong(), reader.readVarLong(), Membership.fromBytes(reader.readBytes()));
+                reader.readVarLong(), reader.readVarLong(), Memberships.decodeMembership(reader.readBytes()));
     }
 
     /** Adds a checkpoint to {@code writes} if one is due. */

@@ -2,6 +2,7 @@ package io.rangeview.table.row;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.DecodingException;
 import java.util.List;
 
 /**
@@ -58,6 +59,10 @@ public final class CellSection {
     private static Cell readCell(ByteReader reader) {
         int columnId = reader.readVarInt();
         int cellHeader = reader.readVarInt();
+        if (getKind(cellHeader) == Cell.Kind.LARGE && getPayloadLength(cellHeader) != LargeCells.REFERENCE_BYTES) {
+            throw new DecodingException("the reference of large cell " + columnId + " must have "
+                    + LargeCells.REFERENCE_BYTES + " bytes, got " + getPayloadLength(cellHeader));
+        }
         return new Cell(columnId, getKind(cellHeader), reader.readRaw(getPayloadLength(cellHeader)), Stamp.NONE);
     }
 }

@@ -19,7 +19,7 @@ import java.util.List;
  */
 public final class LargeCells {
     static final int MIN_VALUE_BYTES = 1024;
-    private static final int REFERENCE_BYTES = Long.BYTES + Integer.BYTES;
+    static final int REFERENCE_BYTES = Long.BYTES + Integer.BYTES;
 
     private LargeCells() {}
 

@@ -2,6 +2,7 @@ package io.rangeview.table.row;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.DecodingException;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import java.util.List;
@@ -19,11 +20,20 @@ public record ViewRow(byte[] key, byte[] record, List<Cell> cells) {
     }
 
     public static ViewRow decode(byte[] key, byte[] record) {
-        return new ViewRow(key, record, CellSection.read(new ByteReader(record)));
+        ByteReader reader = new ByteReader(record);
+        List<Cell> cells = CellSection.read(reader);
+        if (reader.getRemaining() != Integer.BYTES) {
+            throw new DecodingException(
+                    "a view row must end with 4 bytes of its base token, got " + reader.getRemaining());
+        }
+        return new ViewRow(key, record, cells);
     }
 
-    /** Returns a token in the same range as the base row of {@code record}. */
+    /** Returns a token in the same range as the base row of {@code record}, or any token if that is malformed. */
     public static long getBaseToken(byte[] record) {
+        if (record.length < Integer.BYTES) {
+            return 0;
+        }
         return (long) new ByteReader(record, record.length - Integer.BYTES, Integer.BYTES).readInt() << Integer.SIZE;
     }
 

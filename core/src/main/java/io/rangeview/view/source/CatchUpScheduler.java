@@ -19,7 +19,8 @@ import java.util.Set;
 
 /** Serves the feeds of one shard that are catching up, one chunk at a time each, in turn. */
 final class CatchUpScheduler {
-    private static final int MAX_RUNNING_CHUNKS = 2;
+    /** A chunk takes several turns of the loop, so under load fewer chunks could not keep up with the writes. */
+    private static final int MAX_RUNNING_CHUNKS = 4;
 
     private final ShardContext context;
     private final FeedSource host;

@@ -1,6 +1,7 @@
 package io.rangeview.view.source;
 
 import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.Table;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.table.Counters;
@@ -13,9 +14,11 @@ import io.rangeview.table.row.RowStorage;
 import io.rangeview.table.row.ValueLoader;
 import io.rangeview.table.row.ViewFunction;
 import io.rangeview.table.row.ViewRow;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,7 @@ final class CopyReader {
     private final List<ViewFunction> views;
     private final Counters counters;
     private final int chunkBytes;
+    private final List<OmittedRows.Row> omittedRows = new ArrayList<>(0);
     private long byteCount;
 
     /** One feed's share of the chunk: the rows of {@code viewRanges} from base keys of at least {@code startKey}. */
@@ -60,13 +64,10 @@ final class CopyReader {
         if (lastRecord == null) {
             return Optional.empty();
         }
-        byte[] startKey = destinations.stream()
-                .map(Destination::startKey)
-                .min(Arrays::compareUnsigned)
-                .orElseThrow();
+
         byte[] nextKey = null;
         long rowCount = 0;
-        try (StoreIterator rows = RowStorage.scanRows(snapshot, tableKeys.withStart(startKey))) {
+        try (StoreIterator rows = RowStorage.scanRows(snapshot, tableKeys.withStart(getStartKey()))) {
             while (nextKey == null && rows.next()) {
                 if (byteCount >= chunkBytes) {
                     nextKey = rows.getKey();
@@ -80,6 +81,19 @@ final class CopyReader {
         return Optional.of(new ChunkEnd(lastRecord.getLastIndex(), lastRecord.getLastChain(), nextKey));
     }
 
+    /** Passes the rows that the chunk omits to {@code report}. */
+    void reportOmittedRows(Table baseTable, ChunkEnd end, OmittedRows report) {
+        KeyRange scannedKeys = new KeyRange(getStartKey(), Objects.requireNonNullElse(end.nextKey(), tableKeys.end()));
+        report.recordScan(baseTable, views, scannedKeys, omittedRows);
+    }
+
+    private byte[] getStartKey() {
+        return destinations.stream()
+                .map(Destination::startKey)
+                .min(Arrays::compareUnsigned)
+                .orElseThrow();
+    }
+
     private void copyRow(StoreReader snapshot, byte[] key, byte[] record) {
         byteCount += key.length + record.length;
         BaseRow baseRow = BaseRow.decodeLiveCells(record);
@@ -90,6 +104,7 @@ final class CopyReader {
                 distributeRow(view, key, row, loader);
             } else if (view.hasOversizedKey(baseRow)) {
                 counters.increment(Counters.Counter.OVERSIZED_VIEW_KEYS);
+                omittedRows.add(new OmittedRows.Row(view.getView(), key, baseRow));
             }
         }
     }

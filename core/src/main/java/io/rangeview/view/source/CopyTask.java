@@ -3,6 +3,8 @@ package io.rangeview.view.source;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Table;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.table.row.ViewFunction;
@@ -71,6 +73,10 @@ final class CopyTask {
         CopyReader reader =
                 new CopyReader(replica.getKeyspace(), tableKeys, destinations, context.getCounters(), chunkBytes);
         replica.readVerifiedSnapshot(context.getRuntime().backgroundWorkers(), reader::readChunk, chunkEnd -> {
+            Table baseTable = replica.getSchema().getSchema().findTable(RowKeys.getTableId(tableKeys.start()));
+            if (baseTable != null && chunkEnd != null) {
+                chunkEnd.ifPresent(end -> reader.reportOmittedRows(baseTable, end, host.getOmittedRows()));
+            }
             for (int index = 0; index < activeFeeds.size(); index++) {
                 OutgoingFeed feed = activeFeeds.get(index);
                 if (chunkEnd == null || chunkEnd.isEmpty() || replica.isDropped(feed.getViewId())) {

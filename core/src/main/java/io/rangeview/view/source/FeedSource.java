@@ -33,6 +33,7 @@ public final class FeedSource implements ReplicaObserver {
 
     private final ShardContext context;
     private final IntFunction<@Nullable BaseReplica> replicaFinder;
+    private final OmittedRows omittedRows;
     private final CopyScheduler copyScheduler;
     private final CatchUpScheduler catchUpScheduler;
     private final Int2ObjectHashMap<RangeSource> sources = new Int2ObjectHashMap<>();
@@ -44,6 +45,7 @@ public final class FeedSource implements ReplicaObserver {
     public FeedSource(ShardContext context, IntFunction<@Nullable BaseReplica> replicaFinder) {
         this.context = context;
         this.replicaFinder = replicaFinder;
+        this.omittedRows = new OmittedRows(context);
         this.copyScheduler = new CopyScheduler(context, this);
         this.catchUpScheduler = new CatchUpScheduler(context, this);
         this.urgentProofs = new CoalescedTask(context.getRuntime().loop(), this::sendProofs);
@@ -79,6 +81,10 @@ public final class FeedSource implements ReplicaObserver {
         if (source != null) {
             source.listFeeds().forEach(feed -> rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE));
         }
+    }
+
+    public OmittedRows getOmittedRows() {
+        return omittedRows;
     }
 
     CopyScheduler getCopyScheduler() {

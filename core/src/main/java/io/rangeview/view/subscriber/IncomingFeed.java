@@ -2,6 +2,7 @@ package io.rangeview.view.subscriber;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.DecodingException;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.Values;
 import io.rangeview.storage.Family;
@@ -13,6 +14,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This node's segments of one view that come from one base range. They form one group, except while some are rebuilt.
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class IncomingFeed {
+    private static final Logger LOGGER = LoggerFactory.getLogger(IncomingFeed.class);
     private static final int KEY_BYTES = Integer.BYTES + 2 * Long.BYTES;
 
     private final int viewId;
@@ -130,11 +134,28 @@ public final class IncomingFeed {
     public static IncomingFeed decode(byte[] key, byte[] record, RangeLayout layout) {
         ByteReader keyReader = new ByteReader(key);
         IncomingFeed feed = new IncomingFeed(keyReader.readInt(), layout.getRange(keyReader.readLong()), layout);
-        ByteReader reader = new ByteReader(record);
-        feed.epoch = reader.readVarInt();
-        feed.rebuildNumber = reader.readVarLong();
-        feed.groups.addAll(reader.readList(
-                input -> new SegmentGroup(feed, BitSet.valueOf(input.readBytes()), FeedPosition.readFrom(input))));
+        try {
+            feed.readRecord(new ByteReader(record), layout);
+        } catch (DecodingException exception) {
+            // Without groups, the feed's segments are cleared and copied again.
+            LOGGER.warn(
+                    "View {}: the checkpoint of base range {} is invalid; rebuilding its segments: {}",
+                    feed.viewId,
+                    feed.baseRange,
+                    exception.getMessage());
+            feed.groups.clear();
+            feed.rebuildNumber = 0;
+        }
         return feed;
+    }
+
+    private void readRecord(ByteReader reader, RangeLayout layout) {
+        epoch = reader.readVarInt();
+        rebuildNumber = reader.readVarLong();
+        groups.addAll(reader.readList(
+                input -> new SegmentGroup(this, BitSet.valueOf(input.readBytes()), FeedPosition.readFrom(input))));
+        if (computeViewRanges().length() > layout.rangeCount()) {
+            throw new DecodingException("view ranges " + computeViewRanges() + " must be below " + layout.rangeCount());
+        }
     }
 }

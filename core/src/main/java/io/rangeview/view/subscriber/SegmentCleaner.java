@@ -1,6 +1,9 @@
 package io.rangeview.view.subscriber;
 
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.DecodingException;
 import io.rangeview.schema.KeyRange;
+import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.table.Counters;
@@ -106,12 +109,28 @@ final class SegmentCleaner {
                     }
                     byte[] record = rows.getValue();
                     if (scan.baseRanges().get(context.getLayout().getRange(ViewRow.getBaseToken(record)))) {
-                        ViewRow row = ViewRow.decode(rows.getKey(), record);
-                        deletes.add(RowMutation.createDelete(row.key(), LargeCells.listColumnIds(row.cells())));
+                        deletes.add(RowMutation.createDelete(rows.getKey(), listLargeColumnIds(rows.getKey(), record)));
                     }
                 }
             }
         }
         return deletes;
+    }
+
+    /** Asks the store if the record is malformed. */
+    private List<Integer> listLargeColumnIds(byte[] key, byte[] record) {
+        try {
+            return LargeCells.listColumnIds(ViewRow.decode(key, record).cells());
+        } catch (DecodingException _) {
+            List<Integer> columnIds = new ArrayList<>();
+            KeyRange cellKeys = KeyRange.ofPrefix(key);
+            try (StoreIterator cells =
+                    store.openIterator(Family.LARGE_CELLS, cellKeys.start(), cellKeys.end(), false, true)) {
+                while (cells.next()) {
+                    columnIds.add(new ByteReader(cells.getKey(), key.length, Integer.BYTES).readInt());
+                }
+            }
+            return columnIds;
+        }
     }
 }

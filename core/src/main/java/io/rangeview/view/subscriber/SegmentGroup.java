@@ -54,6 +54,12 @@ final class SegmentGroup {
         return position.state();
     }
 
+    /** Returns the latest proof since the node started, or null. */
+    @Nullable
+    ProbeStamp getProof() {
+        return proof;
+    }
+
     boolean isCompletionFlushed() {
         return isCompletionFlushed;
     }

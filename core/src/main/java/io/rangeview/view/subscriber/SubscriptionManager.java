@@ -140,7 +140,9 @@ final class SubscriptionManager {
         if (frame.sequence() < subscription.getFrameCount()) {
             return;
         }
-        if (frame.sequence() > subscription.getFrameCount() || !group.canApply(frame)) {
+        // A stamp from the future would pass the gate, and outrank every later proof.
+        boolean isProofInvalid = frame.proof() != null && frame.proof().isAfter(readStamp());
+        if (frame.sequence() > subscription.getFrameCount() || isProofInvalid || !group.canApply(frame)) {
             context.getCounters().increment(Counters.Counter.FEED_GAPS);
             renewSubscription(group);
             return;

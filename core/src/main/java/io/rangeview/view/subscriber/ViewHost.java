@@ -7,6 +7,7 @@ import io.rangeview.cluster.Job;
 import io.rangeview.cluster.JobKind;
 import io.rangeview.cluster.JobState;
 import io.rangeview.table.replica.ShardContext;
+import io.rangeview.view.feed.ProbeStamp;
 import io.rangeview.view.gate.ViewGate;
 import java.util.BitSet;
 import java.util.List;
@@ -110,6 +111,18 @@ public final class ViewHost {
     /** Runs {@code callback} once the current state of this shard's segments is durable. */
     public void flushStore(Runnable callback) {
         checkpointer.flushStore(callback);
+    }
+
+    /** Returns the age of the oldest proof, among the segments that have had one since the node started. */
+    public long computeOldestProofAgeNanos() {
+        long ageNanos = 0;
+        for (SegmentGroup group : registry.listGroups()) {
+            ProbeStamp proof = group.getProof();
+            if (proof != null) {
+                ageNanos = Math.max(ageNanos, context.getNowNanos() - proof.monotonicNanos());
+            }
+        }
+        return ageNanos;
     }
 
     public long getBacklogNanos() {

@@ -50,7 +50,7 @@ final class Machine {
         cluster.logEvent("start " + this + " as node " + disk.getNodeId());
         ClusterShape shape = cluster.getShape();
         process = new SimulatedProcess(
-                cluster.getNetwork(), getAddress(), disk, shape.identity().shardCount());
+                cluster.getNetwork(), getAddress(), disk, shape.identity().shardCount(), cluster.getLogOptions());
         process.setCorruptionHandler(this::handleCorruption);
         disk.getViewStore().setWriteListener(new ViewOrderChecker(cluster, this)::checkWrites);
         status = null;

@@ -6,8 +6,10 @@ import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.Table;
 import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.SimulatedNetwork;
+import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.simulation.Simulator;
 import io.rangeview.simulation.model.History;
+import io.rangeview.storage.log.RaftLogOptions;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,6 +27,7 @@ final class SimulatedCluster {
     private final Simulator simulator;
     private final SimulatedNetwork network;
     private final ClusterShape shape;
+    private final RaftLogOptions logOptions;
     private final long founderId;
     private final List<Machine> machines = new ArrayList<>();
     private final Map<Integer, History> historiesByTableId = new TreeMap<>();
@@ -46,13 +49,30 @@ final class SimulatedCluster {
     }
 
     SimulatedCluster(Simulator simulator, ClusterShape shape) {
+        this(simulator, shape, SimulatedProcess.SMALL_LOG_OPTIONS);
+    }
+
+    private SimulatedCluster(Simulator simulator, ClusterShape shape, RaftLogOptions logOptions) {
         this.simulator = simulator;
         this.network = new SimulatedNetwork(simulator);
         this.shape = shape;
+        this.logOptions = logOptions;
         for (int index = 0; index < shape.identity().initialNodeCount(); index++) {
             addMachine();
         }
         this.founderId = machines.getFirst().getDisk().getNodeId();
+    }
+
+    /** Returns a cluster for a test that makes its own writes and checks, so that the history cannot judge its rows. */
+    static SimulatedCluster createWithoutHistory(Simulator simulator, ClusterShape shape, RaftLogOptions logOptions) {
+        SimulatedCluster cluster = new SimulatedCluster(simulator, shape, logOptions);
+        cluster.markDriftInjected();
+        cluster.markDamaged();
+        return cluster;
+    }
+
+    RaftLogOptions getLogOptions() {
+        return logOptions;
     }
 
     /** Adds a machine with an empty disk, without starting it. */

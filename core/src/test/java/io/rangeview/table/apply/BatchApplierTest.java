@@ -190,6 +190,38 @@ class BatchApplierTest {
     }
 
     @Test
+    void refusesRowAboveTheSizeLimit() {
+        assertThat(range.write(WriteTimestamp.NONE, update(1, NOTE, "x".repeat((16 << 20) - 100))))
+                .isNull();
+        assertThat(range.write(WriteTimestamp.NONE, update(1, DEPOT, "x".repeat(100))))
+                .hasMessageContaining("the size of a row");
+        assertThat(range.readValue(1, DEPOT)).isNull();
+    }
+
+    @Test
+    void refusesWriteThatUpdatesTooManyBytesOfRows() {
+        for (int stop = 0; stop < 3; stop++) {
+            range.write(WriteTimestamp.NONE, update(stop, NOTE, "x".repeat(11 << 20)));
+        }
+        assertThat(range.write(
+                        WriteTimestamp.NONE, update(0, DEPOT, "a"), update(1, DEPOT, "a"), update(2, DEPOT, "a")))
+                .hasMessageContaining("the rows that one write updates");
+        assertThat(range.readValue(0, DEPOT)).isNull();
+    }
+
+    @Test
+    void refusesRangeDeleteAboveTheTombstoneLimit() {
+        RowOperation[] deletes = IntStream.range(0, 10_000)
+                .mapToObj(stop -> TestRange.deleteStops(stop, stop + 1))
+                .toArray(RowOperation[]::new);
+        assertThat(range.write(WriteTimestamp.NONE, deletes)).isNull();
+        assertThat(range.write(WriteTimestamp.NONE, TestRange.deleteStops(-2, -1)))
+                .hasMessageContaining("range deletes");
+        assertThat(range.write(WriteTimestamp.NONE, TestRange.deleteStops(0, 10_000)))
+                .isNull();
+    }
+
+    @Test
     void refusesValueThatIsTooLongForViewKey() {
         RequestException failure =
                 range.write(WriteTimestamp.NONE, update(1, NOTE, "a"), update(1, DEPOT, "x".repeat(65_536)));

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -127,11 +128,13 @@ final class ClusterStatusBuilder {
     private ViewSummary summarizeView(Table view) {
         Set<ReplicaKey> freshReplicas = new HashSet<>();
         Set<Long> completeNodeIds = new HashSet<>();
+        Set<String> omittedRows = new TreeSet<>();
         long maxLagMillis = 0;
         for (Member member : metadata.members()) {
             NodeStatus.View report = findViewReport(member.getId(), view.id());
             if (report != null) {
                 report.readableRanges().forEach(range -> freshReplicas.add(new ReplicaKey(member.getId(), range)));
+                omittedRows.addAll(report.omittedRows());
                 maxLagMillis = Math.max(maxLagMillis, report.oldestProofAgeMillis());
                 if (report.finishedTaskCount() == report.taskCount()) {
                     completeNodeIds.add(member.getId());
@@ -149,7 +152,13 @@ final class ClusterStatusBuilder {
                 completeCount += isFresh || completeNodeIds.contains(nodeId) ? 1 : 0;
             }
         }
-        return new ViewSummary(view.getQualifiedName(), replicaCount, completeCount, freshCount, maxLagMillis);
+        return new ViewSummary(
+                view.getQualifiedName(),
+                replicaCount,
+                completeCount,
+                freshCount,
+                maxLagMillis,
+                List.copyOf(omittedRows));
     }
 
     private void checkFormation() {

@@ -16,9 +16,9 @@ public record MemoryBudget(long totalBytes) {
     private static final long DIRECT_SLACK_BYTES = 128 * MEBIBYTE;
 
     /** A write is copied into the log, a buffer for each peer and a frame for each view. See journal/admission-control.md. */
-private static final long HEAP_BYTES_PER_REQUEST_BYTE = 64;
+    private static final long HEAP_BYTES_PER_REQUEST_BYTE = 64;
 
-/** Memory beyond this heap size is more useful as block cache. */
+    /** Memory beyond this heap size is more useful as block cache. */
     private static final long MAX_HEAP_BYTES = 8192 * MEBIBYTE;
 
     public MemoryBudget {
@@ -38,9 +38,11 @@ private static final long HEAP_BYTES_PER_REQUEST_BYTE = 64;
     }
 
     /** Returns the size of the largest request that the heap can take while other large ones are in progress. */
-public long getMaxRequestBytes() { return getHeapBytes() / HEAP_BYTES_PER_REQUEST_BYTE; }
+    public long getMaxRequestBytes() {
+        return getHeapBytes() / HEAP_BYTES_PER_REQUEST_BYTE;
+    }
 
-/** Returns the budget of socket buffers, half for internode queues and half for CQL. */
+    /** Returns the budget of socket buffers, half for internode queues and half for CQL. */
     public long getDirectBytes() {
         return Math.min(MAX_DIRECT_BYTES, getSharedBytes() / 6);
     }

@@ -16,7 +16,8 @@ class ClusterStatusBuilderTest {
     void isHealthyWhenAllReplicasAreLiveCompleteAndFresh() {
         ClusterStatus status = buildStatus();
         assertThat(status.healthy()).isTrue();
-        assertThat(status.views()).containsExactly(new ClusterStatus.ViewSummary("ks.by_driver", 6, 6, 6, 30));
+        assertThat(status.views())
+                .containsExactly(new ClusterStatus.ViewSummary("ks.by_driver", 6, 6, 6, 30, List.of("id = 7")));
         assertThat(status.nodes())
                 .extracting(ClusterStatus.NodeSummary::leaderCount)
                 .containsExactly(2, 0, 0);

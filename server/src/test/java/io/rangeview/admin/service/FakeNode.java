@@ -68,7 +68,8 @@ final class FakeNode implements AdministeredNode, MetadataService {
         List<NodeStatus.Replica> reportedReplicas = List.of(
                 new NodeStatus.Replica(0, true, false, 1, 5, 5),
                 new NodeStatus.Replica(1, isServing, !isServing, leaderId, 5, 5));
-        NodeStatus.View view = new NodeStatus.View(VIEW_ID, 2, readableRanges, 10 * nodeId, 2, readableRanges.size());
+        NodeStatus.View view = new NodeStatus.View(
+                VIEW_ID, 2, readableRanges, 10 * nodeId, 2, readableRanges.size(), List.of("id = 7"));
         statuses.put(nodeId, new NodeStatus(nodeId, 1, reportedReplicas, List.of(view), Map.of(), 0));
     }
 

@@ -1,0 +1,78 @@
+package io.rangeview.simulation.cluster;
+
+import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
+import static io.rangeview.simulation.cluster.ShipmentCluster.RANGE_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.cluster.JobKind;
+import io.rangeview.cluster.JobSpecification;
+import io.rangeview.schema.Table;
+import io.rangeview.simulation.ByteMutator;
+import io.rangeview.simulation.SimulatedDisk;
+import io.rangeview.simulation.model.Shipments;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.Store;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.WriteSet;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Row records that no longer decode are drift like any other. {@code -Dfuzz.seedCount} widens the run. */
+final class DamagedRecordTest {
+    private static final int ROW_COUNT = 60;
+
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("fuzz.seedCount", 4));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void replacesDamagedRowsWithoutStoppingTheNode(long seed) {
+        ShipmentCluster cluster = new ShipmentCluster(seed, 3);
+        cluster.createView(DRIVER_VIEW);
+        cluster.writeRows(cluster.getMachine(0), ROW_COUNT, 1, 2_000);
+        cluster.assertConvergence(ROW_COUNT);
+        Machine machine = cluster.getMachine(1);
+        SimulatedDisk disk = machine.getDisk();
+        SplittableRandom random = new SplittableRandom(seed);
+
+        damageRows(disk.getBaseStore(), random);
+        damageRows(disk.getViewStore(), random);
+        // Odd seeds meet the rows in reads and writes first, and even seeds in the repair's scans.
+        if (seed % 2 == 1) {
+            for (int range = 0; range < RANGE_COUNT; range++) {
+                cluster.startRead(machine, range % 2 == 0 ? Shipments.TABLE : DRIVER_VIEW, range, false);
+            }
+            cluster.writeRows(cluster.getMachine(0), ROW_COUNT / 2, 2, 2_000);
+            cluster.runFor(Duration.ofSeconds(2));
+        }
+        cluster.runJob(JobKind.REPAIR, JobSpecification.ALL_VIEWS);
+
+        // This compares rows, not stores: a record that decodes but has lost its reference leaves the large cell
+        // behind.
+        cluster.waitUntilHealthy();
+        for (Table table : List.of(Shipments.TABLE, DRIVER_VIEW)) {
+            assertThat(cluster.listStoredRows(machine, table))
+                    .hasSize(ROW_COUNT)
+                    .isEqualTo(cluster.listStoredRows(cluster.getMachine(0), table));
+        }
+    }
+
+    private static void damageRows(Store store, SplittableRandom random) {
+        WriteSet writes = new WriteSet();
+        try (StoreIterator rows = store.openIterator(Family.ROWS, new byte[0], new byte[] {-1}, false, true)) {
+            while (rows.next()) {
+                byte[] record = ByteMutator.mutateBytes(rows.getValue(), random);
+                if (!Arrays.equals(record, rows.getValue())) {
+                    writes.put(Family.ROWS, rows.getKey(), record);
+                }
+            }
+        }
+        store.write(writes);
+    }
+}

@@ -1,0 +1,152 @@
+package io.rangeview.simulation.cluster;
+
+import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
+import static io.rangeview.simulation.cluster.ShipmentCluster.RANGE_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.cluster.JobKind;
+import io.rangeview.cluster.JobSpecification;
+import io.rangeview.simulation.ByteMutator;
+import io.rangeview.simulation.SimulatedDisk;
+import io.rangeview.simulation.SimulatedProcess;
+import io.rangeview.simulation.model.Shipments;
+import io.rangeview.table.Counters.Counter;
+import io.rangeview.transport.Channel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Records the messages of a cluster, and delivers damaged copies to its running nodes. An exception other than a
+ * decoding error in the handler ends the simulation, as it would stop a node. {@code -Dfuzz.seedCount} widens the run.
+ *
+ * <p>Raft messages are only truncated here. A changed one is usually a well-formed false statement, such as a second
+ * leader of a term, which Raft does not tolerate; {@code MessageCodecTest} changes them for the decoder alone.
+ * {@link Channel#STATUS} belongs to the server, and has its test there.
+ */
+final class MessageFuzzTest {
+    private static final int ROW_COUNT = 40;
+    private static final int MESSAGES_PER_CHANNEL = 1_000;
+    private static final EnumSet<Channel> CHANNELS = EnumSet.complementOf(EnumSet.of(Channel.STATUS));
+
+    private record Message(long senderId, long receiverId, Channel channel, byte[] bytes) {}
+
+    private final Map<Channel, List<Message>> messagesByChannel = new EnumMap<>(Channel.class);
+    private final Map<Channel, Integer> refusalCounts = new EnumMap<>(Channel.class);
+    private ShipmentCluster cluster;
+    private SplittableRandom random;
+
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("fuzz.seedCount", 2));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void keepsRowsUnchangedAfterTruncatedMessages(long seed) {
+        recordMessages(seed);
+        List<?> expectedRows = cluster.listRows(Shipments.TABLE);
+
+        injectMessages(CHANNELS, message -> Arrays.copyOf(message.bytes(), random.nextInt(message.bytes().length)));
+
+        cluster.assertConvergence(ROW_COUNT);
+        assertThat(cluster.listRows(Shipments.TABLE)).isEqualTo(expectedRows);
+        assertThat(cluster.sumCounter(Counter.DRIFTED_BASE_REPLICAS)).isZero();
+    }
+
+    /** A changed message can be a valid one, such as a write of other values, so this requires only consistency. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void keepsServingAndConsistentAfterChangedMessages(long seed) {
+        recordMessages(seed);
+
+        Set<Channel> channels = EnumSet.copyOf(CHANNELS);
+        channels.removeAll(List.of(Channel.RAFT, Channel.METADATA));
+        injectMessages(channels, message -> ByteMutator.mutateBytes(message.bytes(), random));
+
+        cluster.runFor(Duration.ofSeconds(15));
+        cluster.waitUntilHealthy();
+        // A changed sequence number makes replicas ignore that coordinator's later writes, until its next session.
+        cluster.getMachines().forEach(machine -> machine.getProcess().kill());
+        cluster.getMachines().forEach(Machine::start);
+        cluster.waitUntilHealthy();
+        cluster.getMachines().forEach(machine -> cluster.writeRows(machine, ROW_COUNT, 9, 10));
+        cluster.runFor(Duration.ofSeconds(2));
+        cluster.assertViewEqualsBase();
+    }
+
+    /** A changed report can describe another node, which then joins, so this requires only that the nodes keep serving. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void keepsServingAfterChangedMetadataMessages(long seed) {
+        recordMessages(seed);
+
+        injectMessages(EnumSet.of(Channel.METADATA), message -> ByteMutator.mutateBytes(message.bytes(), random));
+
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.writeRows(cluster.getMachine(0), ROW_COUNT, 9, 10);
+    }
+
+    /** Causes traffic on every channel: writes, reads, a build, a snapshot, a repair and load reports. */
+    private void recordMessages(long seed) {
+        random = new SplittableRandom(seed);
+        cluster = new ShipmentCluster(seed, 4);
+        cluster.getCluster().getNetwork().setFilter((senderId, receiverId, channel, bytes) -> {
+            messagesByChannel
+                    .computeIfAbsent(channel, _ -> new ArrayList<>())
+                    .add(new Message(senderId, receiverId, channel, bytes.clone()));
+            return false;
+        });
+        cluster.writeRows(cluster.getMachine(0), ROW_COUNT, 1, 2_000);
+        cluster.createView(DRIVER_VIEW);
+        cluster.getMachine(3).replaceDisk(new SimulatedDisk(cluster.getSimulator()));
+        cluster.getMachine(3).start();
+        cluster.waitUntilHealthy();
+        for (Machine machine : cluster.getMachines()) {
+            cluster.writeRows(machine, ROW_COUNT, random.nextInt(5), 10);
+            for (int range = 0; range < RANGE_COUNT; range++) {
+                cluster.waitFor(cluster.startRead(machine, Shipments.TABLE, range, false));
+                cluster.waitFor(cluster.startRead(machine, DRIVER_VIEW, range, true));
+            }
+        }
+        cluster.getMachine(1).getDisk().getBaseStore().setNearWriteStall(true);
+        cluster.runJob(JobKind.REPAIR, JobSpecification.ALL_VIEWS);
+        cluster.getMachine(1).getDisk().getBaseStore().setNearWriteStall(false);
+        cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
+        assertThat(messagesByChannel.keySet()).isEqualTo(CHANNELS);
+    }
+
+    private void injectMessages(Set<Channel> channels, Function<Message, byte[]> damage) {
+        for (int round = 0; round < MESSAGES_PER_CHANNEL; round++) {
+            for (Channel channel : channels) {
+                List<Message> messages = messagesByChannel.get(channel);
+                Message message = messages.get(random.nextInt(messages.size()));
+                injectMessage(message, damage.apply(message));
+            }
+            cluster.runFor(Duration.ofMillis(5));
+        }
+        assertThat(refusalCounts.keySet()).as("channels that refused a message").isEqualTo(channels);
+    }
+
+    private void injectMessage(Message message, byte[] damagedBytes) {
+        for (Machine machine : cluster.getMachines()) {
+            SimulatedProcess process = machine.getProcess();
+            if (process.getNodeId() == message.receiverId()) {
+                process.schedule(0, () -> {
+                    if (!process.getTransport(0).injectMessage(message.senderId(), message.channel(), damagedBytes)) {
+                        refusalCounts.merge(message.channel(), 1, Integer::sum);
+                    }
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,267 @@
+package io.rangeview.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.cluster.ClusterIdentity;
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.CommandResult;
+import io.rangeview.cluster.Job;
+import io.rangeview.cluster.JobKind;
+import io.rangeview.cluster.JobSpecification;
+import io.rangeview.cluster.JobState;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.node.Node;
+import io.rangeview.node.NodeOptions;
+import io.rangeview.node.NodeStatus;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.Keyspace;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
+import io.rangeview.simulation.Simulator;
+import io.rangeview.simulation.model.ModelRow;
+import io.rangeview.simulation.model.Shipments;
+import io.rangeview.storage.StoreReader;
+import io.rangeview.storage.log.RaftLogOptions;
+import io.rangeview.table.Counters.Counter;
+import io.rangeview.table.PartitionWrite;
+import io.rangeview.table.ReadRequest;
+import io.rangeview.table.ReadResult;
+import io.rangeview.table.RowOperation;
+import io.rangeview.table.RowReader;
+import io.rangeview.table.WriteTimestamp;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** A simulated cluster with the table {@link Shipments#TABLE}, which a test drives step by step. */
+final class ShipmentCluster {
+    static final int RANGE_COUNT = 4;
+    static final Table DRIVER_VIEW = Shipments.createDriverView(2);
+    static final RaftLogOptions LARGE_LOG_OPTIONS = new RaftLogOptions(1 << 20, 256 << 20, 512 << 20, 0);
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    private final Simulator simulator;
+    private final SimulatedCluster cluster;
+
+    /** Starts {@code nodeCount} nodes with one shard each, and creates the table. */
+    ShipmentCluster(long seed, int nodeCount, long queueBytes, RaftLogOptions logOptions) {
+        ClusterIdentity identity = new ClusterIdentity(new UUID(0, seed), "scripted", RANGE_COUNT, 1, nodeCount);
+        NodeOptions defaults = NodeOptions.DEFAULT;
+        NodeOptions options = new NodeOptions(
+                defaults.requestTimeout(), defaults.changeLogRetention(), defaults.changeLogMaxBytes(), queueBytes);
+        this.simulator = new Simulator(seed);
+        this.cluster = SimulatedCluster.createWithoutHistory(
+                simulator,
+                new ClusterShape(identity, options, Duration.ofMinutes(1), Duration.ofDays(1), 1),
+                logOptions);
+        getMachines().forEach(Machine::start);
+        waitUntilHealthy();
+        List<Keyspace> keyspaces = List.of(new Keyspace(Shipments.KEYSPACE, Map.of(), true));
+        waitFor(call(
+                getMachine(0),
+                node -> node.getDatabase()
+                        .changeSchema(schema -> schema.withContent(keyspaces, List.of(Shipments.TABLE)))));
+        waitUntilHealthy();
+    }
+
+    ShipmentCluster(long seed, int nodeCount) {
+        this(seed, nodeCount, NodeOptions.DEFAULT.queueBytes(), LARGE_LOG_OPTIONS);
+    }
+
+    Simulator getSimulator() {
+        return simulator;
+    }
+
+    SimulatedCluster getCluster() {
+        return cluster;
+    }
+
+    List<Machine> getMachines() {
+        return cluster.getMachines();
+    }
+
+    Machine getMachine(int index) {
+        return getMachines().get(index);
+    }
+
+    /** Commits {@code view}, without waiting for its build. */
+    void startView(Table view) {
+        waitFor(call(getMachine(0), node -> node.getDatabase().changeSchema(schema -> schema.withTable(view))));
+    }
+
+    void createView(Table view) {
+        startView(view);
+        waitUntilHealthy();
+    }
+
+    /** Returns an upsert of one row that sets {@code driver} and a manifest of {@code manifestBytes}. */
+    static RowOperation createUpsert(int stop, int driver, int manifestBytes) {
+        return new RowOperation.Upsert(
+                List.of(Values.encodeInt(stop)),
+                true,
+                List.of(
+                        new RowOperation.Assignment(Shipments.DRIVER, Values.encodeInt(driver)),
+                        new RowOperation.Assignment(Shipments.MANIFEST, new byte[manifestBytes])));
+    }
+
+    CompletableFuture<Void> startWrite(Machine machine, int id, List<RowOperation> operations) {
+        return call(machine, node -> {
+            long schemaVersion = node.getDatabase().getMetadata().schema().version();
+            List<byte[]> key = List.of(Values.encodeInt(id));
+            return node.getDatabase()
+                    .write(new PartitionWrite(
+                            Shipments.TABLE.id(), schemaVersion, key, operations, WriteTimestamp.NONE, true));
+        });
+    }
+
+    /** Writes stop 0 of the partitions below {@code rowCount} through {@code machine}, and requires success. */
+    void writeRows(Machine machine, int rowCount, int driver, int manifestBytes) {
+        IntStream.range(0, rowCount)
+                .mapToObj(id -> startWrite(machine, id, List.of(createUpsert(0, driver, manifestBytes))))
+                .toList()
+                .forEach(this::waitFor);
+    }
+
+    /** Reads the first rows of one range through {@code machine}. */
+    CompletableFuture<ReadResult> startRead(Machine machine, Table table, int range, boolean isSerial) {
+        ReadRequest request = createRequest(table, getKeys(table, range), isSerial);
+        return call(machine, node -> node.getDatabase().read(request));
+    }
+
+    /** Runs a job on all ranges and views until it is done. */
+    Job runJob(JobKind kind, int viewId) {
+        var command = new MetadataCommand.StartJob(new JobSpecification(kind, viewId, 0, RANGE_COUNT - 1, false));
+        CommandResult result =
+                waitFor(call(getMachine(0), node -> node.getMetadataService().submit(command)));
+        waitUntil(
+                "job " + result.jobId() + " ends",
+                () -> findJob(result.jobId()).state().isTerminal());
+        assertThat(findJob(result.jobId()).state()).isEqualTo(JobState.DONE);
+        return findJob(result.jobId());
+    }
+
+    /** Passes the node to {@code call} on its event loop. The result stays incomplete if the node is not running. */
+    <T> CompletableFuture<T> call(Machine machine, Function<Node, CompletableFuture<T>> call) {
+        CompletableFuture<Node> node = new CompletableFuture<>();
+        machine.callNode(node::complete);
+        return node.thenCompose(call);
+    }
+
+    <T> T waitFor(CompletableFuture<T> future) {
+        waitUntil("a request completes", future::isDone);
+        return future.join();
+    }
+
+    void waitUntil(String description, BooleanSupplier condition) {
+        simulator.waitUntil(description, TIMEOUT, condition);
+    }
+
+    void runFor(Duration duration) {
+        simulator.runFor(duration);
+    }
+
+    void waitUntilHealthy() {
+        long deadlineNanos = simulator.getNowNanos() + TIMEOUT.toNanos();
+        do {
+            runFor(Duration.ofMillis(500));
+        } while (ClusterHealth.findProblem(cluster) != null && simulator.getNowNanos() < deadlineNanos);
+        assertThat(ClusterHealth.findProblem(cluster)).isNull();
+    }
+
+    NodeStatus getStatus(Machine machine) {
+        return waitFor(call(machine, Node::getLocalStatus));
+    }
+
+    long getCounter(Machine machine, Counter counter) {
+        return getStatus(machine).counters().get(counter.name().toLowerCase(Locale.ROOT));
+    }
+
+    long sumCounter(Counter counter) {
+        return getMachines().stream()
+                .mapToLong(machine -> getCounter(machine, counter))
+                .sum();
+    }
+
+    /** Returns the rows of all ranges in the store of {@code machine}, bypassing the node. */
+    List<ModelRow> listStoredRows(Machine machine, Table table) {
+        return IntStream.range(0, RANGE_COUNT)
+                .mapToObj(range -> listStoredRows(machine, table, range))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** Returns the rows that the first replica of each range stores. */
+    List<ModelRow> listRows(Table table) {
+        ClusterMetadata metadata = cluster.getLatestMetadata();
+        List<ModelRow> rows = new ArrayList<>();
+        for (int range = 0; range < RANGE_COUNT; range++) {
+            long nodeId = metadata.ranges().get(range).replicas().getFirst();
+            Machine holder = getMachines().stream()
+                    .filter(machine -> machine.getDisk().getNodeId() == nodeId)
+                    .findFirst()
+                    .orElseThrow();
+            rows.addAll(listStoredRows(holder, table, range));
+        }
+        return rows;
+    }
+
+    /** Requires now that all replicas store the same bytes, and that {@link #DRIVER_VIEW} equals its base table. */
+    void assertViewEqualsBase() {
+        StoredRows.checkReplicasAreEqual(cluster);
+        List<String> expectedRows = listRows(Shipments.TABLE).stream()
+                .filter(row -> row.values().containsKey(Shipments.DRIVER))
+                .map(ModelRow::toString)
+                .sorted()
+                .toList();
+        assertThat(listRows(DRIVER_VIEW).stream()
+                        .map(ModelRow::toString)
+                        .sorted()
+                        .toList())
+                .isEqualTo(expectedRows);
+    }
+
+    /** Requires that the cluster becomes healthy, and then that the view has exactly {@code rowCount} base rows. */
+    void assertConvergence(int rowCount) {
+        waitUntilHealthy();
+        runFor(Duration.ofSeconds(2));
+        assertViewEqualsBase();
+        assertThat(listRows(DRIVER_VIEW).size()).as("view rows").isEqualTo(rowCount);
+    }
+
+    static List<Integer> listValues(List<ModelRow> rows, int columnId) {
+        return rows.stream().map(row -> row.values().get(columnId)).toList();
+    }
+
+    private Job findJob(long jobId) {
+        return getMachine(0).getMetadata().findJob(jobId);
+    }
+
+    private List<ModelRow> listStoredRows(Machine machine, Table table, int range) {
+        StoreReader store = table.isView()
+                ? machine.getDisk().getViewStore()
+                : machine.getDisk().getBaseStore();
+        List<ModelRow> rows = new ArrayList<>();
+        for (KeyRange keys = getKeys(table, range); keys != null; ) {
+            ReadResult result = RowReader.readRows(store, createRequest(table, keys, false), List.of());
+            rows.addAll(ModelRow.decodeRows(table, result));
+            keys = result.remainingKeys();
+        }
+        return rows;
+    }
+
+    private KeyRange getKeys(Table table, int range) {
+        return RowKeys.getKeyRange(table.id(), cluster.getLatestMetadata().getLayout(), range);
+    }
+
+    private static ReadRequest createRequest(Table table, KeyRange keys, boolean isSerial) {
+        return ModelRow.createRequest(table, 0, keys, false, Integer.MAX_VALUE, isSerial);
+    }
+}

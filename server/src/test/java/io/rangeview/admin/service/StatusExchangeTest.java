@@ -1,0 +1,134 @@
+package io.rangeview.admin.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.DecodingException;
+import io.rangeview.codec.Encodable;
+import io.rangeview.node.NodeStatus;
+import io.rangeview.runtime.EventLoop;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.runtime.WorkerPool;
+import io.rangeview.runtime.netty.SystemClock;
+import io.rangeview.transport.Channel;
+import io.rangeview.transport.Transport;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class StatusExchangeTest {
+    private static final long NODE_ID = 1;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final SingleNode node = new SingleNode();
+
+    @Test
+    void answersAgainAfterDamagedMessages() {
+        NodeStatus status = new FakeNode().statuses.get(NODE_ID);
+        var runtime = new ShardRuntime(NODE_ID, 1, 0, 1, new SystemClock(), node, node, node, random.split());
+        var exchange = new StatusExchange(runtime, node, () -> CompletableFuture.completedFuture(status));
+        exchange.start();
+
+        for (int round = 0; round < 2_000; round++) {
+            CompletableFuture<Map<Long, NodeStatus>> result = exchange.collectStatuses();
+            node.runTasks();
+            assertThat(result).isDone();
+        }
+        node.isDamaging = false;
+        CompletableFuture<Map<Long, NodeStatus>> result = exchange.collectStatuses();
+        node.runTasks();
+
+        assertThat(node.refusalCount).isPositive();
+        assertThat(result).isCompletedWithValue(Map.of(NODE_ID, status));
+    }
+
+    /** Runs tasks on the caller's thread, timers last, and delivers messages to itself. Any other exception escapes. */
+    private final class SingleNode implements EventLoop, WorkerPool, Transport {
+        private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+        private final ArrayDeque<Runnable> timers = new ArrayDeque<>();
+        private MessageHandler handler;
+        private boolean isDamaging = true;
+        private int refusalCount;
+
+        void runTasks() {
+            while (!tasks.isEmpty() || !timers.isEmpty()) {
+                (tasks.isEmpty() ? timers : tasks).removeFirst().run();
+            }
+        }
+
+        @Override
+        public void send(long nodeId, Channel channel, Encodable message) {
+            byte[] bytes = isDamaging && random.nextBoolean() ? damageBytes(message.toBytes()) : message.toBytes();
+            execute(() -> {
+                try {
+                    handler.handleMessage(NODE_ID, new ByteReader(bytes));
+                } catch (DecodingException exception) {
+                    refusalCount++;
+                }
+            });
+        }
+
+        private byte[] damageBytes(byte[] bytes) {
+            bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(256);
+            return random.nextInt(4) == 0 ? Arrays.copyOf(bytes, random.nextInt(bytes.length)) : bytes;
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            tasks.add(task);
+        }
+
+        @Override
+        public void schedule(long delayNanos, Runnable task) {
+            timers.add(task);
+        }
+
+        @Override
+        public void scheduleRepeatedly(long intervalNanos, Runnable task) {
+            throw new UnsupportedOperationException("the exchange has no repeating timer");
+        }
+
+        @Override
+        public <T> void submit(Supplier<T> task, Consumer<T> callback) {
+            execute(() -> callback.accept(task.get()));
+        }
+
+        @Override
+        public void setHandler(Channel channel, MessageHandler newHandler) {
+            handler = newHandler;
+        }
+
+        @Override
+        public void addPeerListener(PeerListener listener) {}
+
+        @Override
+        public boolean isReachable(long nodeId) {
+            return nodeId == NODE_ID;
+        }
+
+        @Override
+        public List<Long> getReachablePeers() {
+            return List.of();
+        }
+
+        @Override
+        public long getQueuedBytes(long nodeId) {
+            return 0;
+        }
+
+        @Override
+        public InetSocketAddress getLocalAddress() {
+            throw new UnsupportedOperationException("the exchange uses only node ids");
+        }
+
+        @Override
+        public void setPeerAddresses(List<InetSocketAddress> addresses) {}
+    }
+}
