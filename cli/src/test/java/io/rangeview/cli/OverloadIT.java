@@ -35,11 +35,13 @@ class OverloadIT {
             StatisticsWindow window = traffic.getWorkload().openStatisticsWindow();
             var refusedCount = new AtomicLong();
 
+            traffic.getWorkload().stopTraffic();
             traffic.getWorkload().startTraffic(new TrafficOptions(1_000_000, 16_000, 10, false));
             cluster.waitUntil(
                     "20,000 writes are refused",
                     () -> refusedCount.addAndGet(window.takeStatistics().refusedWriteCount()) >= 20_000);
             traffic.waitForWrites(2_000);
+            traffic.getWorkload().stopTraffic();
             traffic.getWorkload().startTraffic(TrafficOptions.ofRate(200));
             cluster.waitUntilHealthy();
             traffic.waitForWrites(200);

@@ -1,0 +1,69 @@
+# Admission control
+
+All runs: three nodes on two or three CPUs of a 32-CPU machine with a load average of 40 to 200 from other work, one run
+each. The figures show collapse or its absence; they are too noisy to compare variants by throughput.
+
+## The problem
+
+The first design bounded queues by size and refused writes when two racks had an apply backlog. It failed in two ways.
+
+- **Collapse.** `nilo` `full` at 40,000 writes/s on nodes of 512 MiB: 581 writes/s in the first 5 s, 375 in the next, then
+  0 for the rest of the minute. Two nodes ran out of heap. A turn of the event loop read every ready request but ran tasks
+  for only 2 ms, so commits waited behind new requests. Queues of 32 MiB held more than the 1.8 s timeout allows, every
+  attempt was repeated after 450 ms, and the backlog signal saw none of it, because nothing reached apply.
+- **Memory.** 2,000 concurrent reads of 1 MB rows ended all three nodes with `OutOfMemoryError`. Reads were limited by
+  count (2,048), and the entry cache and proposals per range (8 MiB each, times 32 ranges).
+
+## Options for the collapse
+
+Only the last was built.
+
+| Option | Assessment |
+| --- | --- |
+| Stop reading client sockets | Moves the queue to the client, whose timeouts then waste the work and make outcomes unknown |
+| A fixed limit on requests | The right value is the rate times the target latency, and the rate ranged from 700 to 4,000 requests/s a node |
+| Always limit to the completions of the last 400 ms | An election or a stalled fsync lowers completions, so a fault would cause refusals |
+| Lower the limit only while the *fastest* request of a window is slow | Chosen: `ConcurrencyLimiter`. A fault delays some requests; a standing queue delays all |
+
+With the limiter, refusal by frame header and the byte limits together, the same load kept 3,441 writes/s with 2 timeouts
+in 805,070 writes, and no node exited.
+
+## What followed
+
+| Observation | Change | After |
+| --- | --- | --- |
+| 1 MB writes: 39 timeouts, 150 successes | A write takes a permit for each 8 KiB | 3 timeouts, 179 successes |
+| 1 MB reads: 4,107 timeouts, 724 successes. Pages: 1,334 and 46 | `ReadThrottle` refuses a read that has waited 300 ms | 90 and 2,636. Pages: 0 and 830 |
+| 8 MB writes still exhausted a heap of 184 MiB, through the copies in the log, socket buffers and view frames | A request has at most 1/64 of the heap | 2.9 MB writes: no exit |
+| One node with a 400 ms disk added 50 ms to every write (simulation) | One rack delays writes by at most 5 ms | Under 20 ms on ranges that it does not lead |
+| A hot range is invisible to the limiter while other ranges are fast | Its leader refuses by the age of its oldest write | 20,000 writes in flight to one partition: 5,900 writes/s, no timeout |
+| Two view replicas were catching up for 15 s, and admission did not see it | Proofs older than 3 s count as a backlog while the shard is at its limit; more catch-up reads in parallel | One replica at most, in later runs |
+
+A follower whose log lags is covered by the same signal: it cannot give a proof. Counting the leader's commit index as
+backlog was rejected, because two nodes that catch up after a restart would then refuse all writes. Under overload, the
+nodes' applied indexes, summed over all ranges, never differed by more than about two seconds of writes.
+
+## Wrong guesses
+
+- The first ten-minute runs used `--constant-rows`. A refused insert or delete retires its row in the client, so the
+  client ran out of rows after two to six minutes and offered no more than the cluster could take. Errors near zero
+  with a latency of minutes are the sign. Use the default mix, and check that successes plus refusals equal the rate.
+- The client's view lag under overload (up to 35 s) is mostly its probes being refused and backing off. The nodes' proof
+  ages bound the real lag, and the checker found no answer older than 10 s.
+
+## Not solved
+
+- In the `full` profile, one replica that falls back to catch-up can stay unreadable while the cluster is saturated (in
+  one run for 13 minutes). The probable cause: catch-up sends a row's large cells with every change and live frames do
+  not, so it needs more work than the feed that it tries to rejoin. One rack causes no refusals, so it gets no spare
+  capacity. That node also used up to 981 MiB of a 768 MiB budget, and the others about 800.
+- `RecentBatches` keeps up to 2 MiB for each range, with no limit for the shard.
+- Adding a range tombstone scans the partition's others, so one statement with 10,000 range deletes applies for seconds.
+
+## Fuzzing
+
+Damaged copies of recorded messages and stored records found: a digest request for a view range that does not exist, an
+acknowledgement beyond the leader's log, and any malformed row record, each of which stopped a node; and a probe stamp
+from the future, which closed a view's gate for good. Forwarded writes are now checked against the schema. A well-formed
+false statement by a peer is outside the fault model: a second leader of a term stops the node by design, a false disk
+version makes it discard its disk, and a false sequence number blocks one coordinator's writes until it restarts.
