@@ -43,8 +43,7 @@ record StoredRange(
         WriteSet writes = new WriteSet();
         for (int tableId : RowStorage.listTableIds(store)) {
             KeyRange keys = keyspace.getRowKeys(tableId);
-            byte[] firstKey = tableIds.test(tableId) ? RowStorage.findNextKey(store, keys.start()) : null;
-            if (firstKey != null && keys.contains(firstKey)) {
+            if (tableIds.test(tableId) && RowStorage.hasRecords(store, keys)) {
                 RowStorage.deleteRows(keys, writes);
             }
         }

@@ -7,13 +7,15 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Operations on the ROWS and LARGE_CELLS families together. */
 public final class RowStorage {
     private static final byte[] END_OF_TABLES = {(byte) 0x80};
+    private static final List<Family> FAMILIES = List.of(Family.ROWS, Family.LARGE_CELLS);
 
     private RowStorage() {}
 
@@ -28,19 +30,31 @@ public final class RowStorage {
 
     /** Returns the lowest row key that is at least {@code start}, or null. */
     public static byte @Nullable [] findNextKey(StoreReader store, byte[] start) {
-        try (StoreIterator iterator = store.openIterator(Family.ROWS, start, END_OF_TABLES, false, false)) {
-            return iterator.next() ? iterator.getKey() : null;
-        }
+        return findFirstKey(store, Family.ROWS, start, END_OF_TABLES);
     }
 
-    /** Returns the ids of the tables that have rows in {@code store}, in ascending order. */
+    /** Returns whether {@code keys} holds a row or a large cell. An unfinished snapshot may hold a cell without its row. */
+    public static boolean hasRecords(StoreReader store, KeyRange keys) {
+        return FAMILIES.stream().anyMatch(family -> findFirstKey(store, family, keys.start(), keys.end()) != null);
+    }
+
+    /** Returns the ids of the tables that have rows or large cells in {@code store}, in ascending order. */
     public static List<Integer> listTableIds(StoreReader store) {
-        List<Integer> tableIds = new ArrayList<>();
-        byte[] key = findNextKey(store, Values.encodeInt(0));
-        while (key != null) {
-            tableIds.add(RowKeys.getTableId(key));
-            key = findNextKey(store, Values.encodeInt(tableIds.getLast() + 1));
+        Set<Integer> tableIds = new TreeSet<>();
+        for (Family family : FAMILIES) {
+            byte[] key = findFirstKey(store, family, Values.encodeInt(0), END_OF_TABLES);
+            while (key != null) {
+                int tableId = RowKeys.getTableId(key);
+                tableIds.add(tableId);
+                key = findFirstKey(store, family, Values.encodeInt(tableId + 1), END_OF_TABLES);
+            }
         }
-        return tableIds;
+        return List.copyOf(tableIds);
+    }
+
+    private static byte @Nullable [] findFirstKey(StoreReader store, Family family, byte[] start, byte[] end) {
+        try (StoreIterator iterator = store.openIterator(family, start, end, false, false)) {
+            return iterator.next() ? iterator.getKey() : null;
+        }
     }
 }
