@@ -21,7 +21,7 @@ the node, and an unverified state, which keeps Raft safe until detection has had
 The first two were rejected by reasoning; `OldDiskTest` holds the counterexample to the first.
 
 - Every Raft batch carries the sender's version, its record of the recipient, and the last record that it has checked:
-  about 35 bytes. So the exchange survives any loss, and a peer replaces its record only after the node has checked it.
+  about 43 bytes. So the exchange survives any loss, and a peer replaces its record only after the node has checked it.
 - The node judges itself, and stops with a `CorruptionException`; the server then sets the data aside and rejoins with a
   new id. A delayed message holds an older record, which is always in the history, so it cannot cause a false report.
 - A start is synced before it is announced. Otherwise a power loss just after a start would look like an old disk.
@@ -39,7 +39,7 @@ Every replica starts unverified, founders too, because a deleted log looks like 
 | --- | --- | --- |
 | A leader catches it up | A quorum confirms the leader after the request. The replica must then hold the leader's last index | under 400 ms from the start |
 | All voters answer | An election or confirmation counts unverified replicas if every voter agrees | one election |
-| A voter is missing | A majority, and every reachable node, vouches for the disk | 1 s; 4 s if a node is connected but takes no part |
+| A voter is missing | A majority of the voters, a majority of the witnesses and every reachable node vouch for the disk | 1 s; 4 s if a node is connected but takes no part |
 
 - I first planned a separate recovery protocol for a whole-cluster restart. It turned out to be one line in the quorum
   rule: a majority of verified voters, or else all voters. A unanimous winner has the most recent log and term by the
@@ -55,11 +55,38 @@ The core's simulation restores old disks one at a time with no detection at all,
 other, is reported; it passes 1,000 seeds. Its first version only checked for false reports, and passed 300 seeds with
 detection switched off, because the unverified state hid the damage.
 
+## Witnesses
+
+The third way first accepted any majority of voters. The cluster simulation broke it once in about 590 disk loss runs: an
+old disk and a lagging replica vouched for each other while the nodes that knew better were down, and a read missed
+writes that had been acknowledged 13 s earlier. A peer that has not heard from a node since its disk was copied vouches
+for the copy, however old. So each shard stores its witnesses, and a copy holds those of its own time (`WitnessSet`).
+
+| Rule | Verdict |
+| --- | --- |
+| One peer vouches that the disk lists as reachable within the last 2 s | Does not fix the failing run, whose lagging replica died 120 ms after the copy. It also lists a peer that is connected but receives nothing, and a node that was last to stop lists nobody |
+| A witness is a peer that echoes the sync count. It is dropped once another peer has known more for 2 s | Kept. A node that is alone or idle keeps its last witnesses |
+| The node and its vouching witnesses must be a majority of the node and all its witnesses | Kept. The failing run had 2 of 4. One dead node never blocks this, unless it was the only witness |
+| The stored set is frozen until that majority has vouched, or all groups are verified otherwise | Kept. Without it, an old disk replaces its missing witnesses and passes after a second restart |
+| A witness does not count once another node id has its address, or an operator has removed it | Kept. Without it, the current node waited forever for its only witness, which had just set its old disk aside |
+
+The price is about 8 bytes per batch, a header exchange with every peer every 600 ms while there are writes, and one
+case that now waits: a peer is down for over 2 s, the node restarts, and its only other peer is then down too. Its disk is
+intact, but looks exactly like a copy from that outage. The range waits for the third replica, for its replacement or
+removal, or for `recover-range --keep`. The same holds if half or more of a node's witnesses stop within 2 s of it and stay
+down. `WitnessSetTest` has each case.
+
 ## Limits
 
-- A disk that loses only its last second of synced writes, while the only other copy is dead and the remaining peer has
-  not heard of those writes, is two lost copies. The same holds for older writes if no surviving peer heard from the node
-  after them, as during a partition.
+- **An old copy passes if the node and those of its witnesses that have saved nothing later are a majority of the node and
+  the copy's witnesses, and every node that has saved something later is unreachable.** With three nodes: one peer left no
+  more than about 2.5 s before the copy and no more than 0.9 s after the node's next sync, and the other peer is down
+  when the copy starts. The next sync may be much later if the node was stopped, isolated or idle. The writes since the
+  copy are then lost, however many. No rule can do better without giving up availability: the two disks are the same as
+  after a power loss of the whole cluster from which one node never returns. `acceptsCopyFromMomentAtWhichOnlyOtherSurvivorLeft`
+  shows it. The copy is still detected when a node that knows better returns.
+- A witness that was replaced or removed no longer counts, so an old disk together with that node's lost disk is two lost
+  copies. A copy from a time when the set was frozen has the witnesses of the start before.
 - A sole voter needs nobody's agreement. An old disk from the time when it was the sole voter leads its groups until the
   first message from a peer that knows better.
 - With five voters, a forgotten vote can count twice if its candidate is cut off from the node and is still campaigning
