@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The components of one shard, wired together. It is created and used on the shard's event loop. */
 final class Shard {
-    private static final long TRIM_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
+    private static final long MIN_TRIM_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MAX_TRIM_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
     /** A learner this close to the commit index does not hold up commits once it votes. */
     private static final long MAX_PROMOTION_LAG_ENTRIES = 1000;
 
@@ -64,7 +65,10 @@ final class Shard {
         long changeLogBytes = options.changeLogMaxBytes() / runtime.shardCount();
         runtime.loop()
                 .scheduleRepeatedly(
-                        TRIM_INTERVAL_NANOS,
+                        Math.clamp(
+                                TimeUnit.NANOSECONDS.convert(options.changeLogRetention()) / 2,
+                                MIN_TRIM_INTERVAL_NANOS,
+                                MAX_TRIM_INTERVAL_NANOS),
                         () -> replicas.trimChangeLogs(options.changeLogRetention(), changeLogBytes));
     }
 

@@ -27,7 +27,7 @@ public final class FaultInjector {
         copyChunkDelayNanos = delay.toNanos();
     }
 
-    /** Divides the chunk sizes of copies, catch-ups, snapshots and scans, so that a few rows take many chunks. */
+    /** Divides the chunk sizes of copies, catch-ups, snapshots and scans, and the checkpoint interval, so that a few rows take many of each. */
     public void setChunkDivisor(int divisor) {
         if (divisor < 1) {
             throw new IllegalArgumentException("divisor must be positive, got " + divisor);

@@ -76,7 +76,7 @@ public final class BatchApplier {
         state.addChangeLogBytes(encodedRecord.length);
         writes.addAll(buffer.getWrites());
         writes.put(Family.CHANGE_LOG, state.getKeyspace().getChangeLogKey(position.index()), encodedRecord);
-        state.writeCheckpointIfDue(writes);
+        state.writeCheckpointIfDue(writes, faults.getChunkSize(RangeState.CHECKPOINT_INTERVAL_ENTRIES));
         counters.add(Counters.Counter.APPLIED_ENTRIES, changes.size());
         return new AppliedBatch(record, position, outcomes, recorder.getDeltas(), recorder.getDeltaBytes());
     }

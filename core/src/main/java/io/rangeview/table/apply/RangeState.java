@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * pending deletes) forces a checkpoint in the same store write.
  */
 public final class RangeState {
-    private static final long CHECKPOINT_INTERVAL_ENTRIES = 2048;
+    static final int CHECKPOINT_INTERVAL_ENTRIES = 2048;
 
     private final RangeKeyspace keyspace;
     private final NavigableMap<Integer, Long> tableDigests = new TreeMap<>();
@@ -124,11 +124,15 @@ public final class RangeState {
 
     /** Adds a checkpoint to {@code writes} if one is due. */
     public void writeCheckpointIfDue(WriteSet writes) {
+        writeCheckpointIfDue(writes, CHECKPOINT_INTERVAL_ENTRIES);
+    }
+
+    void writeCheckpointIfDue(WriteSet writes, int intervalEntries) {
         if (!isSchemaStored) {
             writes.put(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.SCHEMA), encodeSchema());
             isSchemaStored = true;
         }
-        if (needsCheckpoint || position.index() - checkpointIndex >= CHECKPOINT_INTERVAL_ENTRIES) {
+        if (needsCheckpoint || position.index() - checkpointIndex >= intervalEntries) {
             writes.put(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.CHECKPOINT), encodeCheckpoint());
             checkpointIndex = position.index();
             needsCheckpoint = false;

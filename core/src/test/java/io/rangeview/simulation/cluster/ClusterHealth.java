@@ -35,6 +35,9 @@ final class ClusterHealth {
             }
         }
         for (Machine machine : cluster.getMachines()) {
+            if (machine.hasOldDisk()) {
+                return machine + " has not noticed its old disk";
+            }
             if (!isServing(machine, metadata)) {
                 return machine + " does not serve all its replicas: " + machine.getStatus();
             }

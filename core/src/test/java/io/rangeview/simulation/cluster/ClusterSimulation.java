@@ -96,7 +96,12 @@ final class ClusterSimulation {
         faults.stop();
         // Longer than the delay of any fault that is still to come, such as the return of an old disk.
         simulator.runFor(Duration.ofSeconds(12));
-        waitUntilSolved("faults", RECOVERY_TIMEOUT, () -> faults.hasActiveFault() ? "a fault is active" : null);
+        waitUntilSolved(
+                "faults",
+                RECOVERY_TIMEOUT,
+                () -> faults.hasActiveFault() || !cluster.getMachines().stream().allMatch(Machine::isRunning)
+                        ? "a fault is active"
+                        : null);
         new RangeRecovery(cluster).resolveDisagreement(clients);
         waitUntilSolved("recovery", RECOVERY_TIMEOUT, this::findRecoveryProblem);
     }
@@ -115,6 +120,7 @@ final class ClusterSimulation {
         waitUntilSolved("cleanup", RECOVERY_TIMEOUT, () -> StoredRows.findLeftover(cluster));
         StoredRows.addToHistory(cluster);
         StoredRows.checkReplicasAreEqual(cluster);
+        StoredRows.checkChangeLogsAreComplete(cluster);
     }
 
     private @Nullable String findRecoveryProblem() {

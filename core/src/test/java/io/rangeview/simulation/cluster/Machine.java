@@ -125,6 +125,10 @@ final class Machine {
         return isSkipInjected;
     }
 
+    boolean hasOldDisk() {
+        return isDiskOld;
+    }
+
     boolean isRetired() {
         return isRetired;
     }

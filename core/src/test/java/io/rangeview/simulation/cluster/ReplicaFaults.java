@@ -2,6 +2,7 @@ package io.rangeview.simulation.cluster;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.placement.VoterSelector;
 import io.rangeview.repair.DriftInjector;
 import io.rangeview.repair.DriftKind;
 import io.rangeview.schema.Table;
@@ -64,20 +65,32 @@ final class ReplicaFaults {
 
     /** Other nodes may be down when the copy is made. It is restored only if it is within {@link LossLimits}. */
     void restoreOldDisk(Machine machine) {
-        if (beginLoss("back up " + machine)) {
-            simulator.schedule(
-                    simulator.drawBoolean(0.5) ? 0 : simulator.getRandom().nextLong(6 * SECOND), () -> {
-                        cluster.logEvent("copy the disk of " + machine);
-                        SimulatedDisk copy = machine.getDisk().copy();
-                        simulator.schedule(
-                                simulator.getRandom().nextLong(SECOND / 2, 6 * SECOND),
-                                () -> restoreCopy(machine, copy));
-                    });
+        if (!beginLoss("back up " + machine)) {
+            return;
         }
+        // The worst case: one peer misses the copy and what follows, and is the only one there after the restore.
+        Machine lagging = cluster.drawMachine();
+        boolean isWorstCase = !lagging.equals(machine) && simulator.drawBoolean(0.3);
+        if (isWorstCase) {
+            crashFor(lagging, 10 * SECOND);
+        }
+        simulator.schedule(
+                simulator.drawBoolean(0.3) ? 0 : simulator.getRandom().nextLong(5 * SECOND), () -> {
+                    cluster.logEvent("copy the disk of " + machine);
+                    SimulatedDisk copy = machine.getDisk().copy();
+                    simulator.schedule(simulator.getRandom().nextLong(SECOND / 2, 5 * SECOND), () -> {
+                        if (isWorstCase) {
+                            cluster.getMachines().stream()
+                                    .filter(other -> !other.equals(machine))
+                                    .forEach(other -> crashFor(other, 12 * SECOND));
+                        }
+                        restoreCopy(machine, copy);
+                    });
+                });
     }
 
     void loseMajority() {
-        if (cluster.getMachines().size() < METADATA_VOTER_COUNT) {
+        if (VoterSelector.getExpectedVoterCount(cluster.getLatestMetadata().members()) < METADATA_VOTER_COUNT) {
             addNode();
             return;
         }
@@ -105,8 +118,11 @@ final class ReplicaFaults {
     /** The skip happens at an unknown later time, so it is the run's last loss. */
     void skipWrite(Machine machine) {
         if (beginLoss("skip a write on " + machine)) {
-            cluster.markDriftInjected();
             machine.skipWrite();
+            Machine arbiter = cluster.drawMachine();
+            if (!arbiter.equals(machine) && simulator.drawBoolean(0.3)) {
+                crashFor(arbiter, 20 * SECOND);
+            }
         }
     }
 
@@ -137,6 +153,13 @@ final class ReplicaFaults {
                 }
                 endLossOnceHealthy();
             });
+        }
+    }
+
+    private void crashFor(Machine machine, long durationNanos) {
+        if (machine.isAlive()) {
+            machine.crash();
+            simulator.schedule(durationNanos, machine::start);
         }
     }
 

@@ -36,7 +36,7 @@ final class SimulatedCluster {
     private final OutageTracker outageTracker = new OutageTracker(this);
     private CatchUpListener catchUpListener = (_, _, _) -> {};
     private long loggedEventCount;
-    private boolean isDriftInjected;
+    private boolean isDriftExpected;
     private long damageEndNanos = -1;
 
     /** Learns that a machine has just stored a segment whose cursor is below its high-water mark. */
@@ -109,11 +109,12 @@ final class SimulatedCluster {
     /** Fails if the node reports drift that nobody injected: self-healing must not hide a bug. */
     void checkStatus(Machine machine) {
         NodeStatus status = machine.getStatus();
-        if (status != null
-                && !isDriftInjected
-                && status.counters().get("drifted_base_replicas")
-                                + status.counters().get("drifted_segments")
-                        > 0) {
+        if (status == null || isDriftExpected) {
+            return;
+        }
+        // A skipped write must not reach any view, because its deltas are never confirmed.
+        long baseDriftCount = machine.isSkipInjected() ? 0 : status.counters().get("drifted_base_replicas");
+        if (baseDriftCount + status.counters().get("drifted_segments") > 0) {
             throw new AssertionError(machine + " found drift, but none was injected: " + status.counters());
         }
     }
@@ -155,8 +156,9 @@ final class SimulatedCluster {
         catchUpListener = listener;
     }
 
+    /** Allows any node to report any drift from now on. */
     void markDriftInjected() {
-        isDriftInjected = true;
+        isDriftExpected = true;
     }
 
     /** Stored rows are wrong by construction from now until {@link #markRepaired}. */

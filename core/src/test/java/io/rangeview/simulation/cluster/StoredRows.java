@@ -1,6 +1,7 @@
 package io.rangeview.simulation.cluster;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.node.NodeOptions;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
@@ -13,6 +14,10 @@ import io.rangeview.storage.StoreIterator;
 import io.rangeview.table.ReadRequest;
 import io.rangeview.table.ReadResult;
 import io.rangeview.table.RowReader;
+import io.rangeview.table.changelog.ChangeLog;
+import io.rangeview.table.changelog.ChangeLogRecord;
+import io.rangeview.table.changelog.EntryChanges;
+import io.rangeview.table.changelog.RangeKeyspace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -65,6 +70,25 @@ final class StoredRows {
         }
     }
 
+    /** Fails if a replica, which may have started from a snapshot, lacks changes that are within the retention. */
+    static void checkChangeLogsAreComplete(SimulatedCluster cluster) {
+        if (!cluster.getShape().options().changeLogRetention().equals(NodeOptions.DEFAULT.changeLogRetention())) {
+            return;
+        }
+        ClusterMetadata metadata = cluster.getLatestMetadata();
+        for (int range = 0; range < metadata.ranges().size(); range++) {
+            RangeKeyspace keyspace = new RangeKeyspace(metadata.getLayout(), range);
+            List<Machine> holders = findHolders(cluster, metadata, range);
+            List<Long> changeCounts = holders.stream()
+                    .map(machine -> countRowChanges(new ChangeLog(getStore(machine, false), keyspace)))
+                    .toList();
+            if (changeCounts.stream().distinct().count() > 1) {
+                throw new AssertionError("the change logs of range " + range + " on " + holders + " hold "
+                        + changeCounts + " row changes");
+            }
+        }
+    }
+
     /** Describes a record of a dropped table or of a range that its node does not hold, or returns null. */
     static @Nullable String findLeftover(SimulatedCluster cluster) {
         ClusterMetadata metadata = cluster.getLatestMetadata();
@@ -100,6 +124,19 @@ final class StoredRows {
             }
         }
         return null;
+    }
+
+    private static long countRowChanges(ChangeLog changeLog) {
+        long changeCount = 0;
+        try (StoreIterator records = changeLog.openIterator(0, false)) {
+            while (records.next()) {
+                for (EntryChanges changes :
+                        ChangeLogRecord.decode(records.getValue()).entries()) {
+                    changeCount += changes.rowChanges().size();
+                }
+            }
+        }
+        return changeCount;
     }
 
     private static List<Machine> findHolders(SimulatedCluster cluster, ClusterMetadata metadata, int range) {
