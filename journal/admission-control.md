@@ -48,7 +48,7 @@ nodes' applied indexes, summed over all ranges, never differed by more than abou
 - The first ten-minute runs used `--constant-rows`. A refused insert or delete retires its row in the client, so the
   client ran out of rows after two to six minutes and offered no more than the cluster could take. Errors near zero
   with a latency of minutes are the sign. Use the default mix, and check that successes plus refusals equal the rate.
-- The client's view lag under overload (up to 35 s) is mostly its probes being refused and backing off. The nodes' proof
+- The client's view lag under overload (up to 41 s) is probably its probes being refused and backing off. The nodes' proof
   ages bound the real lag, and the checker found no answer older than 10 s.
 
 ## Not solved
@@ -56,7 +56,7 @@ nodes' applied indexes, summed over all ranges, never differed by more than abou
 - In the `full` profile, one replica that falls back to catch-up can stay unreadable while the cluster is saturated (in
   one run for 13 minutes). The probable cause: catch-up sends a row's large cells with every change and live frames do
   not, so it needs more work than the feed that it tries to rejoin. One rack causes no refusals, so it gets no spare
-  capacity. That node also used up to 981 MiB of a 768 MiB budget, and the others about 800.
+  capacity. That node also used up to 994 MiB of a 768 MiB budget, and the others up to about 850.
 - `RecentBatches` keeps up to 2 MiB for each range, with no limit for the shard.
 - Adding a range tombstone scans the partition's others, so one statement with 10,000 range deletes applies for seconds.
 
