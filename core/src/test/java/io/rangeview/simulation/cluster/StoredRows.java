@@ -16,7 +16,6 @@ import io.rangeview.table.ReadResult;
 import io.rangeview.table.RowReader;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
-import io.rangeview.table.changelog.EntryChanges;
 import io.rangeview.table.changelog.RangeKeyspace;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -126,13 +125,15 @@ final class StoredRows {
         return null;
     }
 
+    /** Counts each index once: replicas batch differently, so records overlap where an incremental snapshot starts. */
     private static long countRowChanges(ChangeLog changeLog) {
         long changeCount = 0;
+        long index = 0;
         try (StoreIterator records = changeLog.openIterator(0, false)) {
             while (records.next()) {
-                for (EntryChanges changes :
-                        ChangeLogRecord.decode(records.getValue()).entries()) {
-                    changeCount += changes.rowChanges().size();
+                ChangeLogRecord record = ChangeLogRecord.decode(records.getValue());
+                for (index = Math.max(index, record.firstIndex()); index <= record.getLastIndex(); index++) {
+                    changeCount += record.getEntry(index).rowChanges().size();
                 }
             }
         }
