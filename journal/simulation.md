@@ -6,7 +6,9 @@
 log code on files in memory. Clients use `Database`, and a model judges their history row by row. The model does not read
 the Raft logs to learn the order of writes, although that would be simpler, because it would then inherit the replicas'
 mistakes. It tracks every order that overlapping and timed-out writes allow, so a row takes no more writes once three of
-its writes have an unknown outcome. A run takes about 1.5 s of CPU.
+its writes have an unknown outcome. A run takes about 0.7 s of CPU in a batch of 800. The profile is flat: caching the simulated store's size
+(7%) and skipping base reads of other keys in the model were the only cheap gains, and the reads aimed at catch-ups use
+them up.
 
 ## What it found
 
@@ -20,38 +22,82 @@ divide the chunk sizes.
 | A range delete's step counted keys deleted earlier in the batch, so replicas diverged. Found with the step limit edited from 512 rows to 1 | Such keys do not count |
 | A replica copied snapshots without end | See [raft-log.md](raft-log.md) |
 | The injected skip of a write also skipped its refusal | It skips only accepted writes |
+| An old disk and a lagging replica formed a majority and lost acknowledged writes | Witnesses; see [old-disk-detection.md](old-disk-detection.md) |
+| A skipped write showed in a view for 0.5 s, as a mix of values that the base row never had | Deltas are released only once another replica has derived the same |
+| An incremental snapshot across a TRUNCATE left large cells of the old table | The deletion of a table also looks for large cells |
+| A job failed with "cannot be restored" for a node whose replacement was only delayed by an earlier outage | The job waits |
+| Two replicas disagreed and the third needed a snapshot. `recover-range` refused, because all three were live | `recover-range --keep` |
 
-One check was too strict and was changed: a rebuild or repair may fail when a node stays down and has no replacement, in
-runs that inject such faults. Any other job failure fails the run.
+## Checks that a review changed
 
-## Failures that remain
-
-The simulation still reports these. The last batch, seeds 10,000 to 11,999, had 4.4 million acknowledged writes, 2.5
-million checked reads and one failure, the first below. A seed replays only on the commit that produced it.
-
-| Case | Effect | Seen |
+| Check | Was | Is |
 | --- | --- | --- |
-| A node returns with an old disk while every node that saw its later writes is down, and forms a majority with a replica that missed those writes | A base read missed acknowledged writes that were 13 s old, and the replicas diverged. The two cannot tell this from a normal restart; see the limits in [old-disk-detection.md](old-disk-detection.md) | Once in about 590 disk loss runs |
-| One replica skips a write while another is down for longer than the log reaches | No majority, so the range and the views refuse reads until an operator acts | Once in about 590 drift runs |
-| A replica skips a write and applies the next one to the same row | Until the drift is found, 0.5 s here, a view shows a mix of values that the base row never had. That is within P2's 10 s, but the model demands a state that existed | Once in about 590 drift runs |
+| A failed job | Allowed, with the message for a down node, in any run that had any outage | The named node was unreachable from some node for `node_down_timeout` while the job existed, and a second member was unreachable too or there was no spare (`OutageTracker`) |
+| A view read that may be stale | Each row matches some state of the last 10 s | The rows of one base range match at one common time. Clients also aim reads at segments that are catching up |
+| An old disk | Not checked unless it caused a wrong answer | It must be set aside |
+| A skipped write | Any node could report any drift afterwards | Only that node, and only base drift |
+| Change logs | Not checked, and almost never trimmed: a run is shorter than the checkpoint interval and hardly longer than the trim interval | Both intervals shrink. Replicas must hold the same changes unless the retention is short |
+
+The last check first counted overlapping records twice and failed 9 of about 450 correct runs.
+
+## Limits of the faults
+
+Seeds 0 to 899 and 20,000 to 20,799 pass, with 3.6 million acknowledged writes and 2.3 million checked reads. A seed
+replays only on the commit that produced it. Three cases are beyond what the product promises:
+
+| Case | The simulation |
+| --- | --- |
+| An old copy within the [limit of detection](old-disk-detection.md#limits) | Does not restore it, and counts it as `old_disk_beyond_limit`: about three copies in ten, because faults are aimed there. `LossLimits` reads the copy's own witness set, so only `WitnessSetTest` shows that the set is right |
+| The death of a node that another needs as a witness | Does not inject it |
+| A replica skips a write while another is down for longer than the log reaches | Overrides the range from the intact replica, but only if exactly those two have served with different chains for 20 s after all faults. No write may be lost. It happened in 7 of 220 drift runs |
+
+The `override` scenario destroys two replicas of a range, and allows the loss of the writes from one second before the
+survivor stopped. It overlaps with no network fault. Not simulated: flipped bytes and full disks (the storage tests cover
+detection), and `debug recover-metadata`.
 
 ## Removing guards
 
-Each guard was removed in turn, for 20 seeds of the scenario named.
+Each guard was removed in turn from a copy of commit 298bf7a. The seed is the first from 0 that fails; it passes with the
+guard. Guards that back each other up were removed together.
 
-| Removed | Scenario | Failed runs |
+| Removed | Scenario, seed | Failure |
 | --- | --- | --- |
-| The log's sync, except for a segment's first frame | crashes | 15 |
-| The read index and chain check before a read or proof | network | 20 |
-| Applying a retried write only once (I1) | network | 7 |
-| The frame sequence and cursor checks (I5) | network | 12 |
-| The high-water mark checks (I6), with the chain check at subscription | mixed | 1 |
-| The gate's proof age | network | 3 |
-| The gate's need for a proof | crashes | 14 |
-| The gate's need for complete segments | crashes | 15 |
-| The gate's `cursor == highWaterMark` | network | **0** |
-| Keeping a copy's cursor at its first chunk | crashes | 13 |
+| The log's sync, except for a segment's header | crashes 0 | Corrupt log |
+| The session table (I1) | network 0 | Not linearizable |
+| The read index and chain check before a read or proof (I2) | network 0 | Not linearizable |
+| The comparison of chains | drift 0 | A skipped write reaches a view |
+| The wait for a chain match before deltas are released | drift 1 | The same |
+| I5: `from == cursor`, with frame numbers | network 0 | Rows of different times |
+| I5: `cursor == highWaterMark`, at source and subscriber | **None in 190 runs** of network and timing | See below |
+| I6, at source and subscriber, with the chain check at subscription | mixed 7, timing 44 | An older row replaces a newer one |
+| I7: the position is written before the rows | crashes 2 | Not linearizable |
+| I8: `COMPLETE` | crashes 0 | Missing row |
+| I8: `cursor == highWaterMark` | network 0 | A row appears twice |
+| I8: no known drift (a segment that differs is left in service) | drift 11 | Not linearizable after the repair |
+| I8: a proof exists | crashes 0 | Not linearizable |
+| I8: the proof's age | network 4 | Older than 10 s |
+| I8: a serial read's proof is newer than the read | network 0 | Not linearizable |
+| I8: the gate closes before the store write | network 0 | Rows of different times |
+| Frame numbers alone | network 7 | Drift that nobody injected |
+| A new id for each subscription, with `from == cursor` | network 1 | Not linearizable |
+| The change log travels with a snapshot | membership 0 | Change logs differ |
+| The refusal of a cursor that the change log no longer reaches | network 1 | Rows of different times |
+| A task's pin of the change log, with that refusal | crashes 1 | Older than 10 s |
+| A resumed copy keeps its first cursor | crashes 0 | Not linearizable |
+| A scrub skips segments that are not exact | truncation 12 | Drift that nobody injected |
+| The view store's flushes in a repair (I10) | drift 9 | An older row replaces a newer one |
+| The changed rows of an incremental snapshot | crashes 2 | Drift that nobody injected |
+| The rebuild of segments in a new epoch | override 1 | Drift that nobody injected |
+| TRUNCATE waits for every range | truncation 9 | A request succeeds on the old table |
+| Old-disk detection and the unverified state | disk_loss 0 | The old disk stays |
+| The majority of witnesses | disk_loss 14 | Lost write |
+| A job waits for the whole `node_down_timeout` | membership 21 | A job fails without cause |
+| A job waits for a delayed replacement | membership 3 | The same |
 
-The model judges each row of a read separately, which is probably why it misses the gate's `cursor == highWaterMark`.
-
-Not simulated: TRUNCATE, flipped bytes and full disks (the storage tests cover detection), and the operator's override.
+- Without I5's second half, a segment that is not exact gets the deltas from its cursor to at least its high-water mark. By
+  our reading they arrive in one atomic write that ends in the same rows, so no client can tell. `SegmentGroupTest` covers
+  the rule.
+- Two guards are not needed for safety by themselves, and alone fail no run. Without the pin a task starts again (30 runs).
+  With a reused subscription id, the frame number and cursor still reject old frames (20 runs).
+- Two rules do not apply. Nothing ingests SST files. No replica copies a peer's view rows; the resumed copy from the base
+  has the same rule and is in the table.
