@@ -87,6 +87,10 @@ public final class FeedSource implements ReplicaObserver {
         return omittedRows;
     }
 
+    int getSourceCount() {
+        return sources.size();
+    }
+
     CopyScheduler getCopyScheduler() {
         return copyScheduler;
     }

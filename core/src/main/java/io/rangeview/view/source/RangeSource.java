@@ -53,7 +53,7 @@ final class RangeSource {
     }
 
     void handleBatch(AppliedBatch batch) {
-        recentBatches.addBatch(batch);
+        recentBatches.addBatch(batch, context.getQueueBytes() / host.getSourceCount());
         boolean hasLostDeltas = !recentBatches.reachesBackTo(released.cursor());
         if (hasLostDeltas) {
             released = getAppliedPosition();

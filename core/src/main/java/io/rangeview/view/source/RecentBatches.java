@@ -16,10 +16,11 @@ final class RecentBatches {
     private final ArrayDeque<AppliedBatch> batches = new ArrayDeque<>();
     private long byteCount;
 
-    void addBatch(AppliedBatch batch) {
+    /** Adds {@code batch}, and drops earlier ones beyond {@code shareBytes}, this range's part of the shard's limit. */
+    void addBatch(AppliedBatch batch, long shareBytes) {
         batches.addLast(batch);
         byteCount += estimateBytes(batch);
-        while (byteCount > MAX_BYTES && batches.size() > 1) {
+        while (byteCount > Math.min(MAX_BYTES, shareBytes) && batches.size() > 1) {
             byteCount -= estimateBytes(batches.removeFirst());
         }
     }
