@@ -22,6 +22,7 @@ public final class ChainVerifier {
     private final BaseReplica replica;
     private final ReplicaObserver observer;
     private final IndexWaiters waiters = new IndexWaiters();
+    private final long openingIndex;
     private long verifiedIndex;
     private long verifiedChain;
     private long checkedIndex;
@@ -32,6 +33,7 @@ public final class ChainVerifier {
         this.context = context;
         this.replica = replica;
         this.observer = observer;
+        this.openingIndex = replica.getAppliedIndex();
         this.lastCheckNanos = context.getNowNanos() - CHECK_INTERVAL_NANOS;
     }
 
@@ -48,6 +50,11 @@ public final class ChainVerifier {
     /** Returns whether a voter has contradicted this replica and no other voter has confirmed it since. */
     boolean hasUnresolvedMismatch() {
         return mismatchIndex > verifiedIndex;
+    }
+
+    /** Returns whether a voter has confirmed all that the replica had applied before it opened; a restart forgets mismatches. */
+    boolean wasVerifiedSinceOpening() {
+        return verifiedIndex >= openingIndex;
     }
 
     /** Tells the voters the chain after a batch with view deltas. They do the same, so no reply is needed. */

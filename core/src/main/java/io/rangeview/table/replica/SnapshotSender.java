@@ -1,5 +1,6 @@
 package io.rangeview.table.replica;
 
+import io.rangeview.raft.Membership;
 import io.rangeview.transport.Channel;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,8 +80,9 @@ final class SnapshotSender {
     }
 
     /**
-     * A copy of a drifted replica would confirm its source's chain, so a source that a voter has contradicted must
-     * first be confirmed by another. A source that no voter answers may be the only one left, and goes ahead.
+     * A copy of a drifted replica would confirm its source's chain and outvote the right replica. So a source that no
+     * voter confirms now goes ahead only if there is no third voter to ask, or if one has confirmed it since it opened
+     * and none has contradicted it since.
      */
     private void verifyChain(Transfer transfer, @Nullable RangeScan scan) {
         transfer.scan = scan;
@@ -90,7 +92,10 @@ final class SnapshotSender {
         }
         ChainVerifier verifier = transfer.replica.getVerifier();
         verifier.awaitVerified(scan.getState().getPosition().index(), isVerified -> {
-            if (transfer.replica.isClosed() || (!isVerified && verifier.hasUnresolvedMismatch())) {
+            boolean isTrusted = isVerified
+                    || (!verifier.hasUnresolvedMismatch()
+                            && (verifier.wasVerifiedSinceOpening() || !hasThirdVoter(transfer)));
+            if (transfer.replica.isClosed() || !isTrusted) {
                 refuseTransfer(transfer);
                 return;
             }
@@ -99,6 +104,13 @@ final class SnapshotSender {
             transfer.isBusy = false;
             readNextChunk(transfer);
         });
+    }
+
+    private boolean hasThirdVoter(Transfer transfer) {
+        Membership membership = transfer.replica.getRaftGroup().getMembership();
+        return membership.listMembers().stream()
+                .anyMatch(nodeId ->
+                        membership.isVoter(nodeId) && nodeId != context.getNodeId() && nodeId != transfer.receiverId);
     }
 
     private void readNextChunk(Transfer transfer) {

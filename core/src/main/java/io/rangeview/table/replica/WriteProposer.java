@@ -114,6 +114,12 @@ public final class WriteProposer {
         if (!group.isLeader()) {
             return createRetry(RequestException.Kind.UNAVAILABLE, "it has no reachable leader");
         }
+        if (replica.getVerifier().hasUnresolvedMismatch()) {
+            // Its rows decide whether a write is refused, so a leader that may have drifted could report a false
+            // outcome.
+            return createRetry(
+                    RequestException.Kind.UNAVAILABLE, "two of its replicas disagree, and the third has not answered");
+        }
         if (schemaVersion > getSchemaVersion()) {
             proposeMaintenance();
             if (schemaVersion > getSchemaVersion()) {
