@@ -38,6 +38,7 @@ public final class IncomingFeed {
     private int epoch;
     private long rebuildNumber;
     private long copiedRowCount;
+    private long removedHighWaterMark;
 
     IncomingFeed(int viewId, int baseRange, RangeLayout layout) {
         this.viewId = viewId;
@@ -96,6 +97,22 @@ public final class IncomingFeed {
 
     void setEpoch(int newEpoch) {
         epoch = newEpoch;
+        removedHighWaterMark = 0;
+    }
+
+    void removeGroup(SegmentGroup group) {
+        groups.remove(group);
+        removedHighWaterMark =
+                Math.max(removedHighWaterMark, group.getPosition().highWaterMark());
+    }
+
+    /** Returns the highest index that any of this feed's segments has reflected in this epoch; new ones start there (I6). */
+    long computeHighWaterMark() {
+        long highWaterMark = removedHighWaterMark;
+        for (SegmentGroup group : groups) {
+            highWaterMark = Math.max(highWaterMark, group.getPosition().highWaterMark());
+        }
+        return highWaterMark;
     }
 
     /** Returns the number of the last operator's rebuild that has started here, so that a restart does not repeat it. */

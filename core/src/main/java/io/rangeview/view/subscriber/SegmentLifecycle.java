@@ -121,21 +121,17 @@ final class SegmentLifecycle {
     SegmentGroup startRebuild(IncomingFeed feed, BitSet viewRanges) {
         BitSet rebuiltRanges = feed.computeViewRanges();
         rebuiltRanges.and(viewRanges);
-        long highWaterMark = feed.getGroups().stream()
-                .mapToLong(group -> group.getPosition().highWaterMark())
-                .max()
-                .orElse(0);
         removeSegments(feed, rebuiltRanges);
-        return addClearingGroup(feed, rebuiltRanges, highWaterMark);
+        return addClearingGroup(feed, rebuiltRanges);
     }
 
     @Nullable
-    SegmentGroup addClearingGroup(IncomingFeed feed, BitSet viewRanges, long highWaterMark) {
+    SegmentGroup addClearingGroup(IncomingFeed feed, BitSet viewRanges) {
         if (viewRanges.isEmpty()) {
             return null;
         }
-        SegmentGroup group =
-                new SegmentGroup(feed, viewRanges, FeedPosition.createUnbuilt(SegmentState.CLEARING, highWaterMark));
+        SegmentGroup group = new SegmentGroup(
+                feed, viewRanges, FeedPosition.createUnbuilt(SegmentState.CLEARING, feed.computeHighWaterMark()));
         feed.getGroups().add(group);
         markChanged(feed);
         checkpointer.recordProgress();
@@ -174,7 +170,7 @@ final class SegmentLifecycle {
 
     private void removeGroup(SegmentGroup group) {
         group.markRemoved();
-        group.getFeed().getGroups().remove(group);
+        group.getFeed().removeGroup(group);
         subscriptions.endSubscription(group);
     }
 

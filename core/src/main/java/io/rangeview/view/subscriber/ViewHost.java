@@ -159,7 +159,7 @@ public final class ViewHost {
         }
         BitSet currentRanges = feed.computeViewRanges();
         segments.removeSegments(feed, subtract(currentRanges, heldRanges));
-        segments.addClearingGroup(feed, subtract(heldRanges, currentRanges), 0);
+        segments.addClearingGroup(feed, subtract(heldRanges, currentRanges));
     }
 
     private void handleTick() {
