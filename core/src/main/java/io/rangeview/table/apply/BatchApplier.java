@@ -45,7 +45,7 @@ public final class BatchApplier {
         this.faults = faults;
         this.counters = counters;
         this.buffer = new RowBuffer(store);
-        this.recorder = new ChangeRecorder(state.getKeyspace().layout(), buffer);
+        this.recorder = new ChangeRecorder(state, buffer);
     }
 
     /**

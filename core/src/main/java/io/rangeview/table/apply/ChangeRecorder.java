@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns edited rows into store writes, change log entries and view deltas, for one batch of entries. */
 final class ChangeRecorder {
+    private final RangeState state;
     private final RangeLayout layout;
     private final RowBuffer buffer;
     private final List<ViewDelta> deltas = new ArrayList<>();
@@ -25,8 +26,9 @@ final class ChangeRecorder {
     private long index;
     private List<RowChange> rowChanges = new ArrayList<>(0);
 
-    ChangeRecorder(RangeLayout layout, RowBuffer buffer) {
-        this.layout = layout;
+    ChangeRecorder(RangeState state, RowBuffer buffer) {
+        this.state = state;
+        this.layout = state.getKeyspace().layout();
         this.buffer = buffer;
     }
 
@@ -42,7 +44,7 @@ final class ChangeRecorder {
         byte[] headerRecord = partition.getHeader().encode();
         if (!Arrays.equals(oldHeaderRecord, headerRecord)) {
             RowMutation mutation = new RowMutation(partition.getHeaderKey(), headerRecord, List.of(), List.of());
-            recordMutation(mutation, oldHeaderRecord, List.of(), List.of());
+            recordMutation(mutation, oldHeaderRecord, List.of());
         }
         for (RowEditor row : partition.getRows()) {
             recordRow(row, partition.getViews(), leaderTimeMicros);
@@ -72,7 +74,7 @@ final class ChangeRecorder {
         }
         RowMutation mutation =
                 RowMutation.createUpdate(editor.getKey(), record, oldRow.cells(), newRow.cells(), editor);
-        recordMutation(mutation, editor.getOldRecord(), LargeCells.listColumnIds(oldRow.cells()), segmentChanges);
+        recordMutation(mutation, editor.getOldRecord(), segmentChanges);
     }
 
     /** Covers the five cases: no view row, inserted, deleted, updated in place, and moved to another key. */
@@ -103,19 +105,18 @@ final class ChangeRecorder {
         int viewRange = layout.getRange(RowKeys.getToken(mutation.key()));
         deltas.add(new ViewDelta(index, viewId, viewRange, mutation));
         deltaBytes += mutation.getByteCount();
-        boolean isRemoving =
-                mutation.record() == null || !mutation.removedLargeColumnIds().isEmpty();
-        return new SegmentChange(viewId, viewRange, digestDelta, isRemoving ? mutation.key() : null);
+
+        return new SegmentChange(viewId, viewRange, digestDelta, mutation.record() == null ? mutation.key() : null);
     }
 
-    private void recordMutation(
-            RowMutation mutation,
-            byte @Nullable [] oldRecord,
-            List<Integer> oldLargeColumnIds,
-            List<SegmentChange> segmentChanges) {
+    private void recordMutation(RowMutation mutation, byte @Nullable [] oldRecord, List<SegmentChange> segmentChanges) {
+
         byte[] key = mutation.key();
         long digestDelta = Hashes.hashRow(key, mutation.record()) - Hashes.hashRow(key, oldRecord);
-        rowChanges.add(new RowChange(key, digestDelta, oldLargeColumnIds, segmentChanges));
+        rowChanges.add(new RowChange(key, digestDelta, segmentChanges));
         buffer.addMutation(mutation);
+        for (RowMutation.LargeValue largeValue : mutation.largeValues()) {
+            state.addLargeColumn(RowKeys.getTableId(key), largeValue.columnId());
+        }
     }
 }

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It is stored as a checkpoint, which the change log records after it bring up to date, so that applying a write
  * stores only rows and one change log record. A change that the change log does not hold (epoch, membership, schema,
- * pending deletes) forces a checkpoint in the same store write.
+ * large columns, pending deletes) forces a checkpoint in the same store write.
  */
 public final class RangeState {
     static final int CHECKPOINT_INTERVAL_ENTRIES = 2048;
@@ -40,6 +40,7 @@ public final class RangeState {
     private final RangeKeyspace keyspace;
     private final NavigableMap<Integer, Long> tableDigests = new TreeMap<>();
     private final ArrayDeque<PendingDelete> pendingDeletes = new ArrayDeque<>();
+    private final LargeColumns largeColumns = new LargeColumns();
     private SessionTable sessions = new SessionTable();
     private int epoch;
     private AppliedPosition position;
@@ -88,6 +89,7 @@ public final class RangeState {
         for (int index = 0; index < tableCount; index++) {
             state.tableDigests.put(reader.readVarInt(), reader.readLong());
         }
+        state.largeColumns.readColumns(reader);
         state.sessions = SessionTable.readFrom(reader);
         state.pendingDeletes.addAll(reader.readList(PendingDelete::readFrom));
         state.schema = new RangeSchema(Json.decode(schemaJson, Schema.class));
@@ -102,6 +104,7 @@ public final class RangeState {
                 .writeVarLong(changeLogBytes)
                 .writeVarLong(tableDigests.size());
         tableDigests.forEach((tableId, digest) -> writer.writeVarLong(tableId).writeLong(digest));
+        largeColumns.writeTo(writer);
         sessions.writeTo(writer);
         return writer.writeList(List.copyOf(pendingDeletes), PendingDelete::writeTo)
                 .toByteArray();
@@ -184,6 +187,14 @@ public final class RangeState {
         return schema;
     }
 
+    public LargeColumns getLargeColumns() {
+        return largeColumns;
+    }
+
+    void addLargeColumn(int tableId, int columnId) {
+        needsCheckpoint |= largeColumns.addColumn(tableId, columnId);
+    }
+
     public boolean hasPendingDeletes() {
         return !pendingDeletes.isEmpty();
     }
@@ -210,6 +221,7 @@ public final class RangeState {
     void setSchema(Schema newSchema) {
         schema = new RangeSchema(newSchema);
         tableDigests.keySet().removeIf(tableId -> newSchema.findTable(tableId) == null);
+        largeColumns.removeDroppedTables(newSchema);
         isSchemaStored = false;
         needsCheckpoint = true;
     }

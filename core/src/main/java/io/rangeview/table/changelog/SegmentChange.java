@@ -8,8 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The effect of one base row change on one segment.
  *
- * @param removedKey the view key that the row left or under which it lost a large cell, otherwise null. A catch-up
- *     chunk that ends before the row's next move needs the latter to delete that cell
+ * @param removedKey the view key that the row left, or null if it was inserted or updated in place
  */
 public record SegmentChange(int viewId, int viewRange, long digestDelta, byte @Nullable [] removedKey)
         implements Encodable {

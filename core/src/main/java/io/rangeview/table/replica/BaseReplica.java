@@ -105,6 +105,11 @@ public final class BaseReplica {
         return tableId < latestSchema.nextTableId() && latestSchema.findTable(tableId) == null;
     }
 
+    /** Returns the columns of the table that have held a large cell up to the applied index, or later. */
+    public List<Integer> getLargeColumnIds(int tableId) {
+        return state.getLargeColumns().getColumnIds(tableId);
+    }
+
     public boolean isClosed() {
         return isClosed;
     }

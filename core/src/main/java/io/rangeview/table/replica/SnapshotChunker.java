@@ -1,5 +1,6 @@
 package io.rangeview.table.replica;
 
+import io.rangeview.schema.RowKeys;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.table.changelog.ChangeLogRecord;
@@ -12,11 +13,8 @@ import io.rangeview.table.row.ValueLoader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Divides one store snapshot of a base range into chunks. One worker uses it at a time. */
@@ -27,8 +25,8 @@ final class SnapshotChunker {
     private final RangeScan scan;
     private final SnapshotMessage.Request request;
     private final int chunkBytes;
-    /** The rows that the change log records sent so far name, with the large cells that they had. */
-    private final NavigableMap<byte[], Set<Integer>> changedRows = new TreeMap<>(Arrays::compareUnsigned);
+    /** The rows that the change log records sent so far name. */
+    private final NavigableSet<byte[]> changedRows = new TreeSet<>(Arrays::compareUnsigned);
 
     private Stage stage = Stage.STARTING;
     private boolean isIncremental;
@@ -127,9 +125,7 @@ final class SnapshotChunker {
     private void collectChangedRows(ChangeLogRecord record) {
         for (EntryChanges changes : record.entries()) {
             for (RowChange change : changes.rowChanges()) {
-                changedRows
-                        .computeIfAbsent(change.rowKey(), _ -> new TreeSet<>())
-                        .addAll(change.oldLargeColumnIds());
+                changedRows.add(change.rowKey());
             }
         }
     }
@@ -137,14 +133,13 @@ final class SnapshotChunker {
     private void readChangedRows(List<RowMutation> rows) {
         long byteCount = 0;
         while (byteCount < chunkBytes && !changedRows.isEmpty()) {
-            Map.Entry<byte[], Set<Integer>> changedRow = changedRows.pollFirstEntry();
-            byte[] key = changedRow.getKey();
+            byte[] key = changedRows.removeFirst();
             byte[] record = scan.getSnapshot().get(Family.ROWS, key);
             List<Cell> cells = BaseRow.decodeLiveCells(record).cells();
             rows.add(RowMutation.createReplacement(
                     key,
                     record,
-                    List.copyOf(changedRow.getValue()),
+                    scan.getState().getLargeColumns().getColumnIds(RowKeys.getTableId(key)),
                     cells,
                     ValueLoader.forStoredRow(scan.getSnapshot(), key)));
             byteCount += rows.getLast().getByteCount();

@@ -38,6 +38,9 @@ final class CatchUpReader {
     private final RangeKeyspace keyspace;
     private final ViewFunction view;
     private final BitSet viewRanges;
+    /** The large cells that a subscriber may hold of any row. */
+    private final List<Integer> largeColumnIds;
+
     private final long cursor;
     private final int maxChangedRows;
     private final Map<byte[], ChangedRow> changedRows = new TreeMap<>(Arrays::compareUnsigned);
@@ -52,16 +55,22 @@ final class CatchUpReader {
      *
      * @param viewRow its view row in the snapshot, or null if it has none in the subscribed view ranges
      * @param leftKeys the view keys under which a subscriber may hold it
-     * @param largeColumnIds the large cells that a subscriber may hold of it
      */
-    private record ChangedRow(
-            @Nullable ViewRow viewRow, ValueLoader loader, Set<byte[]> leftKeys, Set<Integer> largeColumnIds) {}
+    private record ChangedRow(@Nullable ViewRow viewRow, ValueLoader loader, Set<byte[]> leftKeys) {}
 
     /** Creates the reader of one chunk. */
-    CatchUpReader(RangeKeyspace keyspace, ViewFunction view, BitSet viewRanges, long cursor, int maxChangedRows) {
+    CatchUpReader(
+            RangeKeyspace keyspace,
+            ViewFunction view,
+            BitSet viewRanges,
+            List<Integer> baseLargeColumnIds,
+            long cursor,
+            int maxChangedRows) {
         this.keyspace = keyspace;
         this.view = view;
         this.viewRanges = viewRanges;
+        this.largeColumnIds =
+                baseLargeColumnIds.stream().filter(view::isSelectedColumn).toList();
         this.cursor = cursor;
         this.maxChangedRows = maxChangedRows;
         this.newCursor = cursor;
@@ -90,9 +99,7 @@ final class CatchUpReader {
         for (SegmentChange segmentChange : change.segmentChanges()) {
             if (segmentChange.viewId() == view.getView().id() && viewRanges.get(segmentChange.viewRange())) {
                 ChangedRow row = changedRows.computeIfAbsent(change.rowKey(), rowKey -> readRow(snapshot, rowKey));
-                change.oldLargeColumnIds().stream()
-                        .filter(view::isSelectedColumn)
-                        .forEach(row.largeColumnIds()::add);
+
                 byte[] removedKey = segmentChange.removedKey();
                 if (removedKey != null && row.leftKeys().add(removedKey)) {
                     byteCount += removedKey.length;
@@ -111,12 +118,12 @@ final class CatchUpReader {
                 byteCount += cell.getValueLength();
             }
         }
-        return new ChangedRow(subscribedRow, loader, new TreeSet<>(Arrays::compareUnsigned), new TreeSet<>());
+        return new ChangedRow(subscribedRow, loader, new TreeSet<>(Arrays::compareUnsigned));
     }
 
-    private static void addMutations(ChangedRow changedRow, List<RowMutation> mutations) {
+    private void addMutations(ChangedRow changedRow, List<RowMutation> mutations) {
         ViewRow row = changedRow.viewRow();
-        List<Integer> largeColumnIds = List.copyOf(changedRow.largeColumnIds());
+
         for (byte[] leftKey : changedRow.leftKeys()) {
             if (row == null || !Arrays.equals(leftKey, row.key())) {
                 mutations.add(RowMutation.createDelete(leftKey, largeColumnIds));

@@ -67,6 +67,7 @@ final class CatchUpScheduler {
                 replica.getKeyspace(),
                 view,
                 feed.getViewRanges(),
+                replica.getLargeColumnIds(view.getBaseTableId()),
                 feed.getPosition().cursor(),
                 context.getFaults().getChunkSize(CatchUpReader.MAX_CHANGED_ROWS));
         runningChunkCount++;

@@ -11,6 +11,7 @@ import io.rangeview.table.apply.TestRange;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.row.ViewFunction;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -96,6 +97,7 @@ class CatchUpReaderTest {
                         TestRange.KEYSPACE,
                         new ViewFunction(TestRange.TABLE, TestRange.VIEW),
                         allRanges,
+                        List.of(TestRange.NOTE),
                         cursor,
                         maxChangedRows)
                 .readChunk(range.baseStore);
