@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * An {@link EventLoop} on the thread that also serves the shard's sockets. One turn reads the ready sockets, runs due
@@ -28,6 +29,7 @@ public final class NettyEventLoop implements EventLoop {
     private final FailStop failStop;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isDrainQueued = new AtomicBoolean();
+    private final TurnPacer pacer = new TurnPacer(System.nanoTime());
     private final Runnable drainTask = this::drainTasks;
     private final RepeatingTasks repeatingTasks = new RepeatingTasks(this);
 
@@ -37,7 +39,15 @@ public final class NettyEventLoop implements EventLoop {
             thread.setDaemon(true);
             return thread;
         };
-        this.nettyLoop = new SingleThreadIoEventLoop(null, threadFactory, socketProvider.ioHandlerFactory());
+        this.nettyLoop = new SingleThreadIoEventLoop(null, threadFactory, socketProvider.ioHandlerFactory()) {
+            @Override
+            protected int runIo() {
+                // Unlike a wait in the poll, this one is not ended by arriving packets or tasks.
+                LockSupport.parkNanos(pacer.getDelayNanos(System.nanoTime()));
+                pacer.recordTurnStart(System.nanoTime());
+                return super.runIo();
+            }
+        };
         this.socketProvider = socketProvider;
         this.failStop = failStop;
     }
@@ -71,6 +81,11 @@ public final class NettyEventLoop implements EventLoop {
         } catch (RejectedExecutionException exception) {
             failStop.reportFailure(exception);
         }
+    }
+
+    /** Counts an outgoing message toward the load by which turns are paced. Call it on the loop. */
+    public void recordMessage() {
+        pacer.recordMessage();
     }
 
     /** Returns the loop on which to register this shard's channels. */

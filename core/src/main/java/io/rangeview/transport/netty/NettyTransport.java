@@ -36,6 +36,7 @@ public final class NettyTransport implements Transport {
 
     @Override
     public void send(long recipientId, Channel channel, Encodable message) {
+        loop.recordMessage();
         if (recipientId == nodeId) {
             localQueue.queueFrame(channel.ordinal(), message);
             return;

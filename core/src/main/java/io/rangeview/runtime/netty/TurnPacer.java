@@ -1,0 +1,49 @@
+package io.rangeview.runtime.netty;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Chooses the shortest time between two turns of an event loop. A turn costs system calls and thread wake-ups whatever it
+ * carries, so under load it pays to let input accumulate. The interval follows the rate of outgoing messages, which
+ * pacing hardly changes, and is zero at the rates that a few clients cause. Not thread-safe.
+ */
+final class TurnPacer {
+    private static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final double UNPACED_MESSAGES_PER_SECOND = 15_000;
+    private static final double SATURATED_MESSAGES_PER_SECOND = 45_000;
+    /** Shorter waits are below the resolution of the kernel's timers. */
+    private static final long MIN_DELAY_NANOS = 60_000;
+
+    private long windowStartNanos;
+    private long windowMessageCount;
+    private long intervalNanos;
+    private long turnStartNanos;
+
+    TurnPacer(long nowNanos) {
+        windowStartNanos = nowNanos;
+    }
+
+    void recordMessage() {
+        windowMessageCount++;
+    }
+
+    void recordTurnStart(long nowNanos) {
+        turnStartNanos = nowNanos;
+        long elapsedNanos = nowNanos - windowStartNanos;
+        if (elapsedNanos >= WINDOW_NANOS) {
+            double messagesPerSecond = windowMessageCount * 1e9 / elapsedNanos;
+            double load = (messagesPerSecond - UNPACED_MESSAGES_PER_SECOND)
+                    / (SATURATED_MESSAGES_PER_SECOND - UNPACED_MESSAGES_PER_SECOND);
+            intervalNanos = (long) (Math.clamp(load, 0, 1) * MAX_INTERVAL_NANOS);
+            windowStartNanos = nowNanos;
+            windowMessageCount = 0;
+        }
+    }
+
+    /** Returns how long the next turn should wait. */
+    long getDelayNanos(long nowNanos) {
+        long delayNanos = intervalNanos == 0 ? 0 : intervalNanos - (nowNanos - turnStartNanos);
+        return delayNanos < MIN_DELAY_NANOS ? 0 : delayNanos;
+    }
+}

@@ -1,0 +1,34 @@
+package io.rangeview.runtime.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class TurnPacerTest {
+    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final TurnPacer pacer = new TurnPacer(0);
+
+    @Test
+    void doesNotDelayTurnsAtTheRateOfFewClients() {
+        finishWindow(1, 1000);
+        assertThat(pacer.getDelayNanos(WINDOW_NANOS)).isZero();
+    }
+
+    @Test
+    void delaysTheRestOfTheIntervalUnderLoadAndStopsWhenTheLoadEnds() {
+        finishWindow(1, 10_000);
+        assertThat(pacer.getDelayNanos(WINDOW_NANOS + 100_000)).isEqualTo(400_000);
+        assertThat(pacer.getDelayNanos(WINDOW_NANOS + 600_000)).isZero();
+        finishWindow(2, 0);
+        assertThat(pacer.getDelayNanos(2 * WINDOW_NANOS)).isZero();
+    }
+
+    private void finishWindow(int windowNumber, int messageCount) {
+        for (int index = 0; index < messageCount; index++) {
+            pacer.recordMessage();
+        }
+        pacer.recordTurnStart(windowNumber * WINDOW_NANOS);
+    }
+}
