@@ -108,8 +108,9 @@ final class SnapshotChunker {
         try (StoreIterator iterator = scan.getChangeLog().openIterator(nextChangeLogIndex, false)) {
             while (iterator.next()) {
                 if (byteCount >= chunkBytes) {
+                    // Records overlap after an incremental snapshot, so only the last index identifies one.
                     nextChangeLogIndex =
-                            ChangeLogRecord.decode(iterator.getValue()).firstIndex();
+                            ChangeLogRecord.decode(iterator.getValue()).getLastIndex();
                     return true;
                 }
                 records.add(iterator.getValue());
