@@ -36,6 +36,9 @@ final class MetadataLeader {
     /** Disk usage, timeouts and jobs do not trigger a round, so one runs at least this often. */
     private static final long PLAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** A longer gap between observations means that this process was paused, so a peer may have returned meanwhile. */
+    private static final long MAX_OBSERVATION_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** The inputs whose change triggers a planner round at once. */
     private record PlanTrigger(
             List<Member> members,
@@ -56,6 +59,7 @@ final class MetadataLeader {
     private @Nullable PlanTrigger lastTrigger;
     private long planAtNanos;
     private long observedTerm;
+    private long observedAtNanos;
     private boolean isPlanning;
 
     MetadataLeader(
@@ -108,11 +112,12 @@ final class MetadataLeader {
                 || applied.position().term() != group.getTerm()) {
             return;
         }
-        if (observedTerm != group.getTerm()) {
+        if (observedTerm != group.getTerm() || runtime.getNowNanos() - observedAtNanos > MAX_OBSERVATION_GAP_NANOS) {
             observedTerm = group.getTerm();
             failureDetector.resetTimers();
             lastTrigger = null;
         }
+        observedAtNanos = runtime.getNowNanos();
         ClusterMetadata metadata = applied.getMetadata();
         ClusterHealth health = failureDetector.observeMembers(
                 metadata.members(), transport::isReachable, diskUsages, runtime.getNowNanos());

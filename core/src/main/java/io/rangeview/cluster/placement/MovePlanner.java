@@ -65,6 +65,10 @@ final class MovePlanner {
                     busyTargetIds.add(move.targetId());
                 }
                 sourceIds.add(move.sourceId());
+                // The restore of a leaving node's replica starts once this move has ended.
+                placement.getReplicasAfterMove().stream()
+                        .filter(nodeId -> !isActive(nodeId))
+                        .forEach(sourceIds::add);
             }
         }
     }
@@ -96,7 +100,7 @@ final class MovePlanner {
         return !sourceIds.isEmpty();
     }
 
-    /** Returns, after {@link #planMoves}, whether such a move takes a replica from the node. */
+    /** Returns, after {@link #planMoves}, whether such a move takes a replica from the node, or precedes one that will. */
     boolean hasMovesFrom(long nodeId) {
         return sourceIds.contains(nodeId);
     }

@@ -48,6 +48,10 @@ public record Planner(Duration nodeDownTimeout, int maxMovesPerReceiver) {
         if (!movePlanner.hasMoves()) {
             commands.addAll(planSlots(metadata));
         }
+        // A node that has just become unreachable suspends replacements, but is likely to return.
+        if (health.downDurations().keySet().stream().anyMatch(nodeId -> !health.isDownFor(nodeId, nodeDownTimeout))) {
+            return commands;
+        }
         for (Member member : metadata.members()) {
             long nodeId = member.getId();
             boolean isBlockingJob = metadata.jobs().stream()

@@ -104,6 +104,37 @@ class JobTransitionsTest {
     }
 
     @Test
+    void failsARepairOnlyOnceTheSecondOutageThatPreventsReplacementHasTimedOut() {
+        cluster.addNode('a');
+        cluster.addNode('b');
+        cluster.runUntilStable();
+        long jobId = startJob(JobKind.REPAIR, false);
+        cluster.stopNodes(3);
+        cluster.advanceTime(MetadataFixture.NODE_DOWN_TIMEOUT);
+        cluster.stopNodes(4);
+        cluster.runUntilStable();
+        assertThat(getJob(jobId).state()).isEqualTo(JobState.RUNNING);
+        cluster.advanceTime(MetadataFixture.NODE_DOWN_TIMEOUT);
+        cluster.runUntilStable();
+        assertThat(getJob(jobId).state()).isEqualTo(JobState.FAILED);
+    }
+
+    @Test
+    void repairWaitsForARestoreThatFollowsACancelledMove() {
+        MetadataFixture oneRange = new MetadataFixture("aab", 1);
+        oneRange.addNode('c');
+        oneRange.addNode('c');
+        oneRange.runPlanner();
+        assertThat(oneRange.listMoves()).hasSize(1);
+        long jobId = oneRange.submit(new StartJob(new JobSpecification(JobKind.REPAIR, 0, 0, 0, false)))
+                .jobId();
+        oneRange.stopNodes(3);
+        oneRange.advanceTime(MetadataFixture.NODE_DOWN_TIMEOUT);
+        oneRange.runUntilStable();
+        assertThat(oneRange.getMetadata().findJob(jobId).state()).isEqualTo(JobState.RUNNING);
+    }
+
+    @Test
     void reportsSelfRepairedDriftInDryRunsAndInOneRepair() {
         cluster.submit(new ReportBaseDrift(1, 5));
         cluster.submit(new ReportSegmentDrift(2, 3, 40));
