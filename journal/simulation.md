@@ -27,6 +27,10 @@ divide the chunk sizes.
 | An incremental snapshot across a TRUNCATE left large cells of the old table | The deletion of a table also looks for large cells |
 | A job failed with "cannot be restored" for a node whose replacement was only delayed by an earlier outage | The job waits |
 | Two replicas disagreed and the third needed a snapshot. `recover-range` refused, because all three were live | `recover-range --keep` |
+| A snapshot never ended: change log records overlap after an incremental snapshot, and the next chunk started at a record's first index, before records already sent | It starts at the record's last index, which is its key |
+| A job failed the moment a second node became unreachable (5 runs) | Jobs fail only when every unreachable node has timed out |
+| A job failed while the dead node's restore waited for the cancellation of another move | That move counts as progress |
+| A paused metadata leader counted its own pause as a peer's downtime, and failed a job | A gap of 1 s between observations restarts the timers |
 
 ## Checks that a review changed
 
@@ -49,7 +53,7 @@ replays only on the commit that produced it. Three cases are beyond what the pro
 | --- | --- |
 | An old copy within the [limit of detection](old-disk-detection.md#limits) | Does not restore it, and counts it as `old_disk_beyond_limit`: about three copies in ten, because faults are aimed there. `LossLimits` reads the copy's own witness set, so only `WitnessSetTest` shows that the set is right |
 | The death of a node that another needs as a witness | Does not inject it |
-| A replica skips a write while another is down for longer than the log reaches | Overrides the range from the intact replica, but only if exactly those two have served with different chains for 20 s after all faults. No write may be lost. It happened in 7 of 220 drift runs |
+| A replica skips a write while another is down for longer than the log reaches | Overrides the range from the intact replica, but only if those two have held different chains for 20 s after all faults, and the third has not served. The one that skipped may itself be waiting for a snapshot: nothing then shows which copy is right, so the other still serves none. No write may be lost. It happened in 7 of 220 drift runs |
 
 The `override` scenario destroys two replicas of a range, and allows the loss of the writes from one second before the
 survivor stopped. It overlaps with no network fault. Not simulated: flipped bytes and full disks (the storage tests cover

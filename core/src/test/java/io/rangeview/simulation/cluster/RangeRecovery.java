@@ -22,7 +22,7 @@ final class RangeRecovery {
     private final Simulator simulator;
     private final Operator operator;
 
-    /** A range whose only serving replicas are one that skipped a write and {@code intactNodeId}. */
+    /** A range whose only copies are one that skipped a write, serving or awaiting a snapshot, and {@code intactNodeId}. */
     private record Disagreement(int range, long intactNodeId) {}
 
     RangeRecovery(SimulatedCluster cluster) {
@@ -77,6 +77,8 @@ final class RangeRecovery {
      * contradict each other. Writes pause first, so the override must lose none. Any other stall is left alone.
      */
     void resolveDisagreement(Clients clients) {
+        // A node that has just started has no polled status yet.
+        simulator.runFor(Duration.ofSeconds(1));
         Disagreement disagreement = findDisagreement();
         for (int second = 0; second < DISAGREEMENT_TIMEOUT_SECONDS; second++) {
             if (disagreement == null || !disagreement.equals(findDisagreement())) {
@@ -97,25 +99,25 @@ final class RangeRecovery {
     private @Nullable Disagreement findDisagreement() {
         ClusterMetadata metadata = cluster.getLatestMetadata();
         for (int range = 0; range < metadata.ranges().size(); range++) {
-            List<Machine> serving = listServingReplicas(metadata, range);
-            List<Machine> intact = serving.stream()
-                    .filter(machine -> !machine.isSkipInjected())
-                    .toList();
-            if (serving.size() == 2 && intact.size() == 1 && doChainsDiffer(metadata, range, serving)) {
+            List<Machine> copies = listServingOrDriftedReplicas(metadata, range);
+            List<Machine> intact =
+                    copies.stream().filter(machine -> !machine.isSkipInjected()).toList();
+            if (copies.size() == 2 && intact.size() == 1 && doChainsDiffer(metadata, range, copies)) {
                 return new Disagreement(range, intact.getFirst().getDisk().getNodeId());
             }
         }
         return null;
     }
 
-    private List<Machine> listServingReplicas(ClusterMetadata metadata, int range) {
+    private List<Machine> listServingOrDriftedReplicas(ClusterMetadata metadata, int range) {
         return cluster.getMachines().stream()
                 .filter(machine -> {
                     NodeStatus status = machine.getStatus();
                     return status != null
                             && metadata.ranges().get(range).replicas().contains(status.nodeId())
                             && status.replicas().stream()
-                                    .anyMatch(replica -> replica.range() == range && replica.isServing());
+                                    .anyMatch(replica -> replica.range() == range
+                                            && (replica.isServing() || machine.isSkipInjected()));
                 })
                 .toList();
     }
