@@ -1,5 +1,6 @@
 package io.rangeview.table.replica;
 
+import io.rangeview.cluster.Member;
 import io.rangeview.raft.Membership;
 import io.rangeview.transport.Channel;
 import java.util.LinkedHashMap;
@@ -106,11 +107,21 @@ final class SnapshotSender {
         });
     }
 
+    /** A voter that has left the cluster, or is being replaced, will never answer, so it does not count. */
     private boolean hasThirdVoter(Transfer transfer) {
         Membership membership = transfer.replica.getRaftGroup().getMembership();
-        return membership.listMembers().stream()
-                .anyMatch(nodeId ->
-                        membership.isVoter(nodeId) && nodeId != context.getNodeId() && nodeId != transfer.receiverId);
+        for (long nodeId : membership.listMembers()) {
+            Member member = context.getMetadata().findMember(nodeId);
+            boolean canAnswer = member != null
+                    && (member.isActive() || context.getTransport().isReachable(nodeId));
+            if (canAnswer
+                    && membership.isVoter(nodeId)
+                    && nodeId != context.getNodeId()
+                    && nodeId != transfer.receiverId) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void readNextChunk(Transfer transfer) {
