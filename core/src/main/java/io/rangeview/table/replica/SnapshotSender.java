@@ -3,6 +3,7 @@ package io.rangeview.table.replica;
 import io.rangeview.cluster.Member;
 import io.rangeview.raft.Membership;
 import io.rangeview.transport.Channel;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,10 +15,16 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotSender {
     private static final int MAX_TRANSFERS = 4;
     private static final int MAX_UNACKNOWLEDGED_CHUNKS = 4;
+    private static final long REQUESTER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final ShardContext context;
     private final Map<Long, Transfer> transfers = new LinkedHashMap<>();
+
+    /** The replicas that have recently asked for a snapshot. */
+    private final Map<Requester, Long> requestNanosByRequester = new HashMap<>();
+
+    private record Requester(long nodeId, int range) {}
 
     private static final class Transfer {
         final long receiverId;
@@ -47,6 +54,7 @@ final class SnapshotSender {
     }
 
     void handleRequest(long receiverId, SnapshotMessage.Request request, @Nullable BaseReplica replica) {
+        requestNanosByRequester.put(new Requester(receiverId, request.range()), context.getNowNanos());
         if (transfers.containsKey(request.transferId())) {
             return;
         }
@@ -76,6 +84,9 @@ final class SnapshotSender {
     }
 
     void handleTick() {
+        requestNanosByRequester
+                .values()
+                .removeIf(requestNanos -> context.getNowNanos() - requestNanos >= REQUESTER_TIMEOUT_NANOS);
         endTransfers(transfer -> context.getNowNanos() - transfer.lastProgressNanos >= IDLE_TIMEOUT_NANOS
                 || !context.getTransport().isReachable(transfer.receiverId));
     }
@@ -107,13 +118,14 @@ final class SnapshotSender {
         });
     }
 
-    /** A voter that has left the cluster, or is being replaced, will never answer, so it does not count. */
+    /** A voter that has left the cluster, is being replaced, or needs a snapshot itself cannot answer, and does not count. */
     private boolean hasThirdVoter(Transfer transfer) {
         Membership membership = transfer.replica.getRaftGroup().getMembership();
         for (long nodeId : membership.listMembers()) {
             Member member = context.getMetadata().findMember(nodeId);
             boolean canAnswer = member != null
-                    && (member.isActive() || context.getTransport().isReachable(nodeId));
+                    && (member.isActive() || context.getTransport().isReachable(nodeId))
+                    && !requestNanosByRequester.containsKey(new Requester(nodeId, transfer.request.range()));
             if (canAnswer
                     && membership.isVoter(nodeId)
                     && nodeId != context.getNodeId()
