@@ -1,0 +1,62 @@
+# Speed of the write path
+
+All runs here are `nilo` `projected` with 200,000 or 300,000 rows, six nodes on 12 vCPUs of a shared AMD EPYC machine.
+They are single runs of 15 to 20 s that guided decisions. The measured figures are in
+[performance.md](../docs/performance.md).
+
+## Where the CPU goes
+
+Shares of server CPU at peak in the baseline, from async-profiler:
+
+| Share | Work |
+| --- | --- |
+| 19% | View store writes, 15% of it the memtable's skip list search |
+| 13% | View pages |
+| 12% | The base row's read, 7% of it in the memtable's skip list |
+| 11% | Base store writes |
+| 9% | Merging, deriving view rows, hashing |
+| 20% | The event loop: CQL, Raft, feeds and sockets |
+| 6% | Flushes and compactions |
+| 4% | The Raft log |
+
+A write makes about 20 memtable inserts over its three replicas, and each is a chain of cache misses. So RocksDB takes
+about 60%, and the protocols are not the bottleneck at peak.
+
+## Turn pacing
+
+Below the peak, an event loop runs a turn for almost every packet, and each turn costs system calls and worker wake-ups.
+`TurnPacer` makes a loaded loop sleep between turns. One run each, at 22,000 writes/s:
+
+| Shortest turn | CPU per write | Write p50, p99 | Lag p50, p99 | Peak writes/s |
+| --- | --- | --- | --- | --- |
+| None | 419 µs | 3.8, 21.9 ms | 2.5, 13.7 ms | 47,300 |
+| 300 µs | 357 µs | 4.6, 20.9 ms | 2.9, 12.6 ms | |
+| **500 µs** | **328 µs** | **5.3, 15.9 ms** | **3.3, 10.8 ms** | **50,000** |
+| 1 ms | 332 µs | 8.0, 22.0 ms | 5.1, 14.7 ms | 46,700 |
+
+It trades 1.5 ms of median latency for a shorter tail and a fifth of the CPU. The load signal is the rate of outgoing
+messages: turns or tasks per second fall when pacing starts, and would make it oscillate.
+
+## Other changes, each by itself
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| Memtable insert hints for the change log and feed records | 1.47 to 0.62 and 1.80 to 1.01 µs an insert, interleaved in one process | Yes |
+| Insert hints for view rows and base rows | 3.43 to 3.61, and 9.3 to 10.6 µs with the read | No |
+| A 16 MiB view memtable instead of 64 | 3.43 to 2.26 µs an insert, but [twice the bytes written](row-layout.md) | No |
+| Huge pages for RocksDB's memory | 3.43 against 3.43 to 3.53 µs. We expected much more; the host's own pages may be small | No |
+| Compaction threads at the lowest priority | 336 µs; write p99 19.7 ms and p99.9 54 ms, against 15.9 and 25 | No |
+| ZGC instead of G1 | 352 µs; write p99 17.9 ms. G1's pauses were about 7 ms, every 3 s | No |
+| Repeating timers on a common grid | An idle shard wakes 58 times a second instead of 87. An idle node then used 1.5 to 1.6% of a core and 161 to 180 MiB | Yes |
+| Replica moves in waves | Restoring a node scanned 618,000 base rows instead of 889,000 | Yes |
+| Catch-up without unchanged large cells | Stored rows then refer to cells that arrive in a later chunk, and the simulation's checks failed at once | No |
+
+## Not tried
+
+- A cache of base rows would save up to 12% here, where a tenth of the rows takes most writes and fits in memory. It
+  would save nothing at 2 billion rows.
+- One feed position record per view batch, instead of one per feed, would remove a third of the inserts.
+- Views could hold only a reference to a large cell and fetch it from the base when a read selects it. `full` would then
+  cost about as much as `projected` to write and store, but a page with manifests would need a read from every range.
+- Copying a view replica from a peer needs segment digests without a base scan, to check the copy. Today a scrub computes
+  them, so the copy would save nothing.
