@@ -16,12 +16,15 @@ import io.rangeview.table.ReadResult;
 import io.rangeview.table.RowReader;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
+import io.rangeview.table.changelog.EntryChanges;
 import io.rangeview.table.changelog.RangeKeyspace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Inspects the stores of a cluster that takes no writes, bypassing the nodes. */
@@ -69,7 +72,7 @@ final class StoredRows {
         }
     }
 
-    /** Fails if a replica, which may have started from a snapshot, lacks changes that are within the retention. */
+    /** Fails if a replica, which may have started from a snapshot, lacks or alters a change within the retention. */
     static void checkChangeLogsAreComplete(SimulatedCluster cluster) {
         if (!cluster.getShape().options().changeLogRetention().equals(NodeOptions.DEFAULT.changeLogRetention())) {
             return;
@@ -78,12 +81,14 @@ final class StoredRows {
         for (int range = 0; range < metadata.ranges().size(); range++) {
             RangeKeyspace keyspace = new RangeKeyspace(metadata.getLayout(), range);
             List<Machine> holders = findHolders(cluster, metadata, range);
-            List<Long> changeCounts = holders.stream()
-                    .map(machine -> countRowChanges(new ChangeLog(getStore(machine, false), keyspace)))
+            List<List<String>> changeLogs = holders.stream()
+                    .map(machine -> listRowChanges(new ChangeLog(getStore(machine, false), keyspace)))
                     .toList();
-            if (changeCounts.stream().distinct().count() > 1) {
-                throw new AssertionError("the change logs of range " + range + " on " + holders + " hold "
-                        + changeCounts + " row changes");
+            if (changeLogs.stream().distinct().count() > 1) {
+                throw new AssertionError("the change logs of range " + range + " differ on " + holders + ": "
+                        + changeLogs.stream()
+                                .map(changes -> findUnshared(changes, changeLogs))
+                                .toList());
             }
         }
     }
@@ -125,19 +130,24 @@ final class StoredRows {
         return null;
     }
 
-    /** Counts each index once: replicas batch differently, so records overlap where an incremental snapshot starts. */
-    private static long countRowChanges(ChangeLog changeLog) {
-        long changeCount = 0;
-        long index = 0;
+    /**
+     * Describes each entry that changed rows. Replicas batch differently, so records overlap where an incremental
+     * snapshot starts; only copies of an entry that are equal count as one.
+     */
+    private static List<String> listRowChanges(ChangeLog changeLog) {
+        Set<String> changes = new TreeSet<>();
         try (StoreIterator records = changeLog.openIterator(0, false)) {
             while (records.next()) {
                 ChangeLogRecord record = ChangeLogRecord.decode(records.getValue());
-                for (index = Math.max(index, record.firstIndex()); index <= record.getLastIndex(); index++) {
-                    changeCount += record.getEntry(index).rowChanges().size();
+                for (long index = record.firstIndex(); index <= record.getLastIndex(); index++) {
+                    EntryChanges entry = record.getEntry(index);
+                    if (!entry.rowChanges().isEmpty()) {
+                        changes.add("index " + index + " with hash " + Arrays.hashCode(entry.toBytes()));
+                    }
                 }
             }
         }
-        return changeCount;
+        return List.copyOf(changes);
     }
 
     private static List<Machine> findHolders(SimulatedCluster cluster, ClusterMetadata metadata, int range) {
