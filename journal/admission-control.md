@@ -66,4 +66,11 @@ Damaged copies of recorded messages and stored records found: a digest request f
 acknowledgement beyond the leader's log, and any malformed row record, each of which stopped a node; and a probe stamp
 from the future, which closed a view's gate for good. Forwarded writes are now checked against the schema. A well-formed
 false statement by a peer is outside the fault model: a second leader of a term stops the node by design, a false disk
-version makes it discard its disk, and a false sequence number blocks one coordinator's writes until it restarts.
+version makes it discard its disk, and a false sequence number makes one coordinator's writes time out, or be acknowledged
+without being applied, until it restarts. Frames have a CRC, so only a bug in a peer can send these.
+
+A review made both tests stricter. `MessageFuzzTest` used to restart the nodes before its last writes, which hid those
+false acknowledgements. It now gives damaged writes sessions of their own, restarts nothing, and looks for every later
+write in the stores. `DamagedRecordTest` compares the stores byte by byte, except for large cells that a damaged view record
+has orphaned. With `-Dfuzz.seedCount=100` instead of 2 and 4, they found two more ways to stop a node, both fixed: a node
+description without a rack or address, and a stored view key value of the wrong length.

@@ -1,5 +1,7 @@
 package io.rangeview.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import java.net.InetSocketAddress;
 
 /**
@@ -10,6 +12,13 @@ import java.net.InetSocketAddress;
  */
 public record NodeInfo(
         long id, String rack, String machine, String address, int internodePort, int cqlPort, int adminPort) {
+    /** Rejects JSON that lacks a field while it is decoded, before the metadata group can commit it. */
+    public NodeInfo {
+        requireNonNull(rack, "rack");
+        requireNonNull(machine, "machine");
+        requireNonNull(address, "address");
+    }
+
     public InetSocketAddress getInternodeAddress() {
         return new InetSocketAddress(address, internodePort);
     }

@@ -6,6 +6,7 @@ import io.rangeview.codec.ByteWriter;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnFilter;
 import io.rangeview.schema.ColumnKind;
+import io.rangeview.schema.InvalidValueException;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.ViewDefinition;
@@ -75,7 +76,7 @@ public final class ViewFunction {
                 cells.add(cell);
             }
         }
-        byte[] key = RowKeys.encodeRowKey(view, partitionKey, clustering);
+        byte[] key = encodeKey(partitionKey, clustering);
         if (needsKeySuffix) {
             key = new ByteWriter()
                     .writeRaw(key)
@@ -89,6 +90,26 @@ public final class ViewFunction {
     public boolean hasOversizedKey(BaseRow row) {
         return row.cells().stream()
                 .anyMatch(cell -> isKeyColumn(cell.columnId()) && cell.getValueLength() > MAX_KEY_VALUE_BYTES);
+    }
+
+    /** Every written value was validated, so stored ones are validated again only to explain a failure. */
+    private byte[] encodeKey(List<byte[]> partitionKey, List<byte[]> clustering) {
+        try {
+            return RowKeys.encodeRowKey(view, partitionKey, clustering);
+        } catch (RuntimeException failure) {
+            for (int index = 0; index < clustering.size(); index++) {
+                validateStoredValue(view.clusteringKey().get(index), clustering.get(index));
+            }
+            throw failure;
+        }
+    }
+
+    private static void validateStoredValue(Column column, byte[] value) {
+        try {
+            column.type().validate(value);
+        } catch (InvalidValueException exception) {
+            throw new DriftException("stored column " + column.name() + " is invalid: " + exception.getMessage());
+        }
     }
 
     private static @Nullable List<byte[]> loadKeyValues(List<Column> columns, BaseRow row, ValueLoader loader) {

@@ -6,12 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cluster.JobKind;
 import io.rangeview.cluster.JobSpecification;
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.DecodingException;
+import io.rangeview.schema.Table;
 import io.rangeview.simulation.ByteMutator;
 import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.SimulatedProcess;
+import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.Counters.Counter;
 import io.rangeview.transport.Channel;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,9 +24,11 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -36,6 +43,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 final class MessageFuzzTest {
     private static final int ROW_COUNT = 40;
+    private static final int WRITE_TAG = 0;
     private static final int MESSAGES_PER_CHANNEL = 1_000;
     private static final EnumSet<Channel> CHANNELS = EnumSet.complementOf(EnumSet.of(Channel.STATUS));
 
@@ -45,9 +53,11 @@ final class MessageFuzzTest {
     private final Map<Channel, Integer> refusalCounts = new EnumMap<>(Channel.class);
     private ShipmentCluster cluster;
     private SplittableRandom random;
+    private int nextDriver = 9;
 
     static LongStream listSeeds() {
-        return LongStream.rangeClosed(1, Long.getLong("fuzz.seedCount", 2));
+        // Seeds 9 and 10 remove the rack and the address from a node's description.
+        return LongStream.concat(LongStream.rangeClosed(1, Long.getLong("fuzz.seedCount", 2)), LongStream.of(9, 10));
     }
 
     @ParameterizedTest
@@ -71,20 +81,19 @@ final class MessageFuzzTest {
 
         Set<Channel> channels = EnumSet.copyOf(CHANNELS);
         channels.removeAll(List.of(Channel.RAFT, Channel.METADATA));
-        injectMessages(channels, message -> ByteMutator.mutateBytes(message.bytes(), random));
+        injectMessages(channels, message -> {
+            byte[] bytes = ByteMutator.mutateBytes(message.bytes(), random);
+            return message.channel() == Channel.REQUEST ? replaceSessionId(bytes) : bytes;
+        });
 
         cluster.runFor(Duration.ofSeconds(15));
         cluster.waitUntilHealthy();
-        // A changed sequence number makes replicas ignore that coordinator's later writes, until its next session.
-        cluster.getMachines().forEach(machine -> machine.getProcess().kill());
-        cluster.getMachines().forEach(Machine::start);
-        cluster.waitUntilHealthy();
-        cluster.getMachines().forEach(machine -> cluster.writeRows(machine, ROW_COUNT, 9, 10));
-        cluster.runFor(Duration.ofSeconds(2));
+        cluster.assertViewEqualsBase();
+        cluster.getMachines().forEach(this::assertWritesAreStored);
         cluster.assertViewEqualsBase();
     }
 
-    /** A changed report can describe another node, which then joins, so this requires only that the nodes keep serving. */
+    /** A changed report can describe another node, which then joins, so the cluster need not become healthy. */
     @ParameterizedTest
     @MethodSource("listSeeds")
     void keepsServingAfterChangedMetadataMessages(long seed) {
@@ -93,7 +102,45 @@ final class MessageFuzzTest {
         injectMessages(EnumSet.of(Channel.METADATA), message -> ByteMutator.mutateBytes(message.bytes(), random));
 
         cluster.runFor(Duration.ofSeconds(5));
-        cluster.writeRows(cluster.getMachine(0), ROW_COUNT, 9, 10);
+        cluster.getMachines().forEach(this::assertWritesAreStored);
+    }
+
+    /**
+     * Moves a forwarded write to a session of its own. With a future sequence number of a live session, it would be
+     * taken for the first attempt of a later write, which would then be acknowledged without being applied.
+     */
+    private byte[] replaceSessionId(byte[] request) {
+        try {
+            ByteReader reader = new ByteReader(request);
+            boolean isReply = reader.readBoolean();
+            reader.readLong(); // The call id, the attempt and the range precede the tag.
+            reader.readVarInt();
+            reader.readVarInt();
+            if (!isReply && reader.readByte() == WRITE_TAG && reader.getRemaining() >= Long.BYTES) {
+                ByteBuffer.wrap(request).putLong(request.length - reader.getRemaining(), random.nextLong());
+            }
+        } catch (DecodingException _) {
+            // The node must refuse it too.
+        }
+        return request;
+    }
+
+    /** Writes a new driver to every row through {@code machine}, and requires it in the table and the view. */
+    private void assertWritesAreStored(Machine machine) {
+        int driver = nextDriver++;
+        cluster.writeRows(machine, ROW_COUNT, driver, 10);
+        cluster.runFor(Duration.ofSeconds(2));
+        for (Table table : List.of(Shipments.TABLE, DRIVER_VIEW)) {
+            List<Integer> ids = cluster.getMachines().stream()
+                    .flatMap(holder -> cluster.listStoredRows(holder, table).stream())
+                    .map(ModelRow::values)
+                    .filter(row -> Objects.equals(row.get(Shipments.DRIVER), driver) && row.get(Shipments.STOP) == 0)
+                    .map(row -> row.get(Shipments.ID))
+                    .toList();
+            assertThat(ids)
+                    .as("ids in %s with driver %d", table.name(), driver)
+                    .containsAll(IntStream.range(0, ROW_COUNT).boxed().toList());
+        }
     }
 
     /** Causes traffic on every channel: writes, reads, a build, a snapshot, a repair and load reports. */
