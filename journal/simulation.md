@@ -18,7 +18,7 @@ divide the chunk sizes.
 
 | Finding | Fix |
 | --- | --- |
-| A row lost a large cell in one catch-up chunk and moved in the next; the cell stayed under the old key | The change log names the key in both cases |
+| A row lost a large cell in one catch-up chunk and moved in the next; the cell stayed under the old key | At first the change log named the key in both cases; see [below](#the-large-runs) |
 | A range delete's step counted keys deleted earlier in the batch, so replicas diverged. Found with the step limit edited from 512 rows to 1 | Such keys do not count |
 | A replica copied snapshots without end | See [raft-log.md](raft-log.md) |
 | The injected skip of a write also skipped its refusal | It skips only accepted writes |
@@ -44,10 +44,30 @@ divide the chunk sizes.
 
 The last check first counted overlapping records twice and failed 9 of about 450 correct runs.
 
+## The large runs
+
+Each used seeds from 1,000,000 on 320 cores. The first was stopped early, because a faulty check failed hundreds of runs.
+A few thousand seeds had found none of these:
+
+| Finding | Fix |
+| --- | --- |
+| A replica skipped a write, restarted, forgot the mismatch, and gave a third replica its snapshot. The two outvoted the right one, and the write was lost | A source that no voter confirms now must have been confirmed since it opened |
+| A leader that had skipped a delete acknowledged a write that the others refused by timestamp | A leader with an unresolved mismatch takes no writes |
+| A move was cancelled and restarted before its rows were deleted, and copied older rows over them | A new view replica starts at its feed's high-water mark |
+| Large cells without a row, probably from a rebuild between two catch-up chunks | A range records which columns have ever been large, and catch-up deletes all that the row lacks. The change log no longer lists them |
+| The first of these fixes left about 90 of 97,500 runs without recovery: the only voter that could confirm the source was gone for good, or needed a snapshot too | Such voters do not count |
+
+The last run, on commit 53a5d43, had 100,000 seeds and no wrong answer. Four runs failed a progress check, and still do:
+
+| Scenario, seed | Failure |
+| --- | --- |
+| timing 1081529, override 1004650 | Not recovered after 180 s. Each has a dozen or more queued rebuilds, one-row chunks and an injected delay per chunk that is never lifted. Both pass with a limit of 20 minutes |
+| dead_node 1085222 | A `SERIAL` read was refused 30 ms after a node lost power: no proof arrived within the 1.8 s request timeout |
+| timing 1011125 | A repair failed for a node that had been paused for longer than `node_down_timeout`, while the other two were paused at times too. The check did not accept that as a cause |
+
 ## Limits of the faults
 
-Seeds 0 to 899 and 20,000 to 20,799 pass, with 3.6 million acknowledged writes and 2.3 million checked reads. A seed
-replays only on the commit that produced it. Three cases are beyond what the product promises:
+A seed replays only on the commit that produced it. Three cases are beyond what the product promises:
 
 | Case | The simulation |
 | --- | --- |
