@@ -117,7 +117,8 @@ final class RangeRecovery {
                             && metadata.ranges().get(range).replicas().contains(status.nodeId())
                             && status.replicas().stream()
                                     .anyMatch(replica -> replica.range() == range
-                                            && (replica.isServing() || machine.isSkipInjected()));
+                                            && (replica.isServing()
+                                                    || (machine.isSkipInjected() && replica.isRestoring())));
                 })
                 .toList();
     }
