@@ -104,10 +104,23 @@ class CommandLineIT {
             Launcher.runProcess(shell).assertFailure(1, "cannot connect");
             shell.command().add("--password-file=" + clusterDirectory.resolve("admin-password"));
             Launcher.runProcess(shell).assertSuccess();
+            String rolePassword = "dispatcher-secret-7";
+            String createRole = "CREATE ROLE dispatcher WITH PASSWORD = '" + rolePassword + "' AND LOGIN = true";
+            shell.command().set(shell.command().indexOf(CREATE_KEYSPACE), createRole);
+            Launcher.runProcess(shell).assertSuccess();
+            String adminPassword =
+                    Files.readString(clusterDirectory.resolve("admin-password")).strip();
+            for (ProcessHandle process : Stream.concat(Stream.of(node.toHandle()), node.descendants())
+                    .toList()) {
+                assertThat(process.info().commandLine().orElseThrow()).doesNotContain(adminPassword);
+            }
 
             node.destroy();
             assertThat(node.waitFor(ProcessCluster.TIMEOUT)).isTrue();
             assertThat(node.exitValue()).isZero();
+            assertThat(Files.readString(directory.resolve("node.log")))
+                    .contains("Serving CQL")
+                    .doesNotContain(adminPassword, rolePassword, "PRIVATE KEY");
         } finally {
             node.destroyForcibly().waitFor();
         }
