@@ -56,3 +56,11 @@ free the machine for newer code.
 - A survivor that is in the middle of copying a snapshot has no usable rows. `recover-range` warns that it may lose the
   whole range.
 - The tables had at most 30,000 rows, so a restore takes seconds and says nothing about P6's hour.
+
+## A stall after the first move
+
+`ChaosIT` once failed on two cores: after a whole-cluster crash, a range confirmed no read for two minutes. Two founders had
+never flushed, and the range map forgets founders after a move, so both asked the third replica for a snapshot although
+their logs were whole. It refused, because no voter could confirm it. A source now serves when both others need a snapshot,
+and a founder flushes its first checkpoint when it opens a range. The failed run's logs were lost; the needless snapshots
+showed in the logs of the same schedule, run again.

@@ -32,7 +32,9 @@ record RangeLoader(Store store, RaftLog raftLog, RangeKeyspace keyspace, RangePl
         }
         RangeState state = stored == null ? null : stored.state();
         if (state == null && epoch == 0) {
+            // Stored at once, because after the range's first move nothing else shows that this node was a founder.
             state = new RangeState(keyspace, epoch, placement.getInitialPosition(nodeId));
+            flushCheckpoint(state);
         } else {
             state = startEpoch(state);
         }
@@ -43,7 +45,7 @@ record RangeLoader(Store store, RaftLog raftLog, RangeKeyspace keyspace, RangePl
     private RangeState startEpoch(@Nullable RangeState survivingState) {
         RangeState state = survivingState;
         if (state == null) {
-            // A replica that was never flushed has its whole history in the log. The replay keeps an earlier epoch,
+            // The log may still hold the whole history. The replay keeps an earlier epoch,
             // so that a crash in it repeats the override.
             store.write(StoredRange.planDeletion(store, keyspace));
             state = new RangeState(keyspace, placement.epoch() - 1, AppliedPosition.EMPTY);
@@ -55,11 +57,15 @@ record RangeLoader(Store store, RaftLog raftLog, RangeKeyspace keyspace, RangePl
                 placement.epoch(),
                 state.getPosition().index());
         state.startEpoch(placement.epoch(), placement.getInitialPosition(nodeId).membership());
+        flushCheckpoint(state);
+        return state;
+    }
+
+    private void flushCheckpoint(RangeState state) {
         WriteSet writes = new WriteSet();
         state.writeCheckpointIfDue(writes);
         store.write(writes);
         store.flush();
-        return state;
     }
 
     /**
