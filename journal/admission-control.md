@@ -74,3 +74,10 @@ false acknowledgements. It now gives damaged writes sessions of their own, resta
 write in the stores. `DamagedRecordTest` compares the stores byte by byte, except for large cells that a damaged view record
 has orphaned. With `-Dfuzz.seedCount=100` instead of 2 and 4, they found two more ways to stop a node, both fixed: a node
 description without a rack or address, and a stored view key value of the wrong length.
+
+## The ten-minute runs, repeated
+
+The first ten-minute runs, before the last changes, had 2,027 and 3,739 writes of unknown outcome, 994 MiB resident, and
+one replica unreadable for 9 minutes. The repeated ones in [overload.md](../docs/overload.md) had 0 and 59, 946 MiB, and
+at most 8 samples of 5 s on one node. The machine was also less loaded, so the changes may not be the cause.
+`RecentBatches` now shares one limit among a shard's ranges.
