@@ -50,6 +50,27 @@ found nothing after runs 2 to 10; its output after run 1 was not kept. No node e
 **The test can fail.** With the log's `force` call removed, one power loss on all nodes made all six report a damaged log
 (`log segment 25 holds segment 5`) and set their data aside. The cluster did not return, and `bench` failed.
 
+## Repeat on commit 81479f2
+
+A tester that had not written the code repeated the schedules of runs 8 to 10. These runs are not in the totals above.
+
+| Run | Rows, writes/s, seconds | Power losses: one, majority, all | Other faults | Acknowledged writes | Checked reads |
+| --- | --- | --- | --- | --- | --- |
+| 11 | 120,000, 2,000, 330 | 2, 3, 3 | | 498,847 | 90,336 |
+| 12 | 120,000, 2,000, 330 | 2, 0, 0 | 3 partitions, 2 slow disks, 6 clock steps | 657,433 | 107,038 |
+| 13, 10 builds | 60,000, 1,500, 305 | 3, 0, 3 | | 392,453 | 132,400 |
+| Total | | 7, 3, 6 | 3 partitions, 2 slow disks, 6 clock steps | 1,548,733 | 329,774 |
+
+No run had a violation, no node exited or set its data aside, and `repair --dry-run` found nothing after each. The cluster
+always became healthy with no command but the nodes' start, at the latest after 41 s, which included a view build. In run 12,
+the two alternating clients had 1,597 acknowledged writes, 70 refused ones and no mismatch.
+
+**The Java driver can stall on DDL.** Run 13 completed 10 builds, not 22: after the first restart, its last 8 DDL statements
+each took the client's timeout of 30 s and a retry. That run kept no driver log, but a DDL loop during restarts reproduced
+the symptom. If driver 4.19.4 starts a schema refresh while its control connection is down (`Control channel not available,
+aborting schema refresh`), `MetadataManager` never clears `currentSchemaRefresh`. Each later DDL statement of that session
+is applied, but waits for a refresh that never starts. The client's other session and a new one were unaffected.
+
 ## A restarted node took over too early
 
 In run 1, writes timed out about 15 s after a node had returned, with the cause "it has no reachable leader". That
