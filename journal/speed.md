@@ -60,3 +60,10 @@ messages: turns or tasks per second fall when pacing starts, and would make it o
   cost about as much as `projected` to write and store, but a page with manifests would need a read from every range.
 - Copying a view replica from a peer needs segment digests without a base scan, to check the copy. Today a scrub computes
   them, so the copy would save nothing.
+
+## The kept changes at full size
+
+With 1,000,000 rows and three alternating runs, the changes together cut CPU per write at 22,000 writes/s by 17% and left
+the peak unchanged; they came with the chain exchange after each batch, whose own cost was not measured. Write p99 was
+38 ms, where the run with 200,000 rows had shown 16. Tuning on the small table was a mistake: the tail probably comes from
+flushes and compactions, which that table hardly has. That is the next thing to profile.
