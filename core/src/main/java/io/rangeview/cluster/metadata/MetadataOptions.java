@@ -3,7 +3,6 @@ package io.rangeview.cluster.metadata;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.NodeInfo;
-import io.rangeview.cluster.Role;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +16,6 @@ import java.util.function.Supplier;
  * @param seeds internode addresses through which this node joins
  * @param nodeDownTimeout how long a member may be unreachable before its replicas are restored on the others
  * @param maxMovesPerReceiver the most replicas that one node copies at a time
- * @param initialRoles the roles that the founder creates
  * @param diskUsageSupplier called about once a second on a worker thread
  */
 public record MetadataOptions(
@@ -28,7 +26,7 @@ public record MetadataOptions(
         Duration nodeDownTimeout,
         Duration backgroundRepairInterval,
         int maxMovesPerReceiver,
-        List<Role> initialRoles,
+
         Supplier<DiskUsage> diskUsageSupplier) {
     public static MetadataOptions createDefault(
             ClusterIdentity identity, NodeInfo self, boolean isFounder, List<InetSocketAddress> seeds) {
@@ -40,7 +38,6 @@ public record MetadataOptions(
                 Duration.ofMinutes(5),
                 Duration.ofHours(24),
                 16,
-                List.of(),
                 () -> DiskUsage.UNLIMITED);
     }
 
@@ -53,22 +50,13 @@ public record MetadataOptions(
                 timeout,
                 backgroundRepairInterval,
                 maxMovesPerReceiver,
-                initialRoles,
                 diskUsageSupplier);
     }
 
     /** Sets the time between automatic repairs of everything; zero disables them. */
     public MetadataOptions withBackgroundRepairInterval(Duration interval) {
         return new MetadataOptions(
-                identity,
-                self,
-                isFounder,
-                seeds,
-                nodeDownTimeout,
-                interval,
-                maxMovesPerReceiver,
-                initialRoles,
-                diskUsageSupplier);
+                identity, self, isFounder, seeds, nodeDownTimeout, interval, maxMovesPerReceiver, diskUsageSupplier);
     }
 
     public MetadataOptions withMaxMovesPerReceiver(int moveCount) {
@@ -80,20 +68,6 @@ public record MetadataOptions(
                 nodeDownTimeout,
                 backgroundRepairInterval,
                 moveCount,
-                initialRoles,
-                diskUsageSupplier);
-    }
-
-    public MetadataOptions withInitialRoles(List<Role> roles) {
-        return new MetadataOptions(
-                identity,
-                self,
-                isFounder,
-                seeds,
-                nodeDownTimeout,
-                backgroundRepairInterval,
-                maxMovesPerReceiver,
-                roles,
                 diskUsageSupplier);
     }
 
@@ -106,7 +80,6 @@ public record MetadataOptions(
                 nodeDownTimeout,
                 backgroundRepairInterval,
                 maxMovesPerReceiver,
-                initialRoles,
                 supplier);
     }
 }

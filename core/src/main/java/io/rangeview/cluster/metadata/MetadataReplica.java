@@ -62,9 +62,7 @@ final class MetadataReplica implements StateMachine {
         } else if (options.isFounder()) {
             AppliedPosition position = new AppliedPosition(0, 0, Membership.ofVoters(1, List.of(runtime.nodeId())));
             installSnapshot(new MetadataSnapshot(
-                    0,
-                    position,
-                    MetadataState.createFounding(options.identity(), options.self(), options.initialRoles())));
+                    0, position, MetadataState.createFounding(options.identity(), options.self(), List.of())));
         }
     }
 
