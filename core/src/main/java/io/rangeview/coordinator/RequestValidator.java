@@ -42,6 +42,7 @@ final class RequestValidator {
                         .intersect(RowKeys.getKeyRange(read.tableId(), layout, range))
                         .equals(read.keys()),
                 "its keys are outside its table or range");
+        require(read.bucketCount() > 0, "its bucket count is 0");
         for (ReadRequest.Selector selector : read.selectors()) {
             require(selector.columnId() <= MAX_COLUMN_ID, "it selects a column that does not exist");
         }

@@ -27,15 +27,22 @@ public final class RowReader {
         RowProjector projector = createProjector(snapshot, request.selectors());
         long estimatedBytes = (long) request.rowLimit() * request.selectors().size() * ESTIMATED_VALUE_BYTES;
         ByteWriter output = new ByteWriter((int) Math.min(estimatedBytes, MAX_INITIAL_BYTES));
+        int maxResultBytes = MAX_RESULT_BYTES / request.bucketCount();
         int rowCount = 0;
         int examinedCount = 0;
         try (StoreIterator iterator =
                 snapshot.openIterator(Family.ROWS, keys.start(), keys.end(), request.isReversed(), false)) {
             while (iterator.next()) {
-                rowCount += projector.appendRow(iterator, output) ? 1 : 0;
+                if (projector.appendRow(iterator, output)) {
+                    rowCount++;
+                    if (request.bucketCount() > 1) {
+                        byte[] key = iterator.getKey();
+                        output.writeInt(key.length).writeRaw(key);
+                    }
+                }
                 examinedCount++;
                 if (rowCount == request.rowLimit()
-                        || output.getLength() >= MAX_RESULT_BYTES
+                        || output.getLength() >= maxResultBytes
                         || examinedCount == MAX_EXAMINED_RECORDS) {
                     byte[] lastKey = iterator.getKey();
                     KeyRange remainingKeys = request.isReversed()
