@@ -3,6 +3,7 @@ package io.rangeview.protocol;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
+import com.datastax.oss.protocol.internal.ProtocolConstants.FrameFlag;
 import com.datastax.oss.protocol.internal.response.Event;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -91,6 +92,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         } finally {
             input.release();
         }
+        queue.pauseReadingIfBacklogIsLarge();
     }
 
     @Override
@@ -123,16 +125,46 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
 
     @Override
     public void handleFrame(FrameHeader header, ByteBuf body) {
+        if ((header.flags() & FrameFlag.COMPRESSED) != 0 && responses.isCompressionEnabled()) {
+            handleCompressedFrame(header, body);
+        } else {
+            decodeRequest(header, body, false);
+        }
+    }
+
+    /** Admits the frame again by its uncompressed size, before any memory is allocated for that. */
+    private void handleCompressedFrame(FrameHeader header, ByteBuf body) {
+        usage.removeRequest(header.bodyLength());
+        FrameHeader uncompressedHeader;
+        try {
+            uncompressedHeader = FrameCompression.readUncompressedHeader(header, body);
+        } catch (DecodingException exception) {
+            refuseMalformedFrame(header, exception);
+            return;
+        }
+        if (admitFrame(uncompressedHeader)) {
+            decodeRequest(uncompressedHeader, body, true);
+        }
+    }
+
+    private void decodeRequest(FrameHeader header, ByteBuf body, boolean isCompressed) {
         Message request;
         try {
-            request = server.decoder().decode(header, body);
+            request = server.decoder()
+                    .decode(
+                            header,
+                            isCompressed ? server.compression().decompressBlock(body, header.bodyLength()) : body);
         } catch (DecodingException exception) {
             usage.removeRequest(header.bodyLength());
-            String cause = "malformed request: " + exception.getMessage();
-            responses.writeMessage(header.streamId(), ErrorResponses.createProtocolError(cause));
+            refuseMalformedFrame(header, exception);
             return;
         }
         session.handleRequest(header, request);
+    }
+
+    private void refuseMalformedFrame(FrameHeader header, DecodingException exception) {
+        String cause = "malformed request: " + exception.getMessage();
+        responses.writeMessage(header.streamId(), ErrorResponses.createProtocolError(cause));
     }
 
     /** Returns the error after which the connection cannot continue, if there is one. */

@@ -149,15 +149,18 @@ final class ClientSession {
                 Startup.CQL_VERSION_KEY,
                 List.of(SystemTables.CQL_VERSION),
                 Startup.COMPRESSION_KEY,
-                List.of(),
+                List.of(FrameCompression.ALGORITHM),
                 "PROTOCOL_VERSIONS",
                 List.of("4/v4")));
     }
 
     private Message startUp(Map<String, String> options) {
         String compression = options.getOrDefault(Startup.COMPRESSION_KEY, "");
-        if (!compression.isEmpty()) {
-            return ErrorResponses.createProtocolError("compression is not supported, got " + compression);
+        if (compression.equalsIgnoreCase(FrameCompression.ALGORITHM)) {
+            responses.enableCompression();
+        } else if (!compression.isEmpty()) {
+            return ErrorResponses.createProtocolError(
+                    "compression must be " + FrameCompression.ALGORITHM + " or absent, got " + compression);
         }
         isShell = CqlServer.SHELL_APPLICATION_NAME.equals(options.get("APPLICATION_NAME"));
         String clientId = options.get("CLIENT_ID");

@@ -63,7 +63,8 @@ public final class CqlServer implements AutoCloseable {
                 new ConnectionRegistry(),
                 InFlightUsage.createForNode(options.limits()),
                 new RequestDecoder(),
-                new ResponseEncoder());
+                new ResponseEncoder(),
+                new FrameCompression());
         this.shardLoops = List.copyOf(shardLoops);
         this.channelFactory = channelFactory;
         this.clientChannels = new DefaultChannelGroup(shardLoops.getFirst(), true);

@@ -8,6 +8,7 @@ import com.datastax.oss.protocol.internal.ProtocolConstants;
  */
 record FrameHeader(int version, int flags, int streamId, int opcode, int bodyLength) {
     static final int BYTES = 9;
+    static final int FLAGS_OFFSET = 1;
     static final int SUPPORTED_VERSION = ProtocolConstants.Version.V4;
     static final int RESPONSE_BIT = 0x80;
     static final int EVENT_STREAM_ID = -1;

@@ -11,7 +11,9 @@ import com.datastax.oss.protocol.internal.ProtocolConstants.RowsFlag;
 import com.datastax.oss.protocol.internal.ProtocolV4ServerCodecs;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.rangeview.query.api.QueryResult;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 
@@ -40,10 +42,27 @@ final class ResponseEncoder {
 
     /** Leaves {@code queue} without a partial frame if it throws. */
     void writeRows(int streamId, QueryResult.Rows rows, ResponseQueue queue) {
+        writeRowsHeader(streamId, rows, queue.getOpenBuffer());
+        for (byte[] chunk : rows.chunks()) {
+            queue.appendBytes(chunk);
+        }
+    }
+
+    /** Returns the frame that {@link #writeRows} writes. */
+    byte[] encodeRows(int streamId, QueryResult.Rows rows) {
+        ByteBuf header = Unpooled.buffer();
+        writeRowsHeader(streamId, rows, header);
+        ByteBuffer frame = ByteBuffer.allocate(header.readableBytes() + countRowBytes(rows));
+        frame.put(header.nioBuffer());
+        rows.chunks().forEach(frame::put);
+        return frame.array();
+    }
+
+    /** Writes the frame up to its first row, or nothing if it throws. */
+    private void writeRowsHeader(int streamId, QueryResult.Rows rows, ByteBuf buffer) {
         byte[] columns = resultMetadata.getEncodedColumns(rows.columns());
         byte[] pagingState = rows.pagingState();
         boolean hasWarnings = !rows.warnings().isEmpty();
-        ByteBuf buffer = queue.getOpenBuffer();
         int frameOffset = buffer.writerIndex();
         try {
             writeResultHeader(streamId, hasWarnings ? FrameFlag.WARNING : 0, 0, buffer);
@@ -63,9 +82,6 @@ final class ResponseEncoder {
         }
         int bodyOffset = frameOffset + FrameHeader.BYTES;
         buffer.setInt(bodyOffset - Integer.BYTES, buffer.writerIndex() - bodyOffset + countRowBytes(rows));
-        for (byte[] chunk : rows.chunks()) {
-            queue.appendBytes(chunk);
-        }
     }
 
     static int countRowBytes(QueryResult.Rows rows) {

@@ -18,6 +18,7 @@ final class ResponseQueue {
     private static final int INITIAL_BUFFER_BYTES = 512;
     private static final int MAX_COPIED_BYTES = 8 * 1024;
     private static final int MAX_SLICE_BYTES = 128 * 1024;
+    private static final int MAX_BACKLOG_BYTES_WHILE_READING = 1 << 20;
 
     private final Channel channel;
     private final InFlightUsage usage;
@@ -63,6 +64,14 @@ final class ResponseQueue {
     /** Returns a number that identifies the oldest slice that the socket has not accepted, or 0 if there is none. */
     long getUnsentSliceNumber() {
         return completedSliceCount < submittedSliceCount ? completedSliceCount + 1 : 0;
+    }
+
+    /** Stops reading until the next flush. One loop turn could otherwise read a megabyte of small requests. */
+    void pauseReadingIfBacklogIsLarge() {
+        if (usage.getResponseBytes() > MAX_BACKLOG_BYTES_WHILE_READING) {
+            channel.config().setAutoRead(false);
+            requestFlush();
+        }
     }
 
     /** Closes the channel once the socket has accepted everything. */

@@ -22,12 +22,24 @@ final class ResponseWriter {
     private final StatementDispatcher statements;
     private final ResponseQueue queue;
     private final InFlightUsage usage;
+    private final FrameCompression compression;
+    private boolean isCompressionEnabled;
 
     ResponseWriter(ServerContext server, ResponseQueue queue, InFlightUsage usage) {
         this.encoder = server.encoder();
         this.statements = server.statements();
         this.queue = queue;
         this.usage = usage;
+        this.compression = server.compression();
+    }
+
+    /** Compresses later results of statements, which are the only large responses. */
+    void enableCompression() {
+        isCompressionEnabled = true;
+    }
+
+    boolean isCompressionEnabled() {
+        return isCompressionEnabled;
     }
 
     void writeMessage(int streamId, Message message) {
@@ -43,21 +55,29 @@ final class ResponseWriter {
     void writePrepared(int streamId, Message request, PreparedStatement statement) {
         byte[] frame = encoder.encodeFrame(streamId, ResultMetadata.describeStatement(statement), List.of());
         if (admitResponse(streamId, request, frame.length)) {
-            queue.appendBytes(frame);
+            queue.appendBytes(isCompressionEnabled ? compression.compressFrame(frame) : frame);
         }
     }
 
     void writeResult(int streamId, Message request, QueryResult result) {
         switch (result) {
             case QueryResult.Empty _ -> encoder.writeVoid(streamId, queue);
-            case QueryResult.Rows rows -> {
-                if (admitResponse(streamId, request, ResponseEncoder.countRowBytes(rows))) {
-                    encoder.writeRows(streamId, rows, queue);
-                }
-            }
+            case QueryResult.Rows rows -> writeRows(streamId, request, rows);
             case QueryResult.SetKeyspace use -> writeMessage(streamId, new SetKeyspace(use.keyspace()));
             case QueryResult.SchemaChange change ->
                 queue.appendBytes(encoder.encodeFrame(streamId, convertSchemaChange(change), change.warnings()));
+        }
+    }
+
+    private void writeRows(int streamId, Message request, QueryResult.Rows rows) {
+        int rowBytes = ResponseEncoder.countRowBytes(rows);
+        if (!admitResponse(streamId, request, rowBytes)) {
+            return;
+        }
+        if (isCompressionEnabled && FrameCompression.shouldCompress(rowBytes)) {
+            queue.appendBytes(compression.compressFrame(encoder.encodeRows(streamId, rows)));
+        } else {
+            encoder.writeRows(streamId, rows, queue);
         }
     }
 

@@ -11,4 +11,5 @@ record ServerContext(
         ConnectionRegistry connections,
         InFlightUsage nodeUsage,
         RequestDecoder decoder,
-        ResponseEncoder encoder) {}
+        ResponseEncoder encoder,
+        FrameCompression compression) {}

@@ -55,7 +55,7 @@ class HandshakeTest {
             assertThat(((Supported) client.exchangeMessage(Options.INSTANCE)).options)
                     .containsKeys("CQL_VERSION", "COMPRESSION");
             assertError(client.exchangeMessage(new Query("USE shop")), ErrorCode.PROTOCOL_ERROR, "expected STARTUP");
-            assertError(client.exchangeMessage(new Startup("lz4")), ErrorCode.PROTOCOL_ERROR, "compression");
+            assertError(client.exchangeMessage(new Startup("snappy")), ErrorCode.PROTOCOL_ERROR, "compression");
             assertThat(client.exchangeMessage(new Startup())).isInstanceOf(Ready.class);
             assertError(client.exchangeMessage(new Startup()), ErrorCode.PROTOCOL_ERROR, "expected QUERY");
             assertError(client.exchangeMessage(new Register(List.of("X"))), ErrorCode.PROTOCOL_ERROR, "event type");

@@ -75,12 +75,16 @@ final class RawClient implements AutoCloseable {
         socket.getOutputStream().write(bytes);
     }
 
-    Frame readFrame() throws IOException {
+    byte[] readFrameBytes() throws IOException {
         byte[] header = new byte[FrameHeader.BYTES];
         input.readFully(header);
         byte[] body = new byte[ByteBuffer.wrap(header).getInt(FrameHeader.BYTES - Integer.BYTES)];
         input.readFully(body);
-        ByteBuf buffer = Unpooled.wrappedBuffer(header, body);
+        return ByteBufUtil.getBytes(Unpooled.wrappedBuffer(header, body));
+    }
+
+    Frame readFrame() throws IOException {
+        ByteBuf buffer = Unpooled.wrappedBuffer(readFrameBytes());
         Frame frame = CODEC.decode(buffer);
         assertThat(buffer.readableBytes()).as("bytes after the response's end").isZero();
         return frame;

@@ -109,7 +109,12 @@ final class TestCluster implements AutoCloseable {
 
     /** Returns a builder with the driver's defaults, apart from delays and timeouts. */
     CqlSessionBuilder createSessionBuilder() {
+        return createSessionBuilder("none");
+    }
+
+    CqlSessionBuilder createSessionBuilder(String compression) {
         DriverConfigLoader driverConfiguration = DriverConfigLoader.programmaticBuilder()
+                .withString(DefaultDriverOption.PROTOCOL_COMPRESSION, compression)
                 .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, WAIT_TIMEOUT)
                 .withDuration(DefaultDriverOption.METADATA_SCHEMA_REQUEST_TIMEOUT, WAIT_TIMEOUT)
                 .withDuration(DefaultDriverOption.METADATA_SCHEMA_WINDOW, Duration.ofMillis(10))
