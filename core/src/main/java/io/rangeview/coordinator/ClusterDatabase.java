@@ -13,6 +13,7 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Tokens;
+import io.rangeview.table.ConditionResult;
 import io.rangeview.table.Counters;
 import io.rangeview.table.PartitionWrite;
 import io.rangeview.table.ReadRequest;
@@ -110,6 +111,18 @@ public final class ClusterDatabase implements Database {
         CompletableFuture<Void> future = new CompletableFuture<>();
         getCoordinator(range).submitWrite(range, write, encodedWrite, future);
         return future;
+    }
+
+    @Override
+    public CompletableFuture<ConditionResult> writeIf(PartitionWrite write) {
+        return CompletableFuture.failedFuture(
+                new RequestException(RequestException.Kind.INVALID, "Conditional writes are not supported"));
+    }
+
+    @Override
+    public CompletableFuture<Void> writeBatch(List<PartitionWrite> writes) {
+        return CompletableFuture.failedFuture(
+                new RequestException(RequestException.Kind.INVALID, "Logged batches are not supported"));
     }
 
     @Override

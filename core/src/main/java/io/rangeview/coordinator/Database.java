@@ -4,9 +4,11 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.schema.Schema;
+import io.rangeview.table.ConditionResult;
 import io.rangeview.table.PartitionWrite;
 import io.rangeview.table.ReadRequest;
 import io.rangeview.table.ReadResult;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -43,6 +45,17 @@ public interface Database {
 
     /** Completes when a majority has synced {@code write} and the leader has applied it. It is applied at most once. */
     CompletableFuture<Void> write(PartitionWrite write);
+
+    /** As {@link #write}, for a write with conditions. It is linearizable. */
+    CompletableFuture<ConditionResult> writeIf(PartitionWrite write);
+
+    /**
+     * Applies all of {@code writes} or none, each once, even if nodes crash. Reads may see some before others. After a
+     * {@code TIMEOUT}, either none is ever applied, or all are once their ranges are available.
+     *
+     * @param writes unconditional, at most one for each partition of each table
+     */
+    CompletableFuture<Void> writeBatch(List<PartitionWrite> writes);
 
     /**
      * Reads the first rows of {@code request.keys()} from a base table or view. One call reads within one token range

@@ -75,6 +75,7 @@ final class RequestValidator {
                 upsert.assignments().forEach(assignment -> validateAssignment(table, assignment));
             }
             case RowOperation.DeleteRow(List<byte[]> clustering) -> validateValues(table.clusteringKey(), clustering);
+            case RowOperation.Timestamped timestamped -> validateOperation(table, timestamped.operation());
             case RowOperation.DeleteRange _ ->
                 require(!table.clusteringKey().isEmpty(), "it deletes a range of a table without clustering columns");
         }

@@ -4,13 +4,16 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Operations on one partition of a base table, applied in order as one log entry.
+ * Operations on one partition of a base table, applied atomically as one log entry. Their order does not matter: among
+ * them the higher timestamp wins, and at equal timestamps a deletion beats a value and the greater value wins.
  *
  * @param schemaVersion version of the schema that the statement was planned with
  * @param partitionKey valid CQL values of the partition key columns
  * @param isRefusable false if the statement takes several writes, so that no timestamp refuses only a part of it
+ * @param conditions null for an unconditional write
  */
 public record PartitionWrite(
         int tableId,
@@ -18,11 +21,28 @@ public record PartitionWrite(
         List<byte[]> partitionKey,
         List<RowOperation> operations,
         WriteTimestamp timestamp,
-        boolean isRefusable)
+        boolean isRefusable,
+        @Nullable Conditions conditions)
         implements Encodable {
 
     /** The largest encoded write. */
     public static final int MAX_BYTES = 16 << 20;
+
+    public PartitionWrite(
+            int tableId,
+            long schemaVersion,
+            List<byte[]> partitionKey,
+            List<RowOperation> operations,
+            WriteTimestamp timestamp,
+            boolean isRefusable) {
+        this(tableId, schemaVersion, partitionKey, operations, timestamp, isRefusable, null);
+    }
+
+    /** Returns a conditional write. It takes the leader's time, whatever the timestamp of this one. */
+    public PartitionWrite withConditions(Conditions newConditions) {
+        return new PartitionWrite(
+                tableId, schemaVersion, partitionKey, operations, WriteTimestamp.NONE, isRefusable, newConditions);
+    }
 
     @Override
     public void writeTo(ByteWriter writer) {
@@ -30,7 +50,10 @@ public record PartitionWrite(
         writer.writeList(partitionKey, (value, output) -> output.writeBytes(value));
         writer.writeList(operations, RowOperation::writeTo);
         timestamp.writeTo(writer);
-        writer.writeBoolean(isRefusable);
+        writer.writeBoolean(isRefusable).writeBoolean(conditions != null);
+        if (conditions != null) {
+            conditions.writeTo(writer);
+        }
     }
 
     public static PartitionWrite readFrom(ByteReader reader) {
@@ -40,6 +63,7 @@ public record PartitionWrite(
                 reader.readList(ByteReader::readBytes),
                 reader.readList(RowOperation::readFrom),
                 WriteTimestamp.readFrom(reader),
-                reader.readBoolean());
+                reader.readBoolean(),
+                reader.readBoolean() ? Conditions.readFrom(reader) : null);
     }
 }

@@ -24,7 +24,7 @@ public final class RowReader {
      */
     public static ReadResult readRows(StoreReader snapshot, ReadRequest request, List<String> warnings) {
         KeyRange keys = request.keys();
-        RowProjector projector = createProjector(snapshot, request.selectors());
+        RowProjector projector = new RowProjector(snapshot, request);
         long estimatedBytes = (long) request.rowLimit() * request.selectors().size() * ESTIMATED_VALUE_BYTES;
         ByteWriter output = new ByteWriter((int) Math.min(estimatedBytes, MAX_INITIAL_BYTES));
         int maxResultBytes = MAX_RESULT_BYTES / request.bucketCount();
@@ -54,15 +54,5 @@ public final class RowReader {
             }
         }
         return new ReadResult(rowCount, output.toByteArray(), null, warnings);
-    }
-
-    private static RowProjector createProjector(StoreReader snapshot, List<ReadRequest.Selector> selectors) {
-        int[] columnIds = new int[selectors.size()];
-        boolean[] isWriteTime = new boolean[selectors.size()];
-        for (int index = 0; index < columnIds.length; index++) {
-            columnIds[index] = selectors.get(index).columnId();
-            isWriteTime[index] = selectors.get(index).isWriteTime();
-        }
-        return new RowProjector(snapshot, columnIds, isWriteTime);
     }
 }

@@ -5,6 +5,7 @@ import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.coordinator.Database;
 import io.rangeview.schema.Schema;
+import io.rangeview.table.ConditionResult;
 import io.rangeview.table.PartitionWrite;
 import io.rangeview.table.ReadRequest;
 import io.rangeview.table.ReadResult;
@@ -109,6 +110,16 @@ final class FakeDatabase {
         public CompletableFuture<Void> write(PartitionWrite write) {
             writes.add(new ReceivedWrite(nodeId, write));
             return writeHandler.apply(write);
+        }
+
+        @Override
+        public CompletableFuture<ConditionResult> writeIf(PartitionWrite write) {
+            return write(write).thenApply(_ -> ConditionResult.APPLIED);
+        }
+
+        @Override
+        public CompletableFuture<Void> writeBatch(List<PartitionWrite> batch) {
+            return CompletableFuture.allOf(batch.stream().map(this::write).toArray(CompletableFuture<?>[]::new));
         }
 
         @Override

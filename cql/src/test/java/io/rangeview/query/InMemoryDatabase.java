@@ -18,6 +18,7 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
+import io.rangeview.table.ConditionResult;
 import io.rangeview.table.PartitionWrite;
 import io.rangeview.table.ReadRequest;
 import io.rangeview.table.ReadResult;
@@ -119,6 +120,16 @@ final class InMemoryDatabase implements Database {
     }
 
     @Override
+    public CompletableFuture<ConditionResult> writeIf(PartitionWrite write) {
+        return write(write).thenApply(_ -> ConditionResult.APPLIED);
+    }
+
+    @Override
+    public CompletableFuture<Void> writeBatch(List<PartitionWrite> batch) {
+        return CompletableFuture.allOf(batch.stream().map(this::write).toArray(CompletableFuture<?>[]::new));
+    }
+
+    @Override
     public CompletableFuture<ReadResult> read(ReadRequest request) {
         assertThat(request.keys().isEmpty()).isFalse();
         assertThat(request.rowLimit()).isPositive();
@@ -209,6 +220,7 @@ final class InMemoryDatabase implements Database {
                 rows.subMap(keys.start(), keys.end()).clear();
             case RowOperation.DeleteRow deletion ->
                 rows.remove(RowKeys.encodeRowKey(table, write.partitionKey(), deletion.clustering()));
+            case RowOperation.Timestamped timestamped -> applyOperation(table, write, timestamped.operation());
             case RowOperation.Upsert upsert -> applyUpsert(table, write, upsert);
         }
     }
@@ -274,7 +286,9 @@ final class InMemoryDatabase implements Database {
         if (cell == null) {
             writer.writeInt(-1);
         } else {
-            byte[] value = selector.isWriteTime() ? Values.encodeBigint(cell.timestampMicros()) : cell.value();
+            byte[] value = selector.kind() != ReadRequest.Selector.Kind.VALUE
+                    ? Values.encodeBigint(cell.timestampMicros())
+                    : cell.value();
             writer.writeInt(value.length).writeRaw(value);
         }
     }

@@ -67,6 +67,8 @@ final class PartitionEditor {
                 case RowOperation.DeleteRow(List<byte[]> clustering) ->
                     getNamedRow(clustering).applyRowDelete(order);
                 case RowOperation.DeleteRange(KeyRange keys) -> applyRangeDelete(keys, order);
+                case RowOperation.Timestamped _ ->
+                    throw new RequestException(RequestException.Kind.INVALID, "Statement timestamps are not supported");
             }
         }
     }

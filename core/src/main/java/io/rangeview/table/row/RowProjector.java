@@ -6,6 +6,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
+import io.rangeview.table.ReadRequest;
 import java.util.Arrays;
 
 /** Copies the selected values of stored records into native protocol rows, without decoding other cells. */
@@ -19,11 +20,14 @@ public final class RowProjector {
     private final int[] payloadOffsets;
     private final int[] cellHeaders;
 
-    /** Creates a projector whose i-th value is that of {@code columnIds[i]}, or its timestamp if {@code isWriteTime[i]}. */
-    public RowProjector(StoreReader store, int[] columnIds, boolean[] isWriteTime) {
+    public RowProjector(StoreReader store, ReadRequest request) {
         this.store = store;
-        this.columnIds = columnIds;
-        this.isWriteTime = isWriteTime;
+        this.columnIds = new int[request.selectors().size()];
+        this.isWriteTime = new boolean[columnIds.length];
+        for (int index = 0; index < columnIds.length; index++) {
+            columnIds[index] = request.selectors().get(index).columnId();
+            isWriteTime[index] = request.selectors().get(index).kind() != ReadRequest.Selector.Kind.VALUE;
+        }
         int columnIdLimit = Arrays.stream(columnIds).max().orElse(-1) + 1;
         this.payloadOffsets = new int[columnIdLimit];
         this.cellHeaders = new int[columnIdLimit];
