@@ -20,6 +20,7 @@ final class RequestHandler {
     private final ShardContext context;
     private final ReplicaHost replicas;
     private final ViewReader viewReader;
+    private final RequestSampler sampler;
     private final Long2ObjectHashMap<WriteStream> writeStreamsBySenderId = new Long2ObjectHashMap<>();
     private int pendingReadCount;
 
@@ -33,9 +34,11 @@ final class RequestHandler {
         this.context = context;
         this.replicas = replicas;
         this.viewReader = viewReader;
+        this.sampler = new RequestSampler(context.getStatistics());
     }
 
     void handleRequest(long senderId, int range, RangeRequest request, Consumer<Reply> callback) {
+        sampler.countRequest(request);
         switch (request) {
             case RangeRequest.Write write -> {
                 if (isNewMessage(senderId, write)) {

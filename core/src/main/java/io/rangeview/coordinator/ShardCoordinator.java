@@ -3,6 +3,7 @@ package io.rangeview.coordinator;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.schema.Table;
 import io.rangeview.table.Counters;
 import io.rangeview.table.PartitionWrite;
 import io.rangeview.table.Reply;
@@ -265,16 +266,23 @@ public final class ShardCoordinator {
         if (failure.getKind() == RequestException.Kind.TIMEOUT) {
             recordLatency(call, false);
         }
+        context.getStatistics().recordRefusal(findTable(call));
         removeCall(call);
         call.getOperation().fail(failure);
     }
 
     private void recordLatency(Call call, boolean isSuccess) {
-        limiter.recordLatency(
-                call.getOperation().isWrite(),
-                isSuccess ? call.getAdmission().permitCount() : 0,
-                call.getAdmission().startNanos(),
-                context.getNowNanos());
+        boolean isWrite = call.getOperation().isWrite();
+        long startNanos = call.getAdmission().startNanos();
+        long nowNanos = context.getNowNanos();
+        limiter.recordLatency(isWrite, isSuccess ? call.getAdmission().permitCount() : 0, startNanos, nowNanos);
+        if (isSuccess) {
+            context.getStatistics().recordRequest(findTable(call), isWrite, nowNanos - startNanos);
+        }
+    }
+
+    private @Nullable Table findTable(Call call) {
+        return context.getMetadata().schema().findTable(call.getOperation().getTableId());
     }
 
     private void removeCall(Call call) {

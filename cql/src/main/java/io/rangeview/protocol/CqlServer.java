@@ -15,6 +15,7 @@ import io.rangeview.query.system.SystemTables;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -54,7 +55,9 @@ public final class CqlServer implements AutoCloseable {
             ChannelFactory<? extends ServerChannel> channelFactory,
             CqlServerOptions options) {
         QueryProcessor processor = new QueryProcessor(
-                database, SystemTables.createTables(database, options.bindAddress()), options.isLoginRequired());
+                database,
+                SystemTables.createTables(database, options.bindAddress(), options.extraTables()),
+                options.isLoginRequired());
         this.context = new ServerContext(
                 options,
                 database,
@@ -62,6 +65,7 @@ public final class CqlServer implements AutoCloseable {
                 new Authenticator(database, options.superuser()),
                 new ConnectionRegistry(),
                 InFlightUsage.createForNode(options.limits()),
+                new ErrorCounters(),
                 new RequestDecoder(),
                 new ResponseEncoder(),
                 new FrameCompression());
@@ -97,6 +101,11 @@ public final class CqlServer implements AutoCloseable {
 
     public int getConnectionCount() {
         return clientChannels.size();
+    }
+
+    /** Returns the number of error responses since the start, by the name of the error code. */
+    public Map<String, Long> getErrorCounts() {
+        return context.errors().toMap();
     }
 
     public int getInFlightRequestCount() {

@@ -20,6 +20,7 @@ final class ResponseWriter {
 
     private final ResponseEncoder encoder;
     private final StatementDispatcher statements;
+    private final ErrorCounters errors;
     private final ResponseQueue queue;
     private final InFlightUsage usage;
     private final FrameCompression compression;
@@ -28,6 +29,7 @@ final class ResponseWriter {
     ResponseWriter(ServerContext server, ResponseQueue queue, InFlightUsage usage) {
         this.encoder = server.encoder();
         this.statements = server.statements();
+        this.errors = server.errors();
         this.queue = queue;
         this.usage = usage;
         this.compression = server.compression();
@@ -43,6 +45,9 @@ final class ResponseWriter {
     }
 
     void writeMessage(int streamId, Message message) {
+        if (message instanceof com.datastax.oss.protocol.internal.response.Error error) {
+            errors.countError(error.code);
+        }
         queue.appendBytes(encoder.encodeFrame(streamId, message, List.of()));
     }
 

@@ -10,6 +10,7 @@ record ServerContext(
         Authenticator authenticator,
         ConnectionRegistry connections,
         InFlightUsage nodeUsage,
+        ErrorCounters errors,
         RequestDecoder decoder,
         ResponseEncoder encoder,
         FrameCompression compression) {}

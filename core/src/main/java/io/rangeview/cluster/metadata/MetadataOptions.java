@@ -28,6 +28,9 @@ public record MetadataOptions(
         int maxMovesPerReceiver,
 
         Supplier<DiskUsage> diskUsageSupplier) {
+    public static final Duration DEFAULT_NODE_DOWN_TIMEOUT = Duration.ofMinutes(5);
+    public static final Duration DEFAULT_BACKGROUND_REPAIR_INTERVAL = Duration.ofHours(24);
+
     public static MetadataOptions createDefault(
             ClusterIdentity identity, NodeInfo self, boolean isFounder, List<InetSocketAddress> seeds) {
         return new MetadataOptions(
@@ -35,8 +38,8 @@ public record MetadataOptions(
                 self,
                 isFounder,
                 seeds,
-                Duration.ofMinutes(5),
-                Duration.ofHours(24),
+                DEFAULT_NODE_DOWN_TIMEOUT,
+                DEFAULT_BACKGROUND_REPAIR_INTERVAL,
                 16,
                 () -> DiskUsage.UNLIMITED);
     }

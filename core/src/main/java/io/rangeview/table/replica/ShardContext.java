@@ -7,6 +7,7 @@ import io.rangeview.schema.RangeLayout;
 import io.rangeview.table.Counters;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.ReadThrottle;
+import io.rangeview.table.statistics.ShardStatistics;
 import io.rangeview.transport.Transport;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +25,7 @@ public final class ShardContext {
     private final MetadataService metadataService;
     private final FaultInjector faults;
     private final Counters counters;
+    private final ShardStatistics statistics;
     private final long queueBytes;
     private final ReadThrottle readThrottle;
     private final RangeLayout layout;
@@ -43,6 +45,7 @@ public final class ShardContext {
         this.metadataService = metadataService;
         this.faults = faults;
         this.counters = counters;
+        this.statistics = new ShardStatistics(runtime);
         this.queueBytes = queueBytes;
         this.readThrottle = new ReadThrottle(runtime, queueBytes);
         this.metadata = metadataService.getMetadata();
@@ -67,6 +70,10 @@ public final class ShardContext {
 
     public Counters getCounters() {
         return counters;
+    }
+
+    public ShardStatistics getStatistics() {
+        return statistics;
     }
 
     /** Returns the size limit of each of the shard's queues, however many ranges share it. */

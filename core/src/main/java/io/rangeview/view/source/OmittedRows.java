@@ -1,16 +1,14 @@
 package io.rangeview.view.source;
 
 import io.rangeview.schema.Column;
+import io.rangeview.schema.KeyFormatter;
 import io.rangeview.schema.KeyRange;
-import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Table;
-import io.rangeview.schema.Values;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.ViewFunction;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -27,7 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class OmittedRows {
     private static final Logger LOGGER = LoggerFactory.getLogger(OmittedRows.class);
     private static final int MAX_ROWS_PER_VIEW = 100;
-    private static final int MAX_VALUE_BYTES = 64;
+
     private static final int MAX_LINES_PER_INTERVAL = 100;
     private static final long LOG_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -94,22 +92,8 @@ public final class OmittedRows {
         StringJoiner restrictions = new StringJoiner(" AND ");
         for (Column column : table.getPrimaryKey()) {
             Cell cell = Cell.find(row.cells(), column.id());
-            restrictions.add(column.name() + " = " + (cell == null ? "null" : formatValue(column, cell.payload())));
+            restrictions.add(KeyFormatter.formatRestriction(column, cell == null ? null : cell.payload()));
         }
         return restrictions.toString();
-    }
-
-    /** Formats common types as CQL literals, and other or long values as hexadecimal bytes. */
-    private static String formatValue(Column column, byte[] value) {
-        if (value.length > MAX_VALUE_BYTES) {
-            return "0x" + HexFormat.of().formatHex(value, 0, MAX_VALUE_BYTES) + "...";
-        }
-        return switch (column.type() instanceof ScalarType type ? type : ScalarType.BLOB) {
-            case TINYINT, SMALLINT, INT, BIGINT, TIMESTAMP -> Long.toString(Values.decodeInteger(value));
-            case TEXT, ASCII ->
-                "'" + Values.decodeText(value).replace("'", "''").replaceAll("\\p{Cntrl}", "?") + "'";
-            case UUID, TIMEUUID -> Values.decodeUuid(value).toString();
-            default -> "0x" + HexFormat.of().formatHex(value);
-        };
     }
 }

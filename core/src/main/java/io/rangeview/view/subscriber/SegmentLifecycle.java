@@ -79,6 +79,9 @@ final class SegmentLifecycle {
         }
         group.applyFrame(frame);
         writer.addMutations(frame.mutations());
+        if (isLive) {
+            context.getStatistics().recordViewWrites(frame.mutations());
+        }
         if (frame.kind() == SubscriberMessage.FrameKind.COPY) {
             recordCopyProgress(group, frame);
         } else if (!isLive) {

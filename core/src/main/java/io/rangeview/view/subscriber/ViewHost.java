@@ -108,6 +108,15 @@ public final class ViewHost {
         return new TaskCounts(feeds.size(), (int) finishedCount, copiedRowCount);
     }
 
+    /** Counts the segments of a view that cannot serve a read that tolerates a lag of {@code maxAgeNanos}. */
+    public SegmentCensus countUnreadableSegments(int viewId, long maxAgeNanos) {
+        SegmentCensus census = new SegmentCensus(context.getLayout().rangeCount());
+        for (IncomingFeed feed : registry.listFeeds(viewId, _ -> true)) {
+            census.addFeed(feed, context.getRuntime().clock(), maxAgeNanos);
+        }
+        return census;
+    }
+
     /** Runs {@code callback} once the current state of this shard's segments is durable. */
     public void flushStore(Runnable callback) {
         checkpointer.flushStore(callback);

@@ -16,9 +16,11 @@ public final class SystemTables {
     private SystemTables() {}
 
     /** @param bindAddress stands in for the local node's address until the node is a member */
-    public static List<VirtualTable> createTables(Database database, InetSocketAddress bindAddress) {
+    public static List<VirtualTable> createTables(
+            Database database, InetSocketAddress bindAddress, List<VirtualTable> extraTables) {
         List<VirtualTable> tables = new ArrayList<>(new NodeTables(database, bindAddress).createTables());
         tables.addAll(new SchemaTables(database).createTables());
+        tables.addAll(extraTables);
         tables.addAll(VirtualSchemaTables.createTables(tables));
         return List.copyOf(tables);
     }

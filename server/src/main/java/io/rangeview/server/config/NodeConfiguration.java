@@ -1,5 +1,7 @@
 package io.rangeview.server.config;
 
+import io.rangeview.cluster.metadata.MetadataOptions;
+import io.rangeview.node.NodeOptions;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -69,11 +71,11 @@ public record NodeConfiguration(
                         .map(seed -> parseSeed(seed, internodePort))
                         .toList(),
                 MemoryBudget.parseSize(reader.readString("memory", "1g")),
-                reader.readPositiveDuration("request_timeout", "1800ms"),
-                reader.readPositiveDuration("node_down_timeout", "5m"),
-                reader.readDuration("background_repair_interval", "24h"),
-                reader.readPositiveDuration("change_log_retention", "3h"),
-                reader.readByteCount("change_log_max_size", "16g"),
+                reader.readPositiveDuration("request_timeout", NodeOptions.DEFAULT.requestTimeout()),
+                reader.readPositiveDuration("node_down_timeout", MetadataOptions.DEFAULT_NODE_DOWN_TIMEOUT),
+                reader.readDuration("background_repair_interval", MetadataOptions.DEFAULT_BACKGROUND_REPAIR_INTERVAL),
+                reader.readPositiveDuration("change_log_retention", NodeOptions.DEFAULT.changeLogRetention()),
+                reader.readByteCount("change_log_max_size", NodeOptions.DEFAULT.changeLogMaxBytes()),
                 reader.readBoolean("require_credentials", !address.isLoopbackAddress()),
                 reader.readBoolean("fault_injection", false),
                 reader.readString("log_level", "info"));

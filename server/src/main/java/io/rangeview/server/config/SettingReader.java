@@ -17,13 +17,11 @@ final class SettingReader {
     }
 
     String readString(String key, String defaultValue) {
-        knownKeys.add(key);
-        return settings.containsKey(key) ? convertScalar(key, settings.get(key)) : defaultValue;
+        return hasKey(key) ? convertScalar(key, settings.get(key)) : defaultValue;
     }
 
     List<String> readStringList(String key) {
-        knownKeys.add(key);
-        if (!settings.containsKey(key)) {
+        if (!hasKey(key)) {
             return List.of();
         }
         if (!(settings.get(key) instanceof List<?> elements)) {
@@ -44,15 +42,15 @@ final class SettingReader {
         return parseInt(key, readString(key, String.valueOf(defaultValue)), minValue, maxValue);
     }
 
-    long readByteCount(String key, String defaultValue) {
-        return Units.parseByteCount(key, readString(key, defaultValue));
+    long readByteCount(String key, long defaultValue) {
+        return hasKey(key) ? Units.parseByteCount(key, readString(key, "")) : defaultValue;
     }
 
-    Duration readDuration(String key, String defaultValue) {
-        return Units.parseDuration(key, readString(key, defaultValue));
+    Duration readDuration(String key, Duration defaultValue) {
+        return hasKey(key) ? Units.parseDuration(key, readString(key, "")) : defaultValue;
     }
 
-    Duration readPositiveDuration(String key, String defaultValue) {
+    Duration readPositiveDuration(String key, Duration defaultValue) {
         Duration duration = readDuration(key, defaultValue);
         if (duration.isZero()) {
             throw new ConfigurationException(key + " must be positive, got 0");
@@ -78,6 +76,12 @@ final class SettingReader {
         }
         throw new ConfigurationException(
                 name + " must be an integer from " + minValue + " to " + maxValue + ", got '" + text + "'");
+    }
+
+    /** Also marks {@code key} as known. */
+    private boolean hasKey(String key) {
+        knownKeys.add(key);
+        return settings.containsKey(key);
     }
 
     private static String convertScalar(String key, @Nullable Object value) {

@@ -1,0 +1,52 @@
+package io.rangeview.coordinator;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.DecodingException;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.table.PartitionWrite;
+import io.rangeview.table.statistics.Access;
+import io.rangeview.table.statistics.PartitionId;
+import io.rangeview.table.statistics.PartitionSampler;
+import io.rangeview.table.statistics.ShardStatistics;
+import org.jspecify.annotations.Nullable;
+
+/** Samples the partitions of the requests that reach one shard's replicas. */
+final class RequestSampler {
+    private final PartitionSampler writes;
+    private final PartitionSampler tableReads;
+    private final PartitionSampler viewReads;
+
+    RequestSampler(ShardStatistics statistics) {
+        this.writes = statistics.getSampler(Access.TABLE_WRITE);
+        this.tableReads = statistics.getSampler(Access.TABLE_READ);
+        this.viewReads = statistics.getSampler(Access.VIEW_READ);
+    }
+
+    void countRequest(RangeRequest request) {
+        if (request instanceof RangeRequest.Write write && writes.countAccess()) {
+            writes.addSample(findPartition(write.encodedWrite()));
+        } else if (request instanceof RangeRequest.BaseRead baseRead && tableReads.countAccess()) {
+            tableReads.addSample(findPartition(baseRead.read().keys()));
+        } else if (request instanceof RangeRequest.ViewRead viewRead && viewReads.countAccess()) {
+            viewReads.addSample(findPartition(viewRead.read().keys()));
+        }
+    }
+
+    private static @Nullable PartitionId findPartition(byte[] encodedWrite) {
+        try {
+            PartitionWrite write = PartitionWrite.readFrom(new ByteReader(encodedWrite));
+            return PartitionId.fromPartitionKey(write.tableId(), write.partitionKey());
+        } catch (DecodingException _) {
+            // The replica refuses a malformed write, whether or not it was sampled.
+            return null;
+        }
+    }
+
+    /** Returns null for a scan of several partitions. */
+    private static @Nullable PartitionId findPartition(KeyRange keys) {
+        return RowKeys.getToken(keys.start()) == RowKeys.getToken(keys.end())
+                ? PartitionId.fromRowKey(keys.start())
+                : null;
+    }
+}
