@@ -6,23 +6,30 @@ import io.rangeview.codec.DecodingException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A list, set or map. A value is an int entry count, then each element as an int length and its bytes.
  *
- * @param elementTypes the element type of a list or set, or the key and value types of a map
+ * @param elementTypes the element type of a list or set, or the key and value types of a map; always frozen
  */
 public record CollectionType(Kind kind, List<CqlType> elementTypes, boolean isFrozen) implements CqlType {
     /** The kind of collection. */
     public enum Kind {
         LIST,
         SET,
-        MAP
+        MAP;
+
+        public String getCqlName() {
+            return name().toLowerCase(Locale.ROOT);
+        }
     }
 
     public CollectionType {
-        elementTypes = List.copyOf(elementTypes);
+        elementTypes = elementTypes.stream().map(CqlType::toFrozen).toList();
         if (elementTypes.size() != (kind == Kind.MAP ? 2 : 1)) {
             throw new IllegalArgumentException("a " + kind + " cannot have the element types " + elementTypes);
         }
@@ -40,6 +47,25 @@ public record CollectionType(Kind kind, List<CqlType> elementTypes, boolean isFr
         return new CollectionType(Kind.MAP, List.of(keyType, valueType), false);
     }
 
+    @Override
+    public boolean isMultiCell() {
+        return !isFrozen;
+    }
+
+    @Override
+    public List<CqlType> getSubtypes() {
+        return elementTypes;
+    }
+
+    @Override
+    public CollectionType withUserType(UserType newType) {
+        return new CollectionType(
+                kind,
+                elementTypes.stream().map(type -> type.withUserType(newType)).toList(),
+                isFrozen);
+    }
+
+    @Override
     public CollectionType toFrozen() {
         return new CollectionType(kind, elementTypes, true);
     }
@@ -47,7 +73,7 @@ public record CollectionType(Kind kind, List<CqlType> elementTypes, boolean isFr
     @Override
     public String getCqlName() {
         String parameters = elementTypes.stream().map(CqlType::getCqlName).collect(Collectors.joining(", "));
-        String name = kind.name().toLowerCase(Locale.ROOT) + "<" + parameters + ">";
+        String name = kind.getCqlName() + "<" + parameters + ">";
         return isFrozen ? "frozen<" + name + ">" : name;
     }
 
@@ -57,6 +83,15 @@ public record CollectionType(Kind kind, List<CqlType> elementTypes, boolean isFr
         for (int index = 0; index < elements.size(); index++) {
             getElementType(index).validate(elements.get(index));
         }
+    }
+
+    @Override
+    public byte[] normalize(byte[] value) {
+        List<byte[]> elements = decodeElements(value);
+        for (int index = 0; index < elements.size(); index++) {
+            elements.set(index, getElementType(index).normalize(elements.get(index)));
+        }
+        return sortAndEncode(elements);
     }
 
     @Override
@@ -109,36 +144,64 @@ public record CollectionType(Kind kind, List<CqlType> elementTypes, boolean isFr
         }
     }
 
-    static CollectionType parseName(String cqlName) {
-        int openIndex = cqlName.indexOf('<');
-        if (openIndex < 0 || !cqlName.endsWith(">")) {
-            throw new IllegalArgumentException("unknown CQL type " + cqlName);
-        }
-        String kindName = cqlName.substring(0, openIndex);
-        String parameters = cqlName.substring(openIndex + 1, cqlName.length() - 1);
-        if (kindName.equals("frozen")) {
-            return parseName(parameters).toFrozen();
-        }
-        return new CollectionType(Kind.valueOf(kindName.toUpperCase(Locale.ROOT)), parseParameters(parameters), false);
+    /** Encodes elements, or a map's alternating keys and values, in the given order. */
+    public byte[] encodeElements(List<byte[]> elements) {
+        return kind == Kind.MAP ? Values.encodeMap(elements) : Values.encodeElements(elements);
     }
 
-    private static List<CqlType> parseParameters(String parameters) {
-        List<CqlType> types = new ArrayList<>();
-        int depth = 0;
-        int start = 0;
-        for (int index = 0; index <= parameters.length(); index++) {
-            char character = index < parameters.length() ? parameters.charAt(index) : ',';
-            if (character == '<' || character == '>') {
-                depth += character == '<' ? 1 : -1;
-            } else if (character == ',' && depth == 0) {
-                types.add(CqlType.parseName(parameters.substring(start, index).strip()));
-                start = index + 1;
+    /** Encodes normalized elements. Those of a set or map are sorted, and the last value of a repeated key is kept. */
+    public byte[] sortAndEncode(List<byte[]> elements) {
+        if (kind == Kind.LIST) {
+            return Values.encodeElements(elements);
+        }
+        Map<byte[], byte[]> valuesByKey = new TreeMap<>(getKeyType()::compare);
+        for (int index = 0; index < elements.size(); index += elementTypes.size()) {
+            valuesByKey.put(elements.get(index), elements.get(index + elementTypes.size() - 1));
+        }
+        List<byte[]> sortedElements = new ArrayList<>(elements.size());
+        valuesByKey.forEach((key, value) -> {
+            sortedElements.add(key);
+            if (kind == Kind.MAP) {
+                sortedElements.add(value);
+            }
+        });
+        return encodeElements(sortedElements);
+    }
+
+    /** Returns the type of a map's keys, or of the elements of a list or set. */
+    public CqlType getKeyType() {
+        return elementTypes.getFirst();
+    }
+
+    /** Returns the type of a map's values, or of the elements of a list or set. */
+    public CqlType getValueType() {
+        return elementTypes.getLast();
+    }
+
+    /** Returns the value of {@code key} in a map, or the element of a list or set that equals {@code key}, or null. */
+    public byte @Nullable [] findValue(byte[] collection, byte[] key) {
+        List<byte[]> elements = decodeElements(collection);
+        for (int index = 0; index < elements.size(); index += elementTypes.size()) {
+            if (getKeyType().compare(elements.get(index), key) == 0) {
+                return elements.get(index + elementTypes.size() - 1);
             }
         }
-        return types;
+        return null;
     }
 
-    private CqlType getElementType(int elementIndex) {
+    /** Returns whether {@code value} is a value of a map, or an element of a list or set. */
+    public boolean containsValue(byte[] collection, byte[] value) {
+        List<byte[]> elements = decodeElements(collection);
+        for (int index = elementTypes.size() - 1; index < elements.size(); index += elementTypes.size()) {
+            if (getValueType().compare(elements.get(index), value) == 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the type of the entry at {@code elementIndex} in the result of {@link #decodeElements}. */
+    public CqlType getElementType(int elementIndex) {
         return elementTypes.get(elementIndex % elementTypes.size());
     }
 }

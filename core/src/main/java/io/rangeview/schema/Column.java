@@ -8,6 +8,18 @@ package io.rangeview.schema;
  */
 public record Column(int id, String name, CqlType type, ColumnKind kind, boolean isDescending) {
     public boolean isPrimaryKey() {
-        return kind != ColumnKind.REGULAR;
+        return kind == ColumnKind.PARTITION_KEY || kind == ColumnKind.CLUSTERING;
+    }
+
+    public boolean isStatic() {
+        return kind == ColumnKind.STATIC;
+    }
+
+    public Column withName(String newName) {
+        return new Column(id, newName, type, kind, isDescending);
+    }
+
+    public Column withType(CqlType newType) {
+        return new Column(id, name, newType, kind, isDescending);
     }
 }

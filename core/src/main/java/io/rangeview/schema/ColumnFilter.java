@@ -20,11 +20,17 @@ public record ColumnFilter(int columnId, CqlType type, Operator operator, List<b
             case IS_NOT_NULL -> true;
             case EQUAL, IN -> isOperand(value);
             case NOT_EQUAL -> !isOperand(value);
+            case CONTAINS -> ((CollectionType) type).containsValue(value, operands.getFirst());
+            case CONTAINS_KEY -> ((CollectionType) type).findValue(value, operands.getFirst()) != null;
             case LESS -> type.compare(value, operands.getFirst()) < 0;
             case LESS_OR_EQUAL -> type.compare(value, operands.getFirst()) <= 0;
             case GREATER -> type.compare(value, operands.getFirst()) > 0;
             case GREATER_OR_EQUAL -> type.compare(value, operands.getFirst()) >= 0;
         };
+    }
+
+    public ColumnFilter withType(CqlType newType) {
+        return new ColumnFilter(columnId, newType, operator, operands);
     }
 
     @Override

@@ -4,5 +4,7 @@ package io.rangeview.schema;
 public enum ColumnKind {
     PARTITION_KEY,
     CLUSTERING,
+    /** Has one value for all rows of a partition. */
+    STATIC,
     REGULAR
 }

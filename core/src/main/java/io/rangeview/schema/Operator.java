@@ -1,6 +1,6 @@
 package io.rangeview.schema;
 
-/** The operator of a restriction in a {@code WHERE} clause. */
+/** The operator of a restriction in a {@code WHERE} or {@code IF} clause. */
 public enum Operator {
     EQUAL("="),
     NOT_EQUAL("!="),
@@ -9,6 +9,9 @@ public enum Operator {
     GREATER(">"),
     GREATER_OR_EQUAL(">="),
     IN("IN"),
+    /** Tests the elements of a list or set, or the values of a map. */
+    CONTAINS("CONTAINS"),
+    CONTAINS_KEY("CONTAINS KEY"),
     IS_NOT_NULL("IS NOT NULL");
 
     private final String symbol;

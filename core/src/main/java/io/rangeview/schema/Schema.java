@@ -102,6 +102,22 @@ public final class Schema {
         return withTables(newTables);
     }
 
+    /** Returns the next version, with {@code newType} added to its keyspace or replaced wherever it is used. */
+    public Schema withUserType(UserType newType) {
+        List<Keyspace> newKeyspaces = new ArrayList<>();
+        for (Keyspace keyspace : keyspaces) {
+            List<UserType> types = new ArrayList<>(keyspace.userTypes());
+            types.replaceAll(type -> type.withUserType(newType));
+            if (keyspace.name().equals(newType.keyspace()) && keyspace.findUserType(newType.name()) == null) {
+                types.add(newType);
+            }
+            newKeyspaces.add(keyspace.withUserTypes(types));
+        }
+        return withContent(
+                newKeyspaces,
+                tables.stream().map(table -> table.withUserType(newType)).toList());
+    }
+
     /** Returns the next version, whose {@link #nextTableId} is above every id in {@code newTables}. */
     public Schema withContent(List<Keyspace> newKeyspaces, List<Table> newTables) {
         int newNextTableId = nextTableId;

@@ -2,15 +2,20 @@ package io.rangeview.schema;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A base table or a materialized view.
  *
- * @param regularColumns sorted by name, the order of {@code SELECT *}
+ * @param staticColumns sorted by name; a view has none
+ * @param regularColumns sorted by name
+ * @param nextColumnId above the id of every column that the table has or had, so that no id is used twice
+ * @param defaultTtlSeconds the TTL of writes without {@code USING TTL}, or 0 for no expiry
  * @param options the options of the {@code WITH} clause, each value as CQL source text, such as {@code 'a comment'}
  * @param view null for a base table
  */
@@ -20,24 +25,52 @@ public record Table(
         String name,
         List<Column> partitionKey,
         List<Column> clusteringKey,
+        List<Column> staticColumns,
         List<Column> regularColumns,
+        int nextColumnId,
+        int defaultTtlSeconds,
         Map<String, String> options,
         @Nullable ViewDefinition view) {
 
+    /** Raises {@code nextColumnId} above the ids of the columns. */
     public Table {
         partitionKey = List.copyOf(partitionKey);
         clusteringKey = List.copyOf(clusteringKey);
+        staticColumns = List.copyOf(staticColumns);
         regularColumns = List.copyOf(regularColumns);
         options = Collections.unmodifiableMap(new TreeMap<>(options));
+        for (List<Column> columns : List.of(partitionKey, clusteringKey, staticColumns, regularColumns)) {
+            for (Column column : columns) {
+                nextColumnId = Math.max(nextColumnId, column.id() + 1);
+            }
+        }
+    }
+
+    /** Creates a table without static columns and default TTL. */
+    public Table(
+            int id,
+            String keyspace,
+            String name,
+            List<Column> partitionKey,
+            List<Column> clusteringKey,
+            List<Column> regularColumns,
+            Map<String, String> options,
+            @Nullable ViewDefinition view) {
+        this(id, keyspace, name, partitionKey, clusteringKey, List.of(), regularColumns, 0, 0, options, view);
     }
 
     public boolean isView() {
         return view != null;
     }
 
-    /** Returns a new list of the partition key, clustering and regular columns, in that order. */
+    public boolean hasStaticColumns() {
+        return !staticColumns.isEmpty();
+    }
+
+    /** Returns a new list of the partition key, clustering, static and regular columns: the order of {@code SELECT *}. */
     public List<Column> getColumns() {
         List<Column> columns = getPrimaryKey();
+        columns.addAll(staticColumns);
         columns.addAll(regularColumns);
         return columns;
     }
@@ -55,7 +88,7 @@ public record Table(
 
     /** Searches the columns linearly. */
     public @Nullable Column findColumn(String columnName) {
-        for (List<Column> columns : List.of(partitionKey, clusteringKey, regularColumns)) {
+        for (List<Column> columns : List.of(partitionKey, clusteringKey, regularColumns, staticColumns)) {
             for (Column column : columns) {
                 if (column.name().equals(columnName)) {
                     return column;
@@ -67,7 +100,7 @@ public record Table(
 
     /** Searches the columns linearly. */
     public @Nullable Column findColumn(int columnId) {
-        for (List<Column> columns : List.of(partitionKey, clusteringKey, regularColumns)) {
+        for (List<Column> columns : List.of(partitionKey, clusteringKey, regularColumns, staticColumns)) {
             for (Column column : columns) {
                 if (column.id() == columnId) {
                     return column;
@@ -78,14 +111,78 @@ public record Table(
     }
 
     public Table withId(int newId) {
-        return new Table(newId, keyspace, name, partitionKey, clusteringKey, regularColumns, options, view);
+        return copyTable(draft -> draft.id = newId);
     }
 
     public Table withOptions(Map<String, String> newOptions) {
-        return new Table(id, keyspace, name, partitionKey, clusteringKey, regularColumns, newOptions, view);
+        return copyTable(draft -> draft.options = newOptions);
+    }
+
+    public Table withDefaultTtlSeconds(int newDefaultTtlSeconds) {
+        return copyTable(draft -> draft.defaultTtlSeconds = newDefaultTtlSeconds);
     }
 
     public Table withView(ViewDefinition newView) {
-        return new Table(id, keyspace, name, partitionKey, clusteringKey, regularColumns, options, newView);
+        return copyTable(draft -> draft.view = newView);
+    }
+
+    /** Replaces all columns. Key columns keep their order in {@code newColumns}, and the others are sorted by name. */
+    public Table withColumns(List<Column> newColumns) {
+        List<Column> columns = new ArrayList<>(newColumns);
+        columns.sort(Comparator.comparing(column -> column.isPrimaryKey() ? "" : column.name()));
+        return copyTable(draft -> draft.columns = columns);
+    }
+
+    /** Returns this table with {@code newType} as the definition of every user type that has its name. */
+    public Table withUserType(UserType newType) {
+        Table table = withColumns(getColumns().stream()
+                .map(column -> column.withType(column.type().withUserType(newType)))
+                .toList());
+        if (view == null) {
+            return table;
+        }
+        return table.withView(view.withFilters(
+                view.filters().stream()
+                        .map(filter -> filter.withType(filter.type().withUserType(newType)))
+                        .toList(),
+                view.whereClause()));
+    }
+
+    /** The components that a copy can change. */
+    private static final class Draft {
+        private int id;
+        private List<Column> columns;
+        private int defaultTtlSeconds;
+        private Map<String, String> options;
+        private @Nullable ViewDefinition view;
+
+        Draft(Table table) {
+            id = table.id;
+            columns = table.getColumns();
+            defaultTtlSeconds = table.defaultTtlSeconds;
+            options = table.options;
+            view = table.view;
+        }
+
+        List<Column> listColumns(ColumnKind kind) {
+            return columns.stream().filter(column -> column.kind() == kind).toList();
+        }
+    }
+
+    private Table copyTable(Consumer<Draft> change) {
+        Draft draft = new Draft(this);
+        change.accept(draft);
+        return new Table(
+                draft.id,
+                keyspace,
+                name,
+                draft.listColumns(ColumnKind.PARTITION_KEY),
+                draft.listColumns(ColumnKind.CLUSTERING),
+                draft.listColumns(ColumnKind.STATIC),
+                draft.listColumns(ColumnKind.REGULAR),
+                nextColumnId,
+                draft.defaultTtlSeconds,
+                draft.options,
+                draft.view);
     }
 }

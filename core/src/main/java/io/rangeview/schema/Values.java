@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between Java values and the native protocol's encoding. The decoders expect valid values. */
 public final class Values {
@@ -98,6 +99,19 @@ public final class Values {
     /** Encodes a map from alternating keys and values, in ascending key order. */
     public static byte[] encodeMap(List<byte[]> keysAndValues) {
         return encodeCollection(keysAndValues.size() / 2, keysAndValues);
+    }
+
+    /** Encodes a value of a tuple or user type. */
+    public static byte[] encodeFields(List<byte @Nullable []> fields) {
+        ByteWriter writer = new ByteWriter();
+        for (byte[] field : fields) {
+            if (field == null) {
+                writer.writeInt(-1);
+            } else {
+                writer.writeInt(field.length).writeRaw(field);
+            }
+        }
+        return writer.toByteArray();
     }
 
     private static byte[] encodeCollection(int entryCount, List<byte[]> elements) {

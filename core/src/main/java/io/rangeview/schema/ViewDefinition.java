@@ -9,23 +9,42 @@ import java.util.List;
  * @param whereClause the CQL text of {@code filters}
  * @param includesAllColumns whether the view was created with {@code SELECT *}
  * @param maxStalenessMillis how far a read that is not serial may lag behind the base table
+ * @param bucketCount the number of ranges that each partition of the view is spread over, at least 1
  */
 public record ViewDefinition(
         int baseTableId,
         List<ColumnFilter> filters,
         String whereClause,
         boolean includesAllColumns,
-        long maxStalenessMillis) {
+        long maxStalenessMillis,
+        int bucketCount) {
 
     public ViewDefinition {
         filters = List.copyOf(filters);
     }
 
+    /** Defines a view with one bucket. */
+    public ViewDefinition(
+            int baseTableId,
+            List<ColumnFilter> filters,
+            String whereClause,
+            boolean includesAllColumns,
+            long maxStalenessMillis) {
+        this(baseTableId, filters, whereClause, includesAllColumns, maxStalenessMillis, 1);
+    }
+
     public ViewDefinition withBaseTableId(int newBaseTableId) {
-        return new ViewDefinition(newBaseTableId, filters, whereClause, includesAllColumns, maxStalenessMillis);
+        return new ViewDefinition(
+                newBaseTableId, filters, whereClause, includesAllColumns, maxStalenessMillis, bucketCount);
     }
 
     public ViewDefinition withMaxStalenessMillis(long newMaxStalenessMillis) {
-        return new ViewDefinition(baseTableId, filters, whereClause, includesAllColumns, newMaxStalenessMillis);
+        return new ViewDefinition(
+                baseTableId, filters, whereClause, includesAllColumns, newMaxStalenessMillis, bucketCount);
+    }
+
+    public ViewDefinition withFilters(List<ColumnFilter> newFilters, String newWhereClause) {
+        return new ViewDefinition(
+                baseTableId, newFilters, newWhereClause, includesAllColumns, maxStalenessMillis, bucketCount);
     }
 }

@@ -41,6 +41,29 @@ class SchemaTest {
     }
 
     @Test
+    void replacesUserTypeWhereverItIsNestedAndKeepsItThroughJson() {
+        UserType point = new UserType("library", "Point", List.of("x"), List.of(ScalarType.INT), false);
+        UserType widerPoint =
+                new UserType("library", "Point", List.of("x", "y"), List.of(ScalarType.INT, ScalarType.INT), false);
+        Column path =
+                new Column(1, "path", CollectionType.ofList(new TupleType(List.of(point))), ColumnKind.STATIC, false);
+        Schema schema = SCHEMA.withUserType(point)
+                .withTables(List.of(BASE_TABLE.withColumns(List.of(path, ID))))
+                .withUserType(widerPoint);
+
+        assertThat(schema.keyspaces().getFirst().userTypes()).containsExactly(widerPoint);
+        assertThat(schema.tables().getFirst().staticColumns())
+                .containsExactly(path.withType(CollectionType.ofList(new TupleType(List.of(widerPoint)))));
+        assertThat(path.type().getCqlName()).isEqualTo("list<frozen<tuple<frozen<\"Point\">>>>");
+        assertThat(Json.decode(Json.encode(schema), Schema.class)).isEqualTo(schema);
+    }
+
+    @Test
+    void neverReusesIdOfDroppedColumn() {
+        assertThat(BASE_TABLE.withColumns(List.of(ID)).nextColumnId()).isEqualTo(2);
+    }
+
+    @Test
     void neverReusesIdOfDroppedTable() {
         assertThat(SCHEMA.withTables(List.of()).nextTableId()).isEqualTo(3);
     }

@@ -15,9 +15,14 @@ import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.TupleType;
+import io.rangeview.schema.UserType;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 
 /** Describes result columns and bind variables in the native protocol's terms. Thread-safe. */
 final class ResultMetadata {
@@ -78,7 +83,20 @@ final class ResultMetadata {
                         ? new RawType.RawCustom(DURATION_CLASS_NAME)
                         : Objects.requireNonNull(RawType.PRIMITIVES.get(getTypeCode(scalar)));
             case CollectionType collection -> toRawCollection(collection);
+            case TupleType tuple ->
+                new RawType.RawTuple(tuple.fieldTypes().stream()
+                        .map(ResultMetadata::toRawType)
+                        .toList());
+            case UserType userType -> toRawUserType(userType);
         };
+    }
+
+    private static RawType toRawUserType(UserType type) {
+        Map<String, RawType> fields = new LinkedHashMap<>();
+        for (int index = 0; index < type.fieldNames().size(); index++) {
+            fields.put(type.fieldNames().get(index), toRawType(type.fieldTypes().get(index)));
+        }
+        return new RawType.RawUdt(type.keyspace(), type.name(), fields);
     }
 
     private static RawType toRawCollection(CollectionType type) {
