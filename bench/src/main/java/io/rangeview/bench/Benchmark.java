@@ -1,11 +1,14 @@
 package io.rangeview.bench;
 
 import io.rangeview.bench.BenchmarkReport.Measurement;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One measured run: create the schema, load, warm up, measure each rate, and check the tables. */
 public final class Benchmark {
@@ -16,56 +19,77 @@ public final class Benchmark {
     private static final double LAG_PROBE_MARGIN = 1.1;
 
     private final BenchmarkOptions options;
-    private final Workload workload;
+    private final ClientShare share;
+    private final NiloWorkload workload;
+    private final ClientBarrier barrier;
     private final List<ProcessHandle> servers;
     private final Consumer<String> progressListener;
     private final StatisticsWindow progressWindow;
+    private final @Nullable TimelineFile timeline;
 
     private Benchmark(
             BenchmarkOptions options,
-            Workload workload,
+            NiloWorkload workload,
+            int runNumber,
             List<ProcessHandle> servers,
             Consumer<String> progressListener) {
         this.options = options;
+        this.share = options.run().share();
         this.workload = workload;
+        this.barrier = new ClientBarrier(workload.getSession(), options.workload(), runNumber, share, progressListener);
         this.servers = servers;
         this.progressListener = progressListener;
         this.progressWindow = workload.openStatisticsWindow();
+        Path timelinePath = options.run().timelineFile();
+        this.timeline = timelinePath == null ? null : new TimelineFile(timelinePath);
     }
 
-    /** Runs the benchmark on the calling thread, and passes progress lines to {@code progressListener}. */
+    /**
+     * Runs this client's part on the calling thread, and passes its progress lines to {@code progressListener}. Returns
+     * the report of all clients.
+     */
     public static BenchmarkReport runBenchmark(BenchmarkOptions options, Consumer<String> progressListener) {
         List<ProcessHandle> servers = CpuMeter.findProcesses(options.serverPids());
         progressListener.accept(ReportFormatter.formatWorkload(options.workload()));
-        try (Workload workload = NiloWorkload.connect(options.connection(), options.workload())) {
-            return new Benchmark(options, workload, servers, progressListener).runSteps();
+        var record = new WriteRecord(
+                new ShipmentModel(options.workload()), options.run().share());
+        RecordFile recordFile = createRecordFile(options);
+        int runNumber = recordFile != null && options.run().isResumed() ? recordFile.readRecord(record) + 1 : 0;
+        try (NiloWorkload workload =
+                NiloWorkload.connect(options.connection(), options.workload(), record, runNumber)) {
+            var benchmark = new Benchmark(options, workload, runNumber, servers, progressListener);
+            benchmark.prepareSchema();
+            if (recordFile != null) {
+                recordFile.deleteFile();
+            }
+            double loadSeconds = options.run().isResumed() ? 0 : benchmark.loadRows();
+            List<Measurement> measurements = benchmark.measureRates();
+            if (recordFile != null) {
+                recordFile.writeRecord(record, runNumber);
+            }
+            return benchmark.finishRun(loadSeconds, measurements);
         }
     }
 
-    private BenchmarkReport runSteps() {
-        createSchema();
-        double loadSeconds = loadRows();
-        List<Measurement> measurements = new ArrayList<>();
-        for (Rate rate : options.rates()) {
-            Duration warmUp = options.warmUp();
-            if (!measurements.isEmpty() && warmUp.compareTo(MAX_WARM_UP_AFTER_RATE_CHANGE) > 0) {
-                warmUp = MAX_WARM_UP_AFTER_RATE_CHANGE;
-            }
-            measurements.add(measureTraffic(
-                    createTrafficOptions(rate, measurements), warmUp, options.getDuration(measurements.size())));
+    private static @Nullable RecordFile createRecordFile(BenchmarkOptions options) {
+        Path path = options.run().recordFile();
+        ClientShare share = options.run().share();
+        String description = ReportFormatter.formatWorkload(options.workload()) + ", client " + share.clientIndex()
+                + " of " + share.clientCount() + ", " + options.connection().sessionCount() + " sessions";
+        return path == null ? null : new RecordFile(path, description);
+    }
+
+    private void prepareSchema() {
+        if (options.run().isResumed()) {
+            workload.useExistingTables();
+        } else if (share.clientIndex() > 0) {
+            barrier.waitForSchema();
+            workload.useExistingTables();
+        } else {
+            createSchema();
         }
-        progressListener.accept("comparing the base table and the views with the record");
-        FinalCheckResult finalCheck = workload.runFinalCheck();
-        Violations violations = workload.getViolations();
-        if (violations.totalCount() > 0) {
-            measurements.replaceAll(measurement -> {
-                List<String> limits = new ArrayList<>(measurement.exceededLimits());
-                limits.add(violations.totalCount() + " violations in the run");
-                return measurement.withExceededLimits(limits);
-            });
-        }
-        int sessionCount = options.connection().sessionCount();
-        return new BenchmarkReport(options.workload(), sessionCount, loadSeconds, measurements, finalCheck, violations);
+        Arrays.stream(ShipmentView.values()).forEach(workload::markViewBuilt);
+        barrier.exchangeMessages("ready", "");
     }
 
     private void createSchema() {
@@ -75,14 +99,49 @@ public final class Benchmark {
         }
         for (ShipmentView view : ShipmentView.values()) {
             workload.waitUntilViewReadable(view, Retries.DEFAULT_TIMEOUT);
-            workload.markViewBuilt(view);
         }
+        if (share.clientCount() > 1) {
+            workload.changeSchema(barrier.formatCreateTable());
+            barrier.announceSchema();
+        }
+    }
+
+    private List<Measurement> measureRates() {
+        if (!options.run().areReadsEnabled()) {
+            workload.suspendReads();
+        }
+        List<Measurement> measurements = new ArrayList<>();
+        for (Rate rate : options.rates()) {
+            Duration warmUp = options.warmUp();
+            if (!measurements.isEmpty() && warmUp.compareTo(MAX_WARM_UP_AFTER_RATE_CHANGE) > 0) {
+                warmUp = MAX_WARM_UP_AFTER_RATE_CHANGE;
+            }
+            barrier.exchangeMessages("measurement " + measurements.size(), "");
+            measurements.add(measureTraffic(
+                    createTrafficOptions(rate, measurements), warmUp, options.getDuration(measurements.size())));
+        }
+        return measurements;
+    }
+
+    private BenchmarkReport finishRun(double loadSeconds, List<Measurement> measurements) {
+        FinalCheckResult finalCheck = null;
+        if (options.run().isFinalCheckEnabled()) {
+            barrier.exchangeMessages("final check", "");
+            progressListener.accept("comparing the base table and the views with the record");
+            finalCheck = workload.runFinalCheck();
+        }
+        int sessionCount = options.connection().sessionCount();
+        var report = new BenchmarkReport(
+                options.workload(), 1, sessionCount, loadSeconds, measurements, finalCheck, workload.getViolations());
+        return ReportMerger.mergeReports(barrier.exchangeMessages("report", ReportFormatter.formatJson(report)).stream()
+                .map(ReportFormatter::parseJson)
+                .toList());
     }
 
     /** Returns the elapsed seconds. */
     private double loadRows() {
         long startNanos = System.nanoTime();
-        int rowCount = options.workload().rowCount();
+        int rowCount = share.countOwnedNumbers(options.workload().rowCount());
         workload.loadRows(loadedCount -> {
             double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
             if ((long) elapsedSeconds % options.progressInterval().toSeconds() == 0 || loadedCount == rowCount) {
@@ -101,7 +160,7 @@ public final class Benchmark {
     private TrafficOptions createTrafficOptions(Rate rate, List<Measurement> earlierMeasurements) {
         int writesPerSecond = switch (rate) {
             case Rate.Maximum _ -> TrafficOptions.CLOSED_LOOP;
-            case Rate.Fixed fixed -> fixed.writesPerSecond();
+            case Rate.Fixed fixed -> Math.max(1, share.countOwnedNumbers(fixed.writesPerSecond()));
             case Rate.Relative relative -> {
                 double firstRate = earlierMeasurements.getFirst().statistics().getWritesPerSecond();
                 yield (int) Math.max(1, firstRate * relative.percent() / 100);
@@ -140,7 +199,7 @@ public final class Benchmark {
                 statistics,
                 serverCpu,
                 clientCpu,
-                ServiceLimits.findExceededLimits(statistics));
+                List.of());
     }
 
     private void reportProgressFor(String phaseName, Duration duration) {
@@ -155,6 +214,9 @@ public final class Benchmark {
             Retries.sleepFor(Duration.ofSeconds(elapsedSeconds).minusNanos(System.nanoTime() - startNanos));
             Statistics statistics = progressWindow.takeStatistics();
             CpuUsage serverCpu = serverMeter.takeUsage(statistics);
+            if (timeline != null) {
+                timeline.appendInterval(phaseName, statistics);
+            }
             progressListener.accept(String.format(
                     Locale.ROOT,
                     "%s %4d s  %s, %d violations%s",

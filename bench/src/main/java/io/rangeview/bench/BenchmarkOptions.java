@@ -6,6 +6,7 @@ import java.util.List;
 /**
  * One benchmark run: a load, a measurement for each rate, and a final check.
  *
+ * @param rates those of all clients together; every other limit and count applies to each client
  * @param warmUp unmeasured traffic before the first measurement
  * @param durations one for each rate; the last also applies to further rates
  * @param inFlightLimits as {@code durations}; empty selects the default of the open or closed loop
@@ -15,6 +16,7 @@ import java.util.List;
 public record BenchmarkOptions(
         ConnectionOptions connection,
         WorkloadOptions workload,
+        RunOptions run,
         List<Rate> rates,
         Duration warmUp,
         List<Duration> durations,

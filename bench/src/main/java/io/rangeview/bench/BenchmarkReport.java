@@ -7,14 +7,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of a benchmark run. {@link ReportFormatter} prints it.
  *
+ * @param finalCheck null if it was skipped
  * @param violations those of the warm-up, all measurements and the final check
  */
 public record BenchmarkReport(
         WorkloadOptions workload,
+        int clientCount,
         int sessionCount,
         double loadSeconds,
         List<Measurement> measurements,
-        FinalCheckResult finalCheck,
+        @Nullable FinalCheckResult finalCheck,
         Violations violations) {
 
     /**

@@ -1,22 +1,22 @@
 package io.rangeview.bench;
 
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How to reach the cluster.
  *
  * @param credentials the login, or null for none
- * @param trustedCertificateFile PEM certificates that enable TLS, or null for plain text
+ * @param sslContext enables TLS, or null for plain text
  * @param sessionCount driver sessions, each with one generator thread and its own share of the rows
  */
 public record ConnectionOptions(
         List<InetSocketAddress> contactPoints,
         @Nullable Credentials credentials,
-        @Nullable Path trustedCertificateFile,
+        @Nullable SSLContext sslContext,
         Duration requestTimeout,
         int sessionCount) {
     public static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(10);

@@ -5,18 +5,8 @@ import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 
 /** Opens driver sessions. Routing, retries and timestamps keep the driver's defaults. */
 final class DriverSessions {
@@ -34,8 +24,8 @@ final class DriverSessions {
         if (credentials != null) {
             builder.withAuthCredentials(credentials.username(), credentials.password());
         }
-        if (options.trustedCertificateFile() != null) {
-            builder.withSslContext(createSslContext(options.trustedCertificateFile()));
+        if (options.sslContext() != null) {
+            builder.withSslContext(options.sslContext());
         }
         try {
             return builder.build();
@@ -65,23 +55,5 @@ final class DriverSessions {
                 .withBoolean(DefaultDriverOption.NETTY_DAEMON, true)
                 .withInt(DefaultDriverOption.SESSION_LEAK_THRESHOLD, 0)
                 .build();
-    }
-
-    private static SSLContext createSslContext(Path certificateFile) {
-        try (InputStream input = Files.newInputStream(certificateFile)) {
-            KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-            trustStore.load(null, null);
-            for (Certificate certificate :
-                    CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-                trustStore.setCertificateEntry("certificate" + trustStore.size(), certificate);
-            }
-            TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
-            trustManagers.init(trustStore);
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, trustManagers.getTrustManagers(), null);
-            return context;
-        } catch (IOException | GeneralSecurityException exception) {
-            throw new WorkloadException("cannot load certificates from " + certificateFile, exception);
-        }
     }
 }

@@ -40,7 +40,7 @@ final class FinalCheck {
     private ScanChecker checkTable(@Nullable ShipmentView view) {
         ScanChecker checker = new ScanChecker(state.getRecord(), violations, view);
         state.getHistoryWriter().recordScanBegin(view);
-        new TableScanner(client, schema, view).scanRows(row -> {
+        new TableScanner(client, schema, view, state.getRecord().getShare()).scanRows(row -> {
             state.getHistoryWriter().recordScanRow(row);
             checker.checkRow(row);
         });

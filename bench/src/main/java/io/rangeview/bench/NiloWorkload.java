@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -21,7 +22,7 @@ public final class NiloWorkload implements Workload {
     private static final Duration SCHEMA_CHANGE_TIMEOUT = Duration.ofSeconds(30);
 
     private final WorkloadOptions workloadOptions;
-    private final int rowCount;
+    private final ClientShare share;
     private final ShipmentSchema schema;
     private final RunState state;
     private final SplittableRandom random;
@@ -31,17 +32,25 @@ public final class NiloWorkload implements Workload {
     private boolean isLoaded;
     private long lastWriteNanos = System.nanoTime();
 
-    private NiloWorkload(WorkloadOptions options) {
+    private NiloWorkload(WorkloadOptions options, WriteRecord record, int runNumber) {
         workloadOptions = options;
-        rowCount = options.rowCount();
+        share = record.getShare();
         schema = new ShipmentSchema(options.keyspace(), options.profile());
-        state = new RunState(new WriteRecord(new ShipmentModel(options)));
-        random = new SplittableRandom(options.seed());
+        state = new RunState(record);
+        // A client must not repeat the draws of another client, or its own of an earlier run.
+        random = new SplittableRandom(options.seed() + share.clientIndex() + ((long) runNumber << Integer.SIZE));
     }
 
     /** Opens the sessions. The caller closes the result. */
     public static Workload connect(ConnectionOptions connection, WorkloadOptions options) {
-        NiloWorkload workload = new NiloWorkload(options);
+        return connect(connection, options, new WriteRecord(new ShipmentModel(options)), 0);
+    }
+
+    /** Opens the sessions of one client. {@code record} is empty if {@code runNumber} is 0. */
+    static NiloWorkload connect(
+            ConnectionOptions connection, WorkloadOptions options, WriteRecord record, int runNumber) {
+        NiloWorkload workload = new NiloWorkload(options, record, runNumber);
+        workload.isLoaded = runNumber > 0;
         try {
             workload.openSessions(connection);
         } catch (RuntimeException exception) {
@@ -56,7 +65,24 @@ public final class NiloWorkload implements Workload {
         for (int index = 0; index < connection.sessionCount(); index++) {
             CqlSession session = DriverSessions.openSession(connection, schema.keyspace());
             clients.add(new ShipmentClient(session, schema, record.getModel()));
-            selectors.add(new RowSelector(record, random.split(), rowCount, index, connection.sessionCount()));
+            selectors.add(new RowSelector(
+                    record,
+                    random.split(),
+                    workloadOptions.rowCount(),
+                    share.getNumber(index),
+                    share.clientCount() * connection.sessionCount()));
+        }
+    }
+
+    CqlSession getSession() {
+        return clients.getFirst().getSession();
+    }
+
+    /** Prepares the statements for tables that another client or an earlier run has created. */
+    void useExistingTables() {
+        for (ShipmentClient client : clients) {
+            client.prepareTableStatements();
+            Arrays.stream(ShipmentView.values()).forEach(client::prepareViewStatements);
         }
     }
 
@@ -97,7 +123,7 @@ public final class NiloWorkload implements Workload {
         changeSchema(schema.formatDropView(view));
     }
 
-    private void changeSchema(String cql) {
+    void changeSchema(String cql) {
         SimpleStatement statement = SimpleStatement.newInstance(cql).setTimeout(SCHEMA_CHANGE_TIMEOUT);
         Retries.callWithRetries(
                 "run " + cql, () -> clients.getFirst().getSession().execute(statement));
@@ -115,7 +141,7 @@ public final class NiloWorkload implements Workload {
 
     @Override
     public void waitUntilViewReadable(ShipmentView view, Duration timeout) {
-        new TableScanner(clients.getFirst(), schema, view).waitUntilReadable(timeout);
+        new TableScanner(clients.getFirst(), schema, view, share).waitUntilReadable(timeout);
     }
 
     @Override
@@ -123,15 +149,17 @@ public final class NiloWorkload implements Workload {
         if (isLoaded) {
             throw new IllegalStateException("loadRows was already called");
         }
+        int rowCount = share.countOwnedNumbers(workloadOptions.rowCount());
         ParallelTasks.runTasks(LOAD_INSERTS_PER_SESSION * clients.size(), rowCount, this::loadRow, progressListener);
         isLoaded = true;
         lastWriteNanos = System.nanoTime();
     }
 
     /** Every attempt has the same values, and a lower timestamp than the row's later writes. */
-    private void loadRow(int row) {
+    private void loadRow(int index) {
+        int row = share.getNumber(index);
         WriteRecord record = state.getRecord();
-        ShipmentClient client = clients.get(row % clients.size());
+        ShipmentClient client = clients.get(index % clients.size());
         int version = record.beginWrite(row);
         state.getHistoryWriter().recordSend(row, version);
         Retries.callWithRetries("load the rows", () -> client.getSession().execute(client.bindWrite(row, version)));

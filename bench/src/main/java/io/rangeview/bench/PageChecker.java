@@ -18,7 +18,10 @@ final class PageChecker {
     /** Checks that {@code rows} reflect every write acknowledged by {@code cutoffNanos}. */
     void checkPage(PageQuery query, List<ObservedRow> rows, long cutoffNanos) {
         for (ObservedRow row : rows) {
-            rowChecker.checkPresentRow(record.getHistory(ShipmentIds.getRow(row.shipmentId()), cutoffNanos), row);
+            int rowNumber = ShipmentIds.getRow(row.shipmentId());
+            if (record.getShare().ownsNumber(rowNumber)) {
+                rowChecker.checkPresentRow(record.getHistory(rowNumber, cutoffNanos), row);
+            }
         }
         if (checkStructure(query, rows)) {
             checkAbsentRows(query, rows, cutoffNanos);

@@ -1,6 +1,8 @@
 package io.rangeview.bench;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -17,14 +19,18 @@ public final class ReportFormatter {
 
     /** Returns the report with its record components as snake_case fields. */
     public static String formatJson(BenchmarkReport report) {
-        JsonMapper mapper = JsonMapper.builder()
-                .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-                .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
-                .build();
         try {
-            return mapper.writerWithDefaultPrettyPrinter().writeValueAsString(report) + "\n";
+            return createMapper().writerWithDefaultPrettyPrinter().writeValueAsString(report) + "\n";
         } catch (JsonProcessingException exception) {
             throw new UncheckedIOException(exception);
+        }
+    }
+
+    static BenchmarkReport parseJson(String json) {
+        try {
+            return createMapper().readValue(json, BenchmarkReport.class);
+        } catch (JsonProcessingException exception) {
+            throw new WorkloadException("cannot parse a client's report", exception);
         }
     }
 
@@ -33,10 +39,15 @@ public final class ReportFormatter {
         formatter.appendLine("workload", formatWorkload(report.workload()));
         report.measurements().forEach(formatter::appendMeasurement);
         formatter.text.append('\n');
-        report.finalCheck()
-                .rowCountsByTable()
-                .forEach((table, rowCount) -> formatter.appendLine(
-                        "final check", String.format(Locale.ROOT, "%,d rows in %s", rowCount, table)));
+        FinalCheckResult finalCheck = report.finalCheck();
+        if (finalCheck == null) {
+            formatter.appendLine("final check", "skipped");
+        } else {
+            finalCheck
+                    .rowCountsByTable()
+                    .forEach((table, rowCount) -> formatter.appendLine(
+                            "final check", String.format(Locale.ROOT, "%,d rows in %s", rowCount, table)));
+        }
         Violations violations = report.violations();
         formatter.appendLine(
                 "violations",
@@ -67,6 +78,15 @@ public final class ReportFormatter {
                 workload.rowCount(),
                 workload.isRowCountConstant() ? "3% inserts and 3% deletes" : "5% inserts and 1% deletes",
                 workload.seed());
+    }
+
+    private static JsonMapper createMapper() {
+        return JsonMapper.builder()
+                .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+                .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+                .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+                .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES) // Derived values are written too.
+                .build();
     }
 
     private void appendMeasurement(Measurement measurement) {

@@ -30,7 +30,13 @@ final class RowSelector {
         this.sessionIndex = sessionIndex;
         this.sessionCount = sessionCount;
         indexCount = Math.ceilDiv(loadedRowCount - sessionIndex, sessionCount);
-        liveRowCount = indexCount;
+        // A resumed record already has later inserts, and deletes.
+        while (record.getCurrentHistory(getRow(indexCount)).lastVersion() >= 0) {
+            indexCount++;
+        }
+        for (int index = 0; index < indexCount; index++) {
+            liveRowCount += record.isDeleteSent(getRow(index)) ? 0 : 1;
+        }
         firstHotIndex = indexCount;
         moveHotBoundary();
     }

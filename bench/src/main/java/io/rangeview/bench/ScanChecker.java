@@ -32,8 +32,12 @@ final class ScanChecker {
     }
 
     void checkRow(ObservedRow observed) {
-        rowCount.increment();
         int row = ShipmentIds.getRow(observed.shipmentId());
+        if (!record.getShare().ownsNumber(row)) {
+            checkForeignManifest(row, observed);
+            return;
+        }
+        rowCount.increment();
         RowHistory history = record.getCurrentHistory(row);
         rowChecker.checkPresentRow(history, observed);
         if (history.lastVersion() < 0) {
@@ -50,7 +54,9 @@ final class ScanChecker {
 
     /** Checks the rows that the completed scan did not return. */
     void checkAbsentRows() {
-        for (int row = 0; row < rowLimit; row++) {
+        ClientShare share = record.getShare();
+        for (int index = 0; index < share.countOwnedNumbers(rowLimit); index++) {
+            int row = share.getNumber(index);
             if ((seenRowBits.get(row / Long.SIZE) & (1L << (row % Long.SIZE))) == 0) {
                 RowHistory history = record.getCurrentHistory(row);
                 int key = view == null ? 0 : history.findAcknowledgedKey(view, history.lastVersion());
@@ -79,6 +85,16 @@ final class ScanChecker {
                 rowChecker.reportViolation(
                         ViolationKind.VIEW_DIFFERS_FROM_BASE, ShipmentIds.getShipmentId(row), description);
             }
+        }
+    }
+
+    /** Only the insert writes a manifest, so any client can check it, and one client reads it for all. */
+    private void checkForeignManifest(int row, ObservedRow observed) {
+        ShipmentColumn manifest = ShipmentColumn.MANIFEST;
+        if ((observed.getColumnMask() & manifest.getMask()) != 0
+                && !record.getModel().matchesValue(manifest, row, 0, observed.getValue(manifest))) {
+            rowChecker.reportViolation(
+                    ViolationKind.UNWRITTEN_VALUE, observed.shipmentId(), "its manifest is not that of its insert");
         }
     }
 

@@ -66,10 +66,10 @@ record ShipmentSchema(String keyspace, Profile profile) {
                 + view.getPageRowLimit();
     }
 
-    /** Selects every column of an inclusive token range. */
-    String formatScan(@Nullable ShipmentView view) {
+    /** Selects {@code columns} of an inclusive token range. */
+    String formatScan(@Nullable ShipmentView view, List<ShipmentColumn> columns) {
         String token = "token(" + getPartitionKeyName(view) + ")";
-        return formatSelect(view, getColumns(view)) + token + " >= ? AND " + token + " <= ?";
+        return formatSelect(view, columns) + token + " >= ? AND " + token + " <= ?";
     }
 
     List<ShipmentColumn> getColumns(@Nullable ShipmentView view) {

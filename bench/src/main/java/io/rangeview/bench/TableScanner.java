@@ -8,23 +8,30 @@ import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a whole table as parallel token ranges. A failed page is requested again. A null view means the base table. */
+/**
+ * Reads a whole table as parallel token ranges, and the manifests of only those ranges that the client's share owns. A
+ * failed page is requested again. A null view means the base table.
+ */
 final class TableScanner {
-    private static final int SPLIT_BITS = 8;
+    private static final int SPLIT_BITS = 10;
     private static final int SPLIT_COUNT = 1 << SPLIT_BITS;
-    private static final int THREAD_COUNT = 16;
+    private static final int THREAD_COUNT = 32;
     private static final int PAGE_SIZE_WITH_MANIFEST = 250;
     private static final int PAGE_SIZE_WITHOUT_MANIFEST = 2_000;
     private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(30);
 
     private final ShipmentClient client;
+    private final ClientShare share;
     private final PreparedStatement scan;
+    private final PreparedStatement smallColumnScan;
     private final String description;
     private final int pageSize;
 
-    TableScanner(ShipmentClient client, ShipmentSchema schema, @Nullable ShipmentView view) {
+    TableScanner(ShipmentClient client, ShipmentSchema schema, @Nullable ShipmentView view, ClientShare share) {
         this.client = client;
-        this.scan = client.prepareStatement(schema.formatScan(view), true);
+        this.share = share;
+        this.scan = client.prepareStatement(schema.formatScan(view, schema.getColumns(view)), true);
+        this.smallColumnScan = client.prepareStatement(schema.formatScan(view, ShipmentColumn.SMALL), true);
         this.description = "scan " + ShipmentSchema.getTableName(view);
         boolean hasManifest = schema.getColumns(view).contains(ShipmentColumn.MANIFEST);
         this.pageSize = hasManifest ? PAGE_SIZE_WITH_MANIFEST : PAGE_SIZE_WITHOUT_MANIFEST;
@@ -68,6 +75,9 @@ final class TableScanner {
     private BoundStatement bindSplit(int split) {
         long firstToken = Long.MIN_VALUE + ((long) split << (Long.SIZE - SPLIT_BITS));
         long lastToken = firstToken + (1L << (Long.SIZE - SPLIT_BITS)) - 1;
-        return scan.bind(firstToken, lastToken).setPageSize(pageSize).setTimeout(PAGE_TIMEOUT);
+        BoundStatement statement = share.ownsNumber(split)
+                ? scan.bind(firstToken, lastToken).setPageSize(pageSize)
+                : smallColumnScan.bind(firstToken, lastToken).setPageSize(PAGE_SIZE_WITHOUT_MANIFEST);
+        return statement.setTimeout(PAGE_TIMEOUT);
     }
 }

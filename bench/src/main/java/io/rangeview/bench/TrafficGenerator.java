@@ -194,7 +194,8 @@ final class TrafficGenerator {
     /** Starts at a random position that leaves about a full page, or at the start of a smaller partition. */
     private PageQuery drawPageQuery(ShipmentView view) {
         int key = record.getModel().drawKey(view, random);
-        int partitionSize = record.getPartition(view, key).getSize();
+        int partitionSize =
+                record.getPartition(view, key).getSize() * record.getShare().clientCount();
         double maxStartFraction = Math.max(0, 1 - (double) view.getPageRowLimit() / Math.max(1, partitionSize));
         return PageQuery.ofPage(
                 view, key, (int) (random.nextDouble() * maxStartFraction * ShipmentIds.MAX_SHIPMENT_ID));

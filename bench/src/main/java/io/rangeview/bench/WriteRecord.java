@@ -1,6 +1,7 @@
 package io.rangeview.bench;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -9,7 +10,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntSupplier;
 
 /**
- * The client's record of what was sent and acknowledged. Values follow from {@link ShipmentModel}, so a row takes one
+ * The client's record of what was sent and acknowledged for the rows of its {@link ClientShare}. Values follow from {@link ShipmentModel}, so a row takes one
  * {@code long}, plus one {@code int} in each view's partition index:
  *
  * <pre>
@@ -41,6 +42,7 @@ final class WriteRecord {
     record WriteId(int row, int version) {}
 
     private final ShipmentModel model;
+    private final ClientShare share;
     private final AtomicReferenceArray<AtomicLongArray> stateChunks =
             new AtomicReferenceArray<>(1 << (31 - CHUNK_BITS));
     private final CompletionLog completionLog = new CompletionLog();
@@ -49,7 +51,12 @@ final class WriteRecord {
     private final SortedIntSet[] depotPartitions;
 
     WriteRecord(ShipmentModel model) {
+        this(model, ClientShare.ALL);
+    }
+
+    WriteRecord(ShipmentModel model, ClientShare share) {
         this.model = model;
+        this.share = share;
         driverPartitions = createPartitions(model.getKeyCount(ShipmentView.BY_DRIVER));
         depotPartitions = createPartitions(model.getKeyCount(ShipmentView.BY_DEPOT));
     }
@@ -62,6 +69,39 @@ final class WriteRecord {
 
     ShipmentModel getModel() {
         return model;
+    }
+
+    ClientShare getShare() {
+        return share;
+    }
+
+    Map<WriteId, WriteOutcome> getFailedWrites() {
+        return Collections.unmodifiableMap(failedWrites);
+    }
+
+    /** Restores a failed write of an earlier run. It must precede {@link #restoreRow} for its row. */
+    void restoreFailedWrite(WriteId id, WriteOutcome outcome) {
+        failedWrites.put(id, outcome);
+        setState(id.row(), getState(id.row()) | getFailureFlags(id.version()));
+    }
+
+    /** Restores a row of an earlier run, whose {@code versionCount} writes all completed before any later read's cutoff. */
+    void restoreRow(int row, int versionCount) {
+        if (versionCount == 0) {
+            return;
+        }
+        boolean isDeleteSent = model.getOperation(row, versionCount - 1) == Operation.DELETE;
+        setState(row, getState(row) | versionCount | (isDeleteSent ? RETIRED : 0));
+        RowHistory history = getCurrentHistory(row);
+        if (isDeleteSent && history.isRequired(versionCount - 1)) {
+            return;
+        }
+        for (ShipmentView view : ShipmentView.values()) {
+            int key = history.findAcknowledgedKey(view, versionCount - 1);
+            if (key != ShipmentModel.NO_KEY) {
+                getPartition(view, key).add(ShipmentIds.getShipmentId(row));
+            }
+        }
     }
 
     /** Returns whether a row that has been inserted can take another write now. */
@@ -93,7 +133,7 @@ final class WriteRecord {
             updatePartition(ShipmentView.BY_DEPOT, row, version);
         } else {
             failedWrites.put(new WriteId(row, version), outcome);
-            state |= HAS_FAILED_WRITE | (version == 0 ? RETIRED : 0);
+            state |= getFailureFlags(version);
         }
         long position = completionLog.append(completionNanos, state >>> POSITION_SHIFT);
         long flagsAndVersionCount = state & ((1L << POSITION_SHIFT) - 1) & ~IN_FLIGHT;
@@ -134,7 +174,7 @@ final class WriteRecord {
         while (chunkCount > 0 && stateChunks.get(chunkCount - 1) == null) {
             chunkCount--;
         }
-        return Math.clamp((long) chunkCount << CHUNK_BITS, 0, Integer.MAX_VALUE);
+        return Math.clamp(((long) chunkCount << CHUNK_BITS) * share.clientCount(), 0, Integer.MAX_VALUE);
     }
 
     List<Integer> getRowsWithUnknownWrites() {
@@ -148,6 +188,10 @@ final class WriteRecord {
     private RowHistory createHistory(int row, long state, IntSupplier settledVersion) {
         Map<WriteId, WriteOutcome> failures = (state & HAS_FAILED_WRITE) != 0 ? failedWrites : null;
         return new RowHistory(model, row, getLastVersion(state), settledVersion, failures);
+    }
+
+    private static long getFailureFlags(int version) {
+        return HAS_FAILED_WRITE | (version == 0 ? RETIRED : 0);
     }
 
     private static int getLastVersion(long state) {
@@ -175,15 +219,17 @@ final class WriteRecord {
     }
 
     private long getState(int row) {
-        AtomicLongArray chunk = stateChunks.get(row >>> CHUNK_BITS);
-        return chunk == null ? 0 : chunk.get(row & CHUNK_MASK);
+        int index = share.getIndex(row);
+        AtomicLongArray chunk = stateChunks.get(index >>> CHUNK_BITS);
+        return chunk == null ? 0 : chunk.get(index & CHUNK_MASK);
     }
 
     private void setState(int row, long state) {
-        int chunkIndex = row >>> CHUNK_BITS;
+        int index = share.getIndex(row);
+        int chunkIndex = index >>> CHUNK_BITS;
         if (stateChunks.get(chunkIndex) == null) {
             stateChunks.compareAndSet(chunkIndex, null, new AtomicLongArray(1 << CHUNK_BITS));
         }
-        stateChunks.get(chunkIndex).set(row & CHUNK_MASK, state);
+        stateChunks.get(chunkIndex).set(index & CHUNK_MASK, state);
     }
 }

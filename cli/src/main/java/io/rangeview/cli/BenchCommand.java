@@ -1,12 +1,15 @@
 package io.rangeview.cli;
 
+import io.rangeview.admin.ClientCredentials;
 import io.rangeview.bench.Benchmark;
 import io.rangeview.bench.BenchmarkOptions;
 import io.rangeview.bench.BenchmarkReport;
+import io.rangeview.bench.ClientShare;
 import io.rangeview.bench.ConnectionOptions;
 import io.rangeview.bench.Profile;
 import io.rangeview.bench.Rate;
 import io.rangeview.bench.ReportFormatter;
+import io.rangeview.bench.RunOptions;
 import io.rangeview.bench.WorkloadOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -22,6 +25,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -37,7 +41,6 @@ import picocli.CommandLine.Spec;
         })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class BenchCommand implements Callable<Integer> {
-    private static final String PASSWORD_VARIABLE = "RANGEVIEW_PASSWORD";
     private static final Pattern CONTACT_POINT = Pattern.compile("(\\[.+]|[^:]+)(?::([0-9]{1,5}))?");
     private static final int DEFAULT_CQL_PORT = 9042;
     private static final int CORES_PER_SESSION = 2;
@@ -145,23 +148,42 @@ final class BenchCommand implements Callable<Integer> {
     @Nullable
     Path jsonFile;
 
-    @Option(names = "--username", paramLabel = "NAME", description = "Log in as this role.")
+    @Option(
+            names = "--timeline-file",
+            paramLabel = "FILE",
+            description = "Write this client's figures for each progress interval to FILE as CSV.")
     @Nullable
-    String username;
+    Path timelineFile;
 
     @Option(
-            names = "--password-file",
-            paramLabel = "FILE",
-            description = "The role's password, on the first line (or the password itself in RANGEVIEW_PASSWORD).")
-    @Nullable
-    Path passwordFile;
+            names = "--client-count",
+            paramLabel = "N",
+            defaultValue = "1",
+            description = "Share the rows and the rate among N clients with the same --seed, and merge their results.")
+    int clientCount;
 
     @Option(
-            names = "--trusted-certificate",
-            paramLabel = "FILE",
-            description = "Use TLS, and trust the PEM certificates in FILE.")
+            names = "--client-index",
+            paramLabel = "I",
+            defaultValue = "0",
+            description = "This client's index, from 0. Client 0 creates the tables.")
+    int clientIndex;
+
+    @Option(names = "--record-file", paramLabel = "FILE", description = "Save the checker's record for --resume.")
     @Nullable
-    Path trustedCertificateFile;
+    Path recordFile;
+
+    @Option(names = "--resume", description = "Continue on the tables and the --record-file of the previous run.")
+    boolean isResumed;
+
+    @Option(names = "--no-reads", description = "Send only writes, for drills in which a replica is wrong on purpose.")
+    boolean areReadsSkipped;
+
+    @Option(names = "--no-final-check", description = "Leave the scan of all tables to a resumed run.")
+    boolean isFinalCheckSkipped;
+
+    @Mixin
+    LoginArguments login;
 
     @Override
     public Integer call() throws IOException {
@@ -189,10 +211,20 @@ final class BenchCommand implements Callable<Integer> {
     }
 
     private BenchmarkOptions createOptions() throws IOException {
+        if (seed == null && (clientCount > 1 || isResumed)) {
+            throw new IllegalArgumentException("--client-count and --resume need --seed");
+        }
         long runSeed = seed == null ? WorkloadOptions.generateSeed() : seed;
         return new BenchmarkOptions(
                 createConnectionOptions(),
                 new WorkloadOptions(WorkloadOptions.DEFAULT_KEYSPACE, profile, rowCount, runSeed, isRowCountConstant),
+                new RunOptions(
+                        new ClientShare(clientIndex, clientCount),
+                        recordFile,
+                        isResumed,
+                        timelineFile,
+                        !areReadsSkipped,
+                        !isFinalCheckSkipped),
                 rates.stream().map(Rate::parseRate).toList(),
                 Duration.ofSeconds(warmUpSeconds),
                 measuredSeconds.stream().map(Duration::ofSeconds).toList(),
@@ -205,10 +237,13 @@ final class BenchCommand implements Callable<Integer> {
 
     private ConnectionOptions createConnectionOptions() throws IOException {
         int coreCount = Runtime.getRuntime().availableProcessors();
+        ClientCredentials credentials = login.readCredentials();
         return new ConnectionOptions(
                 contactPoints.stream().map(BenchCommand::resolveContactPoint).toList(),
-                readCredentials(),
-                trustedCertificateFile,
+                credentials == null
+                        ? null
+                        : new ConnectionOptions.Credentials(credentials.userName(), credentials.password()),
+                credentials == null ? null : credentials.sslContext(),
                 Duration.ofMillis(requestTimeoutMillis),
                 sessionCount == null
                         ? Math.clamp(coreCount / CORES_PER_SESSION, 1, MAX_DEFAULT_SESSION_COUNT)
@@ -226,22 +261,5 @@ final class BenchCommand implements Callable<Integer> {
             throw new CommandException("unknown host '" + matcher.group(1) + "'");
         }
         return address;
-    }
-
-    private ConnectionOptions.@Nullable Credentials readCredentials() throws IOException {
-        if (username == null) {
-            if (passwordFile != null) {
-                throw new IllegalArgumentException("--password-file needs --username");
-            }
-            return null;
-        }
-        String password = passwordFile == null
-                ? System.getenv(PASSWORD_VARIABLE)
-                : Files.readString(passwordFile).lines().findFirst().orElse("");
-        if (password == null || password.isEmpty()) {
-            throw new IllegalArgumentException(
-                    "--username needs a password in --password-file or " + PASSWORD_VARIABLE);
-        }
-        return new ConnectionOptions.Credentials(username, password);
     }
 }
