@@ -4,6 +4,11 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "cluster",
-        description = "Start, extend or stop a cluster of processes on this machine's loopback addresses.",
-        subcommands = {ClusterStartCommand.class, ClusterAddCommand.class, ClusterStopCommand.class})
+        description = "Run node processes on this machine: a whole cluster on loopback, or this host's part of one.",
+        subcommands = {
+            ClusterInitCommand.class,
+            ClusterStartCommand.class,
+            ClusterAddCommand.class,
+            ClusterStopCommand.class
+        })
 final class ClusterCommand {}

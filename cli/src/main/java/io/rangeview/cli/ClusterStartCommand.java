@@ -2,14 +2,17 @@ package io.rangeview.cli;
 
 import io.rangeview.cli.local.AddressPrefix;
 import io.rangeview.cli.local.CpuList;
+import io.rangeview.cli.local.HostList;
 import io.rangeview.cli.local.LaunchOptions;
 import io.rangeview.cli.local.LocalCluster;
 import io.rangeview.cli.local.LocalNode;
+import io.rangeview.cli.local.MachineLayout;
 import io.rangeview.cli.local.NodeController;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.ClusterSettings;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +28,9 @@ import picocli.CommandLine.Option;
         description = {
             "Start a new local cluster in three racks, or the stopped nodes of an existing one; return when they serve.",
             "Node i has CQL on PREFIX.i:9042, its pid in D/node<i>/pid and all its state in D/node<i>/data. Options"
-                    + " are saved in D. Those from --memory on may be changed, and apply to each node at its next start."
+                    + " are saved in D. Those from --memory on may be changed, and apply to each node at its next start.",
+            "With --hosts, start this machine's nodes of the cluster that 'cluster init' created. Node i then adds"
+                    + " i - 1 to each default port, and the command returns when all hosts have started."
         })
 final class ClusterStartCommand extends LocalClusterCommand {
     private static final List<String> LAYOUT_KEYS = List.of(
@@ -38,6 +43,17 @@ final class ClusterStartCommand extends LocalClusterCommand {
     @Option(names = "--node", paramLabel = "I", description = "Start only this node, on whatever its directory holds.")
     @Nullable
     Integer nodeNumber;
+
+    @Option(names = "--hosts", paramLabel = "FILE", description = "One line for each machine: HOST RACK NODE_COUNT.")
+    @Nullable
+    Path hostsFile;
+
+    @Option(
+            names = "--this-host",
+            paramLabel = "HOST",
+            description = "This machine's entry in --hosts (default: the one that is a local address).")
+    @Nullable
+    String localHostName;
 
     @Option(names = "--address-prefix", paramLabel = "PREFIX", description = "Of the form 127.X.Y (default: 127.0.0).")
     @Nullable
@@ -84,6 +100,11 @@ final class ClusterStartCommand extends LocalClusterCommand {
         if (nodeNumber != null && nodeCount != null) {
             throw createUsageError("--node and --nodes exclude each other");
         }
+        if (hostsFile != null) {
+            prepareMachine(hostsFile);
+        } else if (localHostName != null) {
+            throw createUsageError("--this-host needs --hosts");
+        }
         if (nodeNumber != null) {
             LocalCluster cluster = openExistingCluster();
             LocalNode node = getNode(cluster, nodeNumber);
@@ -99,6 +120,14 @@ final class ClusterStartCommand extends LocalClusterCommand {
         return ExitCode.OK;
     }
 
+    private void prepareMachine(Path file) throws IOException {
+        if (nodeCount != null || addressPrefix != null) {
+            throw createUsageError("--hosts excludes --nodes and --address-prefix");
+        }
+        HostList hostList = HostList.readFile(file);
+        LocalCluster.prepareMachine(directory, MachineLayout.of(hostList, hostList.findLocalHost(localHostName)));
+    }
+
     private void startNewCluster() throws IOException, InterruptedException {
         if (nodeCount == null) {
             throw createUsageError("--nodes is required, because " + directory + " holds no cluster");
@@ -110,7 +139,7 @@ final class ClusterStartCommand extends LocalClusterCommand {
                 Objects.requireNonNullElse(rangeCount, LocalCluster.computeDefaultRangeCount(initialNodeCount)),
                 Objects.requireNonNullElse(shardCount, 1),
                 initialNodeCount));
-        LaunchOptions launchOptions = applyArguments(new LaunchOptions(Map.of(), List.of(), CpuList.UNPINNED));
+        LaunchOptions launchOptions = applyArguments(LaunchOptions.DEFAULT);
         LocalCluster cluster = LocalCluster.createCluster(
                 directory, Objects.requireNonNullElse(addressPrefix, AddressPrefix.DEFAULT), settings, launchOptions);
         var controller = new NodeController(cluster, getErrorOutput());
@@ -125,7 +154,9 @@ final class ClusterStartCommand extends LocalClusterCommand {
     private LocalCluster openExistingCluster() throws IOException {
         LocalCluster cluster = LocalCluster.openCluster(directory);
         ClusterIdentity identity = cluster.readIdentity();
-        checkUnchanged("--address-prefix", addressPrefix, cluster.readAddressPrefix());
+        if (addressPrefix != null) {
+            checkUnchanged("--address-prefix", addressPrefix, cluster.readAddressPrefix());
+        }
         checkUnchanged("--ranges", rangeCount, identity.rangeCount());
         checkUnchanged("--shards", shardCount, identity.shardCount());
         // The command that created the cluster also restarts it after nodes were added.

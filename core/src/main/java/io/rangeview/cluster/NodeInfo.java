@@ -12,6 +12,8 @@ import java.net.InetSocketAddress;
  */
 public record NodeInfo(
         long id, String rack, String machine, String address, int internodePort, int cqlPort, int adminPort) {
+    public static final int DEFAULT_INTERNODE_PORT = 7000;
+
     /** Rejects JSON that lacks a field while it is decoded, before the metadata group can commit it. */
     public NodeInfo {
         requireNonNull(rack, "rack");
@@ -21,6 +23,14 @@ public record NodeInfo(
 
     public InetSocketAddress getInternodeAddress() {
         return new InetSocketAddress(address, internodePort);
+    }
+
+    /** Returns the name by which operators know the node: its address, with its internode port unless that is 7000. */
+    public String formatName() {
+        if (internodePort == DEFAULT_INTERNODE_PORT) {
+            return address;
+        }
+        return (address.contains(":") ? "[" + address + "]" : address) + ":" + internodePort;
     }
 
     public boolean hasSameEndpoint(NodeInfo other) {

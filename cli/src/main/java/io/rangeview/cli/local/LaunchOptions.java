@@ -9,4 +9,6 @@ import java.util.Map;
  * @param nodeSettings keys and values for each node's configuration file
  * @param jvmOptions added to each node's {@code java} command
  */
-public record LaunchOptions(Map<String, String> nodeSettings, List<String> jvmOptions, CpuList cpus) {}
+public record LaunchOptions(Map<String, String> nodeSettings, List<String> jvmOptions, CpuList cpus) {
+    public static final LaunchOptions DEFAULT = new LaunchOptions(Map.of(), List.of(), CpuList.UNPINNED);
+}

@@ -3,6 +3,7 @@ package io.rangeview.cli.local;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.codec.Json;
 import io.rangeview.server.config.ConfigurationFile;
+import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.ClusterDirectory;
 import io.rangeview.server.directory.ClusterSettings;
 import java.io.IOException;
@@ -17,12 +18,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The directory of a local cluster:
+ * The directory of a local cluster, or of this machine's nodes of a larger one:
  *
  * <pre>
- * local-cluster.json  format version, address prefix, node count and {@link LaunchOptions}
+ * local-cluster.json  format version, address prefix or {@link MachineLayout}, node count and {@link LaunchOptions}
  * cluster/            the cluster's identity
  * node1/, node2/, ... see {@link LocalNode}
  * </pre>
@@ -36,7 +38,13 @@ public final class LocalCluster {
     private static final int RACK_COUNT = 3;
     private static final int RANGES_PER_NODE = 16;
 
-    private record Descriptor(int formatVersion, String addressPrefix, int nodeCount, LaunchOptions launchOptions) {}
+    /** With a {@code machine}, {@code addressPrefix} is empty. */
+    private record Descriptor(
+            int formatVersion,
+            String addressPrefix,
+            @Nullable MachineLayout machine,
+            int nodeCount,
+            LaunchOptions launchOptions) {}
 
     private final Path directory;
 
@@ -66,11 +74,39 @@ public final class LocalCluster {
         checkNoClusterFiles(Files.createDirectories(directory));
         var cluster = new LocalCluster(directory);
         var descriptor =
-                new Descriptor(FORMAT_VERSION, addressPrefix.text(), settings.initialNodeCount(), launchOptions);
+                new Descriptor(FORMAT_VERSION, addressPrefix.text(), null, settings.initialNodeCount(), launchOptions);
         cluster.getClusterDirectory()
                 .initializeCluster(settings, cluster.createNode(descriptor, 1).getDataDirectory());
         cluster.writeDescriptor(descriptor);
         return cluster;
+    }
+
+    /** Creates a cluster of several machines whose first node is in {@code directory}, and returns what to copy. */
+    public static Path initializeFirstMachine(Path directory, ClusterSettings settings) throws IOException {
+        checkNoClusterFiles(Files.createDirectories(directory));
+        var cluster = new LocalCluster(directory);
+        var firstNode = new LocalNode(1, "", NodeConfiguration.DEFAULT_CQL_PORT, cluster.getNodeDirectory(1));
+        cluster.getClusterDirectory().initializeCluster(settings, firstNode.getDataDirectory());
+        return directory.resolve(CLUSTER_DIRECTORY);
+    }
+
+    /** Records which nodes this machine runs, and starts none. It never creates a cluster. */
+    public static void prepareMachine(Path directory, MachineLayout machine) throws IOException {
+        if (!new ClusterDirectory(directory.resolve(CLUSTER_DIRECTORY)).isInitialized()) {
+            throw new LocalClusterException(directory.resolve(CLUSTER_DIRECTORY)
+                    + " is missing; run 'cluster init' on the first host, and copy that directory from there");
+        }
+        var cluster = new LocalCluster(directory);
+        try (FileChannel _ = cluster.lockDirectory()) {
+            LaunchOptions launchOptions = LaunchOptions.DEFAULT;
+            if (containsCluster(directory)) {
+                Descriptor current = cluster.readDescriptor();
+                checkSameMachine(current, machine);
+                launchOptions = current.launchOptions();
+            }
+            cluster.writeDescriptor(
+                    new Descriptor(FORMAT_VERSION, "", machine, machine.host().nodeCount(), launchOptions));
+        }
     }
 
     /** Returns the power of two that is closest to 16 ranges a node. */
@@ -85,7 +121,11 @@ public final class LocalCluster {
     }
 
     public AddressPrefix readAddressPrefix() throws IOException {
-        return new AddressPrefix(readDescriptor().addressPrefix());
+        Descriptor descriptor = readDescriptor();
+        if (descriptor.machine() != null) {
+            throw new LocalClusterException(directory + " belongs to a cluster of several machines, without a prefix");
+        }
+        return new AddressPrefix(descriptor.addressPrefix());
     }
 
     public LaunchOptions readLaunchOptions() throws IOException {
@@ -103,8 +143,8 @@ public final class LocalCluster {
     public void writeLaunchOptions(LaunchOptions launchOptions) throws IOException {
         try (FileChannel _ = lockDirectory()) {
             Descriptor current = readDescriptor();
-            writeDescriptor(
-                    new Descriptor(FORMAT_VERSION, current.addressPrefix(), current.nodeCount(), launchOptions));
+            writeDescriptor(new Descriptor(
+                    FORMAT_VERSION, current.addressPrefix(), current.machine(), current.nodeCount(), launchOptions));
         }
     }
 
@@ -112,11 +152,15 @@ public final class LocalCluster {
     public LocalNode addNode() throws IOException {
         try (FileChannel _ = lockDirectory()) {
             Descriptor current = readDescriptor();
+            if (current.machine() != null) {
+                throw new LocalClusterException(
+                        "raise this host's node count in the host list, and run 'cluster start --hosts'");
+            }
             if (current.nodeCount() == AddressPrefix.MAX_NODE_NUMBER) {
                 throw new LocalClusterException("a local cluster has at most " + current.nodeCount() + " nodes");
             }
             var updated = new Descriptor(
-                    FORMAT_VERSION, current.addressPrefix(), current.nodeCount() + 1, current.launchOptions());
+                    FORMAT_VERSION, current.addressPrefix(), null, current.nodeCount() + 1, current.launchOptions());
             writeDescriptor(updated);
             return createNode(updated, updated.nodeCount());
         }
@@ -162,19 +206,31 @@ public final class LocalCluster {
         settings.put("cluster_directory", "../" + CLUSTER_DIRECTORY);
         settings.put("data_directory", node.getDataDirectory().getFileName().toString());
         settings.put("address", node.address());
-        settings.putIfAbsent("rack", "rack" + ((node.number() - 1) % RACK_COUNT + 1));
-        settings.put(
-                "seeds",
-                IntStream.rangeClosed(1, descriptor.nodeCount())
-                        .filter(number -> number != node.number())
-                        .mapToObj(new AddressPrefix(descriptor.addressPrefix())::getAddress)
-                        .toList());
+        if (descriptor.machine() != null) {
+            settings.putAll(descriptor.machine().createSettings(node.number()));
+        } else {
+            settings.putIfAbsent("rack", "rack" + ((node.number() - 1) % RACK_COUNT + 1));
+            settings.put(
+                    "seeds",
+                    IntStream.rangeClosed(1, descriptor.nodeCount())
+                            .filter(number -> number != node.number())
+                            .mapToObj(new AddressPrefix(descriptor.addressPrefix())::getAddress)
+                            .toList());
+        }
         ConfigurationFile.writeSettings(file, settings);
     }
 
     private LocalNode createNode(Descriptor descriptor, int number) {
+        MachineLayout machine = descriptor.machine();
+        if (machine != null) {
+            return new LocalNode(number, machine.host().name(), machine.getCqlPort(number), getNodeDirectory(number));
+        }
         String address = new AddressPrefix(descriptor.addressPrefix()).getAddress(number);
-        return new LocalNode(number, address, directory.resolve("node" + number));
+        return new LocalNode(number, address, NodeConfiguration.DEFAULT_CQL_PORT, getNodeDirectory(number));
+    }
+
+    private Path getNodeDirectory(int number) {
+        return directory.resolve("node" + number);
     }
 
     private ClusterDirectory getClusterDirectory() {
@@ -207,6 +263,20 @@ public final class LocalCluster {
         } catch (IOException exception) {
             channel.close();
             throw exception;
+        }
+    }
+
+    private static void checkSameMachine(Descriptor current, MachineLayout machine) {
+        HostList.Host host = machine.host();
+        if (current.machine() == null
+                || !current.machine().host().name().equals(host.name())
+                || !current.machine().host().rack().equals(host.rack())
+                || current.nodeCount() > host.nodeCount()) {
+            throw new LocalClusterException("the directory holds " + current.nodeCount() + " nodes of "
+                    + (current.machine() == null
+                            ? "a loopback cluster"
+                            : current.machine().host())
+                    + ", and only their number may grow; got " + host);
         }
     }
 

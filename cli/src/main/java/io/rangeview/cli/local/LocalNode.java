@@ -37,7 +37,7 @@ import java.util.stream.Stream;
  *
  * @param directory a real path, so that every caller derives the same command line marker
  */
-public record LocalNode(int number, String address, Path directory) {
+public record LocalNode(int number, String address, int cqlPort, Path directory) {
     private static final int LOG_TAIL_BYTES = 64 * 1024;
 
     public Path getDataDirectory() {
@@ -49,7 +49,7 @@ public record LocalNode(int number, String address, Path directory) {
     }
 
     public InetSocketAddress getCqlAddress() {
-        return new InetSocketAddress(address, NodeConfiguration.DEFAULT_CQL_PORT);
+        return new InetSocketAddress(address, cqlPort);
     }
 
     public AdminClient createAdminClient() {
@@ -57,7 +57,7 @@ public record LocalNode(int number, String address, Path directory) {
         ClientCredentials credentials = configuration.requiresCredentials()
                 ? new ClusterDirectory(configuration.clusterDirectory()).readClientCredentials()
                 : null;
-        return new AdminClient(address, configuration.adminPort(), credentials);
+        return new AdminClient(configuration.address().getHostAddress(), configuration.adminPort(), credentials);
     }
 
     /** Returns this node's process, or empty if the node is not running. */

@@ -65,6 +65,44 @@ class LocalClusterTest {
         assertThat(LocalCluster.openCluster(directory).listNodes()).hasSize(4).endsWith(addedNode);
     }
 
+    @Test
+    void givesEachNodeOfMachineItsOwnPorts() throws IOException {
+        HostList hostList = readHosts("127.1.0.1 rack1 2 # first\n\n127.1.0.2 rack2 3\n");
+        LocalCluster.initializeFirstMachine(directory, new ClusterSettings("test", 8, 1, hostList.countNodes()));
+        MachineLayout machine = MachineLayout.of(hostList, hostList.findLocalHost("127.1.0.1"));
+        LocalCluster.prepareMachine(directory, machine);
+
+        assertThat(LocalCluster.openCluster(directory).listNodes())
+                .extracting(LocalNode::cqlPort)
+                .containsExactly(9042, 9043);
+        assertThat(machine.createSettings(1)).containsEntry("seeds", List.of("127.1.0.2:7000"));
+        assertThat(machine.createSettings(2))
+                .containsEntry("internode_port", 7001)
+                .containsEntry("admin_port", 7181)
+                .containsEntry("seeds", List.of("127.1.0.1:7000", "127.1.0.2:7000"));
+        MachineLayout otherMachine = MachineLayout.of(hostList, hostList.findLocalHost("127.1.0.2"));
+        assertThatThrownBy(() -> LocalCluster.prepareMachine(directory, otherMachine))
+                .hasMessageContaining("only their number may grow");
+    }
+
+    @Test
+    void doesNotCreateClusterForMachineWithEmptyDirectory() throws IOException {
+        HostList hostList = readHosts("127.1.0.1 rack1 2");
+        assertThatThrownBy(() -> LocalCluster.prepareMachine(
+                        directory, MachineLayout.of(hostList, hostList.findLocalHost(null))))
+                .hasMessageContaining("cluster init");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a rack1,line 1", "a rack1 0,line 1", "a rack1 129,line 1", "a rack1 1;a rack2 1,twice", "' ',no host"})
+    void refusesMalformedHostList(String text, String expectedMessage) {
+        assertThatThrownBy(() -> readHosts(text.replace(';', '\n'))).hasMessageContaining(expectedMessage);
+    }
+
+    private HostList readHosts(String text) throws IOException {
+        return HostList.readFile(Files.writeString(directory.resolve("hosts"), text));
+    }
+
     private LocalCluster createCluster() throws IOException {
         return LocalCluster.createCluster(
                 directory,
