@@ -25,7 +25,7 @@ public record RangeKeyspace(RangeLayout layout, int range) {
     public enum StateRecord {
         CHECKPOINT,
         SCHEMA,
-        /** Present instead of the others while the range's rows are a partial snapshot. */
+        /** Present while the range's rows have drifted, or instead of the others while they are a partial snapshot. */
         RESTORE_MARKER
     }
 

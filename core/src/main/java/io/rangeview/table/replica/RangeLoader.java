@@ -3,6 +3,7 @@ package io.rangeview.table.replica;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
+import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.log.RaftLog;
@@ -22,6 +23,7 @@ record RangeLoader(Store store, RaftLog raftLog, RangeKeyspace keyspace, RangePl
     private static final Logger LOGGER = LoggerFactory.getLogger(RangeLoader.class);
 
     StoredRange loadRange() {
+        SnapshotWriter.recoverStagedChunks(store, keyspace);
         StoredRange stored = StoredRange.load(store, keyspace);
         int epoch = placement.epoch();
         if (stored != null && stored.epoch() == epoch) {
@@ -30,7 +32,8 @@ record RangeLoader(Store store, RaftLog raftLog, RangeKeyspace keyspace, RangePl
         if (!placement.founders().contains(nodeId)) {
             return new StoredRange(epoch, AppliedPosition.EMPTY, null);
         }
-        RangeState state = stored == null ? null : stored.state();
+        // Drifted rows keep their state, and are better than none.
+        RangeState state = RangeState.load(store, keyspace);
         if (state == null && epoch == 0) {
             // Stored at once, because after the range's first move nothing else shows that this node was a founder.
             state = new RangeState(keyspace, epoch, placement.getInitialPosition(nodeId));
@@ -41,7 +44,7 @@ record RangeLoader(Store store, RaftLog raftLog, RangeKeyspace keyspace, RangePl
         return new StoredRange(epoch, state.getPosition(), state);
     }
 
-    /** Carries out the operator's override: this replica's rows (none if they are a partial snapshot) and log become the range. */
+    /** Carries out the operator's override: this replica's rows and log become the range. */
     private RangeState startEpoch(@Nullable RangeState survivingState) {
         RangeState state = survivingState;
         if (state == null) {
@@ -63,6 +66,7 @@ record RangeLoader(Store store, RaftLog raftLog, RangeKeyspace keyspace, RangePl
 
     private void flushCheckpoint(RangeState state) {
         WriteSet writes = new WriteSet();
+        writes.delete(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.RESTORE_MARKER));
         state.writeCheckpointIfDue(writes);
         store.write(writes);
         store.flush();

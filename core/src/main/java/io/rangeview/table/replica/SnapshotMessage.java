@@ -4,6 +4,8 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
+import io.rangeview.table.apply.RangeState;
+import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.row.RowMutation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +72,18 @@ sealed interface SnapshotMessage extends Encodable {
             byte @Nullable [] checkpoint,
             byte @Nullable [] schemaJson)
             implements SnapshotMessage {
+
+        boolean isLast() {
+            return checkpoint != null && schemaJson != null;
+        }
+
+        /** Returns the state in the last chunk, or null. */
+        @Nullable
+        RangeState decodeState(RangeKeyspace keyspace) {
+            return checkpoint == null || schemaJson == null
+                    ? null
+                    : RangeState.decode(keyspace, checkpoint, schemaJson);
+        }
 
         boolean isEmpty() {
             return rows.isEmpty() && changeLogRecords.isEmpty() && checkpoint == null;

@@ -3,21 +3,16 @@ package io.rangeview.table.replica;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.runtime.ShardRuntime;
-import io.rangeview.schema.Schema;
-import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
-import io.rangeview.storage.WriteSet;
 import io.rangeview.table.Counters;
 import io.rangeview.table.apply.RangeState;
-import io.rangeview.table.changelog.ChangeLogRecord;
-import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.transport.Channel;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces one base range's rows, change log and state with a snapshot from another replica, and tries the replicas in
- * turn until one transfer completes. The old rows stay until the first rows arrive. The Raft log is untouched.
+ * turn until one transfer completes. The Raft log is untouched.
  */
 final class SnapshotReceiver {
     private static final long PROGRESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
@@ -27,8 +22,7 @@ final class SnapshotReceiver {
     private final RangeMember member;
     private final StoredRange marker;
     private final boolean isDrifted;
-    /** Null once the stored rows no longer reflect one index. */
-    private SnapshotMessage.@Nullable Base base;
+    private final SnapshotMessage.@Nullable Base base;
 
     private long minIndex;
     private int nextSlot;
@@ -37,13 +31,14 @@ final class SnapshotReceiver {
     private static final class Transfer {
         final long id;
         final long sourceId;
+        final SnapshotWriter writer;
         int receivedChunkCount;
         int unstoredChunkCount;
-        boolean hasReplacedRows;
         boolean isComplete;
         long lastProgressNanos;
 
-        Transfer(long id, long sourceId, long nowNanos) {
+        Transfer(long id, long sourceId, SnapshotWriter writer, long nowNanos) {
+            this.writer = writer;
             this.id = id;
             this.sourceId = sourceId;
             this.lastProgressNanos = nowNanos;
@@ -83,7 +78,8 @@ final class SnapshotReceiver {
             sourceId = context.findReachableReplica(range, nextSlot++);
         }
         if (sourceId != ShardRuntime.NO_NODE && sourceId != context.getNodeId()) {
-            transfer = new Transfer(context.getRuntime().random().nextLong(), sourceId, context.getNowNanos());
+            SnapshotWriter writer = new SnapshotWriter(store, member.getKeyspace(), marker, isDrifted);
+            transfer = new Transfer(context.getRuntime().random().nextLong(), sourceId, writer, context.getNowNanos());
             send(transfer, new SnapshotMessage.Request(transfer.id, range, marker.epoch(), minIndex, isDrifted, base));
         }
     }
@@ -112,56 +108,16 @@ final class SnapshotReceiver {
             transfer = null;
             return;
         }
-        boolean isFirstData = !current.hasReplacedRows && !chunk.isEmpty();
-        RangeState state = decodeState(chunk);
+        RangeState state = chunk.decodeState(member.getKeyspace());
         current.receivedChunkCount++;
         current.unstoredChunkCount++;
-        current.hasReplacedRows |= isFirstData;
         current.isComplete = state != null;
-        if (isFirstData) {
-            base = null;
-        }
         member.getBarrier()
                 .runExclusively(
                         context.getRuntime().backgroundWorkers(),
-                        () -> storeChunk(chunk, isFirstData, state),
+                        () -> context.getCounters()
+                                .add(Counters.Counter.RESTORED_BYTES, current.writer.storeChunk(chunk)),
                         () -> finishChunk(current, chunk.sequence(), state));
-    }
-
-    private @Nullable RangeState decodeState(SnapshotMessage.Chunk chunk) {
-        byte[] checkpoint = chunk.checkpoint();
-        byte[] schemaJson = chunk.schemaJson();
-        return checkpoint == null || schemaJson == null
-                ? null
-                : RangeState.decode(member.getKeyspace(), checkpoint, schemaJson);
-    }
-
-    private void storeChunk(SnapshotMessage.Chunk chunk, boolean isFirstData, @Nullable RangeState state) {
-        RangeKeyspace keyspace = member.getKeyspace();
-        WriteSet writes = new WriteSet();
-        if (isFirstData) {
-            if (chunk.isIncremental()) {
-                StoredRange.deleteState(keyspace, marker.position().index() + 1, writes);
-            } else {
-                writes.addAll(StoredRange.planDeletion(store, keyspace));
-            }
-            marker.writeRestoreMarker(keyspace, writes);
-        }
-        chunk.rows().forEach(row -> row.addTo(writes));
-        for (byte[] record : chunk.changeLogRecords()) {
-            writes.put(
-                    Family.CHANGE_LOG,
-                    keyspace.getChangeLogKey(ChangeLogRecord.decode(record).getLastIndex()),
-                    record);
-        }
-        if (state != null) {
-            Schema schema = state.getSchema().getSchema();
-            writes.addAll(StoredRange.planTableDeletion(store, keyspace, tableId -> schema.findTable(tableId) == null));
-            writes.delete(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.RESTORE_MARKER));
-            state.writeCheckpointIfDue(writes);
-        }
-        store.write(writes);
-        context.getCounters().add(Counters.Counter.RESTORED_BYTES, writes.getByteCount());
     }
 
     private void finishChunk(Transfer current, int sequence, @Nullable RangeState state) {

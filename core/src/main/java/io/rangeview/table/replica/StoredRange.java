@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * What the base store holds of one range at start.
  *
  * @param position the last applied entry that the range's Raft log was told of
- * @param state null if the rows are a partial snapshot
+ * @param state null if the rows have drifted or are a partial snapshot
  */
 record StoredRange(
         int epoch, AppliedPosition position, @Nullable RangeState state) {
@@ -35,6 +35,7 @@ record StoredRange(
     static WriteSet planDeletion(StoreReader store, RangeKeyspace keyspace) {
         WriteSet writes = planTableDeletion(store, keyspace, _ -> true);
         deleteState(keyspace, 0, writes);
+        SnapshotWriter.deleteStagedChunks(store, keyspace, writes);
         return writes;
     }
 
@@ -59,7 +60,7 @@ record StoredRange(
         }
     }
 
-    /** Adds the record that marks the range's rows as a partial snapshot. */
+    /** Adds the record that keeps the range from serving until a snapshot is installed. */
     void writeRestoreMarker(RangeKeyspace keyspace, WriteSet writes) {
         ByteWriter writer = new ByteWriter().writeVarLong(epoch);
         RangeState.writePosition(position, writer);

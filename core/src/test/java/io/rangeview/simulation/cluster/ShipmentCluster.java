@@ -244,7 +244,7 @@ final class ShipmentCluster {
         return getMachine(0).getMetadata().findJob(jobId);
     }
 
-    private List<ModelRow> listStoredRows(Machine machine, Table table, int range) {
+    List<ModelRow> listStoredRows(Machine machine, Table table, int range) {
         StoreReader store = table.isView()
                 ? machine.getDisk().getViewStore()
                 : machine.getDisk().getBaseStore();
