@@ -1,7 +1,6 @@
 package io.rangeview.storage;
 
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
@@ -15,9 +14,6 @@ import org.rocksdb.Snapshot;
 /** An iterator of a {@link RocksStore}. Its monitor lets the store close it safely while a worker uses it. */
 final class RocksCursor implements StoreIterator, RocksHandle {
     private static final long BULK_READAHEAD_BYTES = 256 << 10;
-
-    /** The arguments of {@link StoreReader#openIterator}. */
-    record Scan(byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {}
 
     private final Path directory;
     private final Set<RocksHandle> openHandles;
@@ -40,7 +36,7 @@ final class RocksCursor implements StoreIterator, RocksHandle {
         this.directory = directory;
         this.openHandles = openHandles;
         this.scan = scan;
-        isExhausted = Arrays.compareUnsigned(scan.start(), scan.end()) >= 0;
+        isExhausted = scan.isEmpty();
         // With bounds, RocksDB stops at the end of the range instead of skipping the tombstones beyond it.
         lowerBound = new Slice(scan.start());
         upperBound = new Slice(scan.end());

@@ -4,7 +4,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -28,39 +27,34 @@ final class RocksOptions implements AutoCloseable {
         VIEW
     }
 
-    static final int MAX_MEMTABLE_COUNT = 3;
     static final int LEVEL_0_SLOWDOWN_FILE_COUNT = 28;
     static final long SOFT_PENDING_COMPACTION_BYTES = 64L << 30;
 
     private static final long MIB = 1 << 20;
-    private static final int CHANGE_LOG_PREFIX_BYTES = 8;
-    private static final int FEED_KEY_BYTES = 20;
 
     private final List<AbstractNativeReference> nativeObjects = new ArrayList<>();
     private final Role role;
     private final Cache cache;
-    private final long memtableBytes;
+    private final long bufferBytes;
 
-    /** {@code memtableBytes} limits the active memtables together. Those being flushed can add as much again. */
-    RocksOptions(Role role, Cache cache, long memtableBytes) {
+    /** {@code bufferBytes} is the size of the largest batch, which a memtable holds only until it is flushed. */
+    RocksOptions(Role role, Cache cache, long bufferBytes) {
         this.role = role;
         this.cache = cache;
-        this.memtableBytes = memtableBytes;
+        this.bufferBytes = bufferBytes;
     }
 
     DBOptions createDatabaseOptions(boolean isCreationAllowed) {
-        int jobCount =
-                Math.clamp(Math.min(Runtime.getRuntime().availableProcessors(), memtableBytes / (32 * MIB)), 3, 8);
+        int jobCount = Math.clamp(Math.min(Runtime.getRuntime().availableProcessors(), bufferBytes / (32 * MIB)), 3, 8);
         return own(new DBOptions())
                 .setCreateIfMissing(isCreationAllowed)
                 .setCreateMissingColumnFamilies(isCreationAllowed)
                 // Without a WAL, only an atomic flush keeps the families at the same write after a crash.
                 .setAtomicFlush(true)
-                .setDbWriteBufferSize(memtableBytes)
+                .setAllowConcurrentMemtableWrite(false)
                 .setMaxBackgroundJobs(jobCount)
                 .setMaxFileOpeningThreads(2)
                 .setSkipStatsUpdateOnDbOpen(true)
-                .setEnableWriteThreadAdaptiveYield(false)
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setAllowFAllocate(false)
                 // Gradual writeback keeps a finished table file from delaying the log's next sync.
@@ -97,11 +91,10 @@ final class RocksOptions implements AutoCloseable {
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinL0FilterAndIndexBlocksInCache(true);
         // The deletion collector exists only on Options, so the family's options are copied from one.
-        Options options = createHintedOptions(family)
+        Options options = own(new Options())
                 .setCompressionType(CompressionType.NO_COMPRESSION)
-                .setWriteBufferSize(Math.min(memtableBytes, 256 * MIB))
+                .setWriteBufferSize(2 * bufferBytes)
                 .setArenaBlockSize(256 << 10)
-                .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)
                 .setLevel0SlowdownWritesTrigger(LEVEL_0_SLOWDOWN_FILE_COUNT)
                 .setLevel0StopWritesTrigger(LEVEL_0_SLOWDOWN_FILE_COUNT + 16)
                 .setSoftPendingCompactionBytesLimit(SOFT_PENDING_COMPACTION_BYTES);
@@ -114,28 +107,11 @@ final class RocksOptions implements AutoCloseable {
         return own(new ColumnFamilyOptions(options.setTableFormatConfig(table)));
     }
 
-    /**
-     * Lets the memtable remember where it last inserted a key with the same prefix, which spares it the skip list search.
-     * A change log record follows its range's previous one, and a feed's record replaces the one with the same key.
-     */
-    private Options createHintedOptions(Family family) {
-        if (family != Family.CHANGE_LOG && family != Family.STATE) {
-            return own(new Options());
-        }
-        int prefixBytes = family == Family.CHANGE_LOG ? CHANGE_LOG_PREFIX_BYTES : FEED_KEY_BYTES;
-        // RocksJava has no setter for this option.
-        Properties properties = new Properties();
-        properties.setProperty("memtable_insert_with_hint_prefix_extractor", "rocksdb.FixedPrefix." + prefixBytes);
-        ColumnFamilyOptions hinted = own(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties));
-        return own(new Options(own(new DBOptions()), hinted));
-    }
-
     private void tuneRows(Options options, BlockBasedTableConfig table) {
-        long rowMemtableBytes = Math.min(memtableBytes, role == Role.BASE ? 128 * MIB : 64 * MIB);
-        options.setWriteBufferSize(rowMemtableBytes).setMaxBytesForLevelBase(4 * rowMemtableBytes);
+        options.setMaxBytesForLevelBase(4 * bufferBytes);
         if (role == Role.BASE) {
             table.setFilterPolicy(own(new BloomFilter(10)));
-            options.setMemtablePrefixBloomSizeRatio(0.01).setMemtableWholeKeyFiltering(true);
+
         } else {
             table.setBlockSize(16 << 10);
             options.setTablePropertiesCollectorFactory(

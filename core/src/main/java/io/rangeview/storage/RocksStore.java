@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
@@ -20,13 +20,13 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
- * A {@link Store} on one RocksDB instance. Its directory also holds the file {@code FORMAT}, which is written once the
+ * The durable layer of a {@link BufferedStore}: one RocksDB instance. Its directory also holds the file {@code FORMAT}, which is written once the
  * instance exists. With that file present, missing RocksDB files are corruption and not an empty store.
  *
  * <p>Every native call holds {@code usageLock} shared, or the monitor of a handle. {@link #close} takes both, so a
  * worker that is still active gets a {@link StorageException} and never touches freed memory.
  */
-final class RocksStore implements Store, AutoCloseable {
+final class RocksStore implements StoreReader, AutoCloseable {
     private static final byte[] FORMAT_VERSION = {1};
 
     private final Path directory;
@@ -37,10 +37,6 @@ final class RocksStore implements Store, AutoCloseable {
     private final ReadOptions readOptions = new ReadOptions();
     private final StampedLock usageLock = new StampedLock();
     private final Set<RocksHandle> openHandles = ConcurrentHashMap.newKeySet();
-    private final AtomicLong startedWriteCount = new AtomicLong();
-    private final AtomicLong finishedWriteCount = new AtomicLong();
-    private final Object flushMonitor = new Object();
-    private volatile long flushedWriteCount;
     private volatile boolean isClosed;
     private volatile boolean isNearWriteStall;
     private volatile long diskBytes;
@@ -57,25 +53,16 @@ final class RocksStore implements Store, AutoCloseable {
         }
     }
 
-    @Override
-    public void write(WriteSet writes) {
-        if (writes.isEmpty()) {
-            return;
-        }
+    /** Stores what {@code source} passes to its sink, about {@code byteCount} bytes, atomically, and flushes it. */
+    void writeDurably(Consumer<WriteSink> source, long byteCount) {
         long stamp = beginUse();
-        List<WriteSet.Operation> operations = writes.getOperations();
-        try (WriteBatch batch = new WriteBatch(Math.toIntExact(writes.getByteCount() + 12L * operations.size() + 12))) {
-            for (WriteSet.Operation operation : operations) {
-                switch (operation) {
-                    case WriteSet.Put put -> batch.put(getHandle(put.family()), put.key(), put.value());
-                    case WriteSet.Delete delete -> batch.delete(getHandle(delete.family()), delete.key());
-                    case WriteSet.DeleteRange range ->
-                        batch.deleteRange(getHandle(range.family()), range.start(), range.end());
-                }
+        try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
+            // One batch, because RocksDB may flush between two, for example when it recovers from a full disk.
+            try (WriteBatch batch = new WriteBatch(Math.toIntExact(byteCount))) {
+                source.accept(new BatchSink(batch));
+                database.write(writeOptions, batch);
             }
-            startedWriteCount.incrementAndGet();
-            database.write(writeOptions, batch);
-            finishedWriteCount.incrementAndGet();
+            database.flush(flushOptions, families);
         } catch (RocksDBException exception) {
             throw RocksErrors.translate(directory, exception);
         } finally {
@@ -90,35 +77,18 @@ final class RocksStore implements Store, AutoCloseable {
 
     @Override
     public StoreIterator openIterator(Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
-        return use(() -> openCursor(family, null, new RocksCursor.Scan(start, end, isReversed, isBulkScan)));
+        return use(() -> openCursor(family, null, new Scan(start, end, isReversed, isBulkScan)));
     }
 
-    @Override
-    public StoreSnapshot openSnapshot() {
+    StoreSnapshot openSnapshot() {
         return use(() -> register(new RocksSnapshot()));
     }
 
-    @Override
-    public void flush() {
-        // The caller may have read a write whose call has not returned yet, so started writes count.
-        long requiredWriteCount = startedWriteCount.get();
-        if (flushedWriteCount >= requiredWriteCount) {
-            return;
-        }
-        synchronized (flushMonitor) {
-            if (flushedWriteCount < requiredWriteCount) {
-                flushedWriteCount = use(this::flushMemtables);
-            }
-        }
-    }
-
-    @Override
-    public boolean isNearWriteStall() {
+    boolean isNearWriteStall() {
         return isNearWriteStall;
     }
 
-    @Override
-    public long getDiskBytes() {
+    long getDiskBytes() {
         return diskBytes;
     }
 
@@ -129,7 +99,7 @@ final class RocksStore implements Store, AutoCloseable {
                 + database.getLongProperty(getHandle(Family.LARGE_CELLS), "rocksdb.total-blob-file-size"));
     }
 
-    /** Waits for the calls in progress, closes the open snapshots and iterators, and flushes if the disk allows. */
+    /** Waits for the calls in progress, and closes the open snapshots and iterators. */
     @Override
     public void close() {
         isClosed = true;
@@ -187,22 +157,12 @@ final class RocksStore implements Store, AutoCloseable {
         options.close();
     }
 
-    /** Returns the write count that the flush covers. */
-    private long flushMemtables() throws RocksDBException {
-        long coveredWriteCount = finishedWriteCount.get();
-        try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
-            database.flush(flushOptions, families);
-        }
-        return coveredWriteCount;
-    }
-
     private boolean readIsNearWriteStall() throws RocksDBException {
         for (ColumnFamilyHandle family : families) {
             long level0FileCount = Long.parseLong(database.getProperty(family, "rocksdb.num-files-at-level0"));
-            long immutableCount = database.getLongProperty(family, "rocksdb.num-immutable-mem-table");
+
             long pendingBytes = database.getLongProperty(family, "rocksdb.estimate-pending-compaction-bytes");
             if (level0FileCount >= RocksOptions.LEVEL_0_SLOWDOWN_FILE_COUNT - 4
-                    || immutableCount >= RocksOptions.MAX_MEMTABLE_COUNT - 1
                     || pendingBytes >= RocksOptions.SOFT_PENDING_COMPACTION_BYTES / 4 * 3) {
                 return true;
             }
@@ -210,7 +170,7 @@ final class RocksStore implements Store, AutoCloseable {
         return false;
     }
 
-    private RocksCursor openCursor(Family family, @Nullable Snapshot snapshot, RocksCursor.Scan scan) {
+    private RocksCursor openCursor(Family family, @Nullable Snapshot snapshot, Scan scan) {
         return register(new RocksCursor(database, getHandle(family), snapshot, scan, directory, openHandles));
     }
 
@@ -247,6 +207,41 @@ final class RocksStore implements Store, AutoCloseable {
         return stamp;
     }
 
+    private final class BatchSink implements WriteSink {
+        private final WriteBatch batch;
+
+        BatchSink(WriteBatch batch) {
+            this.batch = batch;
+        }
+
+        @Override
+        public void put(Family family, byte[] key, byte[] value) {
+            try {
+                batch.put(getHandle(family), key, value);
+            } catch (RocksDBException exception) {
+                throw RocksErrors.translate(directory, exception);
+            }
+        }
+
+        @Override
+        public void delete(Family family, byte[] key) {
+            try {
+                batch.delete(getHandle(family), key);
+            } catch (RocksDBException exception) {
+                throw RocksErrors.translate(directory, exception);
+            }
+        }
+
+        @Override
+        public void deleteRange(Family family, byte[] start, byte[] end) {
+            try {
+                batch.deleteRange(getHandle(family), start, end);
+            } catch (RocksDBException exception) {
+                throw RocksErrors.translate(directory, exception);
+            }
+        }
+    }
+
     private final class RocksSnapshot implements StoreSnapshot, RocksHandle {
         private final Snapshot snapshot = database.getSnapshot();
         private @Nullable ReadOptions pointReadOptions;
@@ -268,7 +263,7 @@ final class RocksStore implements Store, AutoCloseable {
         @Override
         public StoreIterator openIterator(
                 Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
-            return use(() -> openSnapshotCursor(family, new RocksCursor.Scan(start, end, isReversed, isBulkScan)));
+            return use(() -> openSnapshotCursor(family, new Scan(start, end, isReversed, isBulkScan)));
         }
 
         @Override
@@ -283,7 +278,7 @@ final class RocksStore implements Store, AutoCloseable {
             }
         }
 
-        private synchronized RocksCursor openSnapshotCursor(Family family, RocksCursor.Scan scan) {
+        private synchronized RocksCursor openSnapshotCursor(Family family, Scan scan) {
             checkNotReleased();
             return openCursor(family, snapshot, scan);
         }

@@ -2,6 +2,7 @@ package io.rangeview.storage;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -17,29 +18,30 @@ import org.slf4j.LoggerFactory;
 public final class RocksStores implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RocksStores.class);
     private static final long MIN_MEMORY_BYTES = 16 << 20;
+    private static final long MAX_BUFFER_BYTES = 256 << 20;
     private static final Duration STATISTICS_INTERVAL = Duration.ofMillis(200);
 
     private final Cache cache;
-    private final RocksStore baseStore;
-    private final RocksStore viewStore;
+    private final BufferedStore baseStore;
+    private final BufferedStore viewStore;
     private final ScheduledExecutorService statisticsThread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("store-statistics").daemon().factory());
 
-    private RocksStores(Cache cache, RocksStore baseStore, RocksStore viewStore) {
+    private RocksStores(Cache cache, BufferedStore baseStore, BufferedStore viewStore) {
         this.cache = cache;
         this.baseStore = baseStore;
         this.viewStore = viewStore;
-        refreshStatistics();
+        tickStores();
         long intervalMillis = STATISTICS_INTERVAL.toMillis();
         statisticsThread.scheduleWithFixedDelay(
-                this::refreshStatistics, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+                this::tickStores, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
     }
 
     /**
      * Opens or creates both stores.
      *
-     * @param memoryBytes a quarter is block cache; each store has a fifth for active memtables, and the rest covers
-     *     memtables that are being flushed
+     * @param memoryBytes native memory: half is block cache, and the rest covers flushes and compactions. The write
+     *     buffers take up to half as much again of the heap
      * @throws CorruptionException if a file is missing or damaged
      */
     public static RocksStores open(Path dataDirectory, long memoryBytes) {
@@ -48,13 +50,12 @@ public final class RocksStores implements AutoCloseable {
                     "memoryBytes must be at least " + MIN_MEMORY_BYTES + ", got " + memoryBytes);
         }
         RocksLibrary.load();
-        Cache cache = new LRUCache(memoryBytes / 4, 3, false, 0.5);
-        RocksStore baseStore = null;
+        Cache cache = new LRUCache(memoryBytes / 2, 3, false, 0.5);
+        long bufferBytes = Math.min(memoryBytes / 8, MAX_BUFFER_BYTES);
+        BufferedStore baseStore = null;
         try {
-            baseStore = new RocksStore(
-                    dataDirectory.resolve("base"), new RocksOptions(RocksOptions.Role.BASE, cache, memoryBytes / 5));
-            RocksStore viewStore = new RocksStore(
-                    dataDirectory.resolve("view"), new RocksOptions(RocksOptions.Role.VIEW, cache, memoryBytes / 5));
+            baseStore = openStore(dataDirectory, RocksOptions.Role.BASE, cache, bufferBytes);
+            BufferedStore viewStore = openStore(dataDirectory, RocksOptions.Role.VIEW, cache, bufferBytes);
             return new RocksStores(cache, baseStore, viewStore);
         } catch (RuntimeException exception) {
             if (baseStore != null) {
@@ -82,10 +83,16 @@ public final class RocksStores implements AutoCloseable {
         cache.close();
     }
 
-    private void refreshStatistics() {
+    private static BufferedStore openStore(Path dataDirectory, RocksOptions.Role role, Cache cache, long bufferBytes) {
+        String name = role.name().toLowerCase(Locale.ROOT);
+        RocksStore database = new RocksStore(dataDirectory.resolve(name), new RocksOptions(role, cache, bufferBytes));
+        return new BufferedStore(database, bufferBytes, name + "-flush");
+    }
+
+    private void tickStores() {
         try {
-            baseStore.refreshStatistics();
-            viewStore.refreshStatistics();
+            baseStore.handleTick();
+            viewStore.handleTick();
         } catch (StorageException exception) {
             LOGGER.warn("Cannot read the store statistics", exception);
         }

@@ -1,0 +1,219 @@
+package io.rangeview.storage;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sorted writes of one period of a {@link BufferedStore}. They hide the records of older layers. Thread-safe.
+ *
+ * <p>Each {@link #write} has a sequence number, and a reader sees the versions at or below the one that it has pinned.
+ * Invariant: a version is overwritten in place only if no pinned reader can see it. So readers need the lock only to
+ * find a version, and a busy key takes no more space than an idle one.
+ *
+ * <p>A range deletion hides only older layers. It deletes this buffer's own keys one by one.
+ */
+final class WriteBuffer {
+    /** The sequence for reading the newest versions without a pin. */
+    static final long LATEST = Long.MAX_VALUE;
+
+    private static final int SCAN_ADDRESS_COUNT = 256;
+    private static final int RANGE_DELETION_OVERHEAD_BYTES = 96;
+
+    /** The deletion of the keys in {@code [start, end)} of all older layers. */
+    record RangeDeletion(byte[] start, byte[] end, long sequence) {}
+
+    /** What the buffer holds for one key. A null {@code value} is a deletion. */
+    record Lookup(byte @Nullable [] value) {}
+
+    private record FamilyWrites(KeyTree keys, List<RangeDeletion> rangeDeletions) {}
+
+    private final StampedLock lock = new StampedLock();
+    private final VersionArena arena = new VersionArena();
+    private final FamilyWrites[] families = new FamilyWrites[Family.values().length];
+    private final AtomicInteger pinCount = new AtomicInteger();
+    private volatile long lastPinnedSequence;
+    private volatile long byteCount;
+    private long lastSequence;
+    private long rangeDeletionBytes;
+
+    WriteBuffer() {
+        Arrays.setAll(families, _ -> new FamilyWrites(new KeyTree(), new ArrayList<>()));
+    }
+
+    void write(WriteSet writes) {
+        long stamp = lock.writeLock();
+        try {
+            lastSequence++;
+            for (WriteSet.Operation operation : writes.getOperations()) {
+                switch (operation) {
+                    case WriteSet.Put put -> putVersion(put.family(), put.key(), put.value());
+                    case WriteSet.Delete delete -> putVersion(delete.family(), delete.key(), null);
+                    case WriteSet.DeleteRange range -> deleteRange(range);
+                }
+            }
+            long totalBytes = arena.getByteCount() + rangeDeletionBytes;
+            for (FamilyWrites family : families) {
+                totalBytes += family.keys().getByteCount();
+            }
+            byteCount = totalBytes;
+        } finally {
+            lock.unlockWrite(stamp);
+        }
+    }
+
+    /** Keeps the current versions readable until {@link #unpin}, and returns their sequence. */
+    long pin() {
+        long stamp = lock.readLock();
+        try {
+            pinCount.incrementAndGet();
+            lastPinnedSequence = lastSequence;
+            return lastSequence;
+        } finally {
+            lock.unlockRead(stamp);
+        }
+    }
+
+    /** Adds a pin of a sequence that the caller has already pinned. */
+    void repeatPin() {
+        pinCount.incrementAndGet();
+    }
+
+    void unpin() {
+        pinCount.decrementAndGet();
+    }
+
+    /** Returns the state of {@code key} at {@code sequence}, or null if an older layer decides it. */
+    @Nullable
+    Lookup findKey(Family family, byte[] key, long sequence) {
+        FamilyWrites writes = families[family.ordinal()];
+        long stamp = lock.readLock();
+        try {
+            long address = arena.findVersion(writes.keys().getAddress(key), sequence);
+            if (address != KeyTree.ABSENT) {
+                return new Lookup(arena.isDeletion(address) ? null : arena.copyValue(address));
+            }
+            for (RangeDeletion deletion : writes.rangeDeletions()) {
+                if (deletion.sequence() <= sequence
+                        && Arrays.compareUnsigned(deletion.start(), key) <= 0
+                        && Arrays.compareUnsigned(key, deletion.end()) < 0) {
+                    return new Lookup(null);
+                }
+            }
+            return null;
+        } finally {
+            lock.unlockRead(stamp);
+        }
+    }
+
+    /** Returns the range deletions at or below {@code sequence}. */
+    List<RangeDeletion> listRangeDeletions(Family family, long sequence) {
+        long stamp = lock.readLock();
+        try {
+            List<RangeDeletion> deletions = families[family.ordinal()].rangeDeletions();
+            return deletions.isEmpty()
+                    ? List.of()
+                    : deletions.stream()
+                            .filter(deletion -> deletion.sequence() <= sequence)
+                            .toList();
+        } finally {
+            lock.unlockRead(stamp);
+        }
+    }
+
+    /**
+     * Fills {@code output} with the versions at {@code sequence} of the first keys of {@code scan}, or {@link
+     * KeyTree#ABSENT} for a key that had none yet.
+     */
+    VersionPage readVersions(Family family, Scan scan, long sequence, long[] output) {
+        KeyTree keys = families[family.ordinal()].keys();
+        long stamp = lock.readLock();
+        try {
+            int count = scan.isReversed()
+                    ? keys.copyDescending(scan.start(), scan.end(), output)
+                    : keys.copyAscending(scan.start(), scan.end(), output);
+            Scan remainder = count < output.length ? null : scan.continueAfter(arena.copyKey(output[count - 1]));
+            for (int index = 0; index < count; index++) {
+                output[index] = arena.findVersion(output[index], sequence);
+            }
+            return new VersionPage(count, remainder);
+        } finally {
+            lock.unlockRead(stamp);
+        }
+    }
+
+    /** The number of versions that {@link #readVersions} found, and the scan that continues after them, if any. */
+    record VersionPage(int count, @Nullable Scan remainder) {}
+
+    VersionArena getArena() {
+        return arena;
+    }
+
+    /** Passes the final state to {@code sink}, each family in key order. Nobody may write to the buffer any more. */
+    void copyTo(WriteSink sink) {
+        for (Family family : Family.values()) {
+            FamilyWrites writes = families[family.ordinal()];
+            writes.rangeDeletions().forEach(deletion -> sink.deleteRange(family, deletion.start(), deletion.end()));
+            forEachAddress(writes.keys(), new byte[0], null, address -> {
+                if (arena.isDeletion(address)) {
+                    sink.delete(family, arena.copyKey(address));
+                } else {
+                    sink.put(family, arena.copyKey(address), arena.copyValue(address));
+                }
+            });
+        }
+    }
+
+    boolean isEmpty() {
+        return byteCount == 0;
+    }
+
+    /** Returns the approximate heap size. Never blocks. */
+    long getByteCount() {
+        return byteCount;
+    }
+
+    private void putVersion(Family family, byte[] key, byte @Nullable [] value) {
+        KeyTree.Slot slot = families[family.ordinal()].keys().findOrInsert(key);
+        long address = slot.getAddress();
+        if (address != KeyTree.ABSENT && isUnpinned(address) && arena.hasCapacity(address, value)) {
+            arena.overwriteVersion(address, lastSequence, value);
+        } else {
+            slot.setAddress(arena.appendVersion(lastSequence, address, key, value));
+        }
+    }
+
+    private boolean isUnpinned(long address) {
+        return pinCount.get() == 0 || arena.getSequence(address) > lastPinnedSequence;
+    }
+
+    private void deleteRange(WriteSet.DeleteRange range) {
+        FamilyWrites writes = families[range.family().ordinal()];
+        forEachAddress(writes.keys(), range.start(), range.end(), address -> {
+            if (!arena.isDeletion(address)) {
+                putVersion(range.family(), arena.copyKey(address), null);
+            }
+        });
+        writes.rangeDeletions().add(new RangeDeletion(range.start(), range.end(), lastSequence));
+        rangeDeletionBytes += range.start().length + range.end().length + RANGE_DELETION_OVERHEAD_BYTES;
+    }
+
+    private void forEachAddress(KeyTree keys, byte[] start, byte @Nullable [] end, LongConsumer action) {
+        long[] addresses = new long[SCAN_ADDRESS_COUNT];
+        byte[] nextStart = start;
+        while (true) {
+            int count = keys.copyAscending(nextStart, end, addresses);
+            for (int index = 0; index < count; index++) {
+                action.accept(addresses[index]);
+            }
+            if (count < addresses.length) {
+                return;
+            }
+            nextStart = Scan.getSuccessor(arena.copyKey(addresses[count - 1]));
+        }
+    }
+}

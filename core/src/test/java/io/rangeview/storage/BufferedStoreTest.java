@@ -1,0 +1,208 @@
+package io.rangeview.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.rocksdb.Cache;
+import org.rocksdb.LRUCache;
+
+/** Compares the three layers together with a sorted map, while buffers rotate and flush. */
+final class BufferedStoreTest {
+    private static final HexFormat HEX = HexFormat.of();
+    private static final byte[] END_KEY = {-1, -1, -1, -1, -1, -1};
+
+    @TempDir
+    Path directory;
+
+    private Cache cache;
+
+    private record Version(StoreSnapshot snapshot, NavigableMap<byte[], byte[]> expected) {}
+
+    @BeforeEach
+    void createCache() {
+        RocksLibrary.load();
+        cache = new LRUCache(1 << 20);
+    }
+
+    @AfterEach
+    void closeCache() {
+        cache.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 30000, 0", "2, 30000, 4", "3, 400000, 0", "4, 400000, 4", "5, 100000000, 4"})
+    void randomOperationsMatchSortedMap(long seed, long bufferBytes, int snapshotCount) {
+        SplittableRandom random = new SplittableRandom(seed);
+        NavigableMap<byte[], byte[]> expected = new TreeMap<>(Arrays::compareUnsigned);
+        ArrayDeque<Version> versions = new ArrayDeque<>();
+        try (BufferedStore store = openStore(bufferBytes)) {
+            for (int round = 0; round < 600; round++) {
+                store.write(createWrites(random, expected));
+                if (random.nextInt(10) == 0) {
+                    versions.addLast(new Version(store.openSnapshot(), new TreeMap<>(expected)));
+                }
+                if (versions.size() > snapshotCount) {
+                    versions.removeFirst().snapshot().close();
+                }
+                checkReads(store, expected, random);
+                versions.forEach(version -> checkReads(version.snapshot(), version.expected(), random));
+            }
+        }
+        try (BufferedStore store = openStore(bufferBytes)) {
+            assertThat(scan(store, new byte[0], END_KEY, false)).isEqualTo(format(expected));
+        }
+    }
+
+    @Test
+    void overwritesOfOneKeyDoNotFillBuffer() {
+        WriteBuffer buffer = new WriteBuffer();
+        WriteSet writes = new WriteSet();
+        writes.put(Family.ROWS, new byte[] {1}, new byte[1000]);
+        buffer.write(writes);
+        long initialBytes = buffer.getByteCount();
+        for (int index = 0; index < 100; index++) {
+            buffer.pin();
+            buffer.unpin();
+            buffer.write(writes);
+        }
+
+        assertThat(buffer.getByteCount()).isEqualTo(initialBytes);
+    }
+
+    @Test
+    void concurrentReadersSeeWholeWriteSetsInOrder() throws ExecutionException, InterruptedException {
+        int keyCount = 100;
+        int lastRound = 3000;
+        try (BufferedStore store = openStore(200_000);
+                ExecutorService executor = Executors.newFixedThreadPool(2)) {
+            writeRound(store, keyCount, 0);
+            Runnable reader = () -> readUntilRound(store, keyCount, lastRound);
+            List<Future<?>> readers = List.of(executor.submit(reader), executor.submit(reader));
+            for (int round = 1; round <= lastRound; round++) {
+                writeRound(store, keyCount, round);
+                if (round % 100 == 0) {
+                    store.flush();
+                }
+            }
+            for (Future<?> result : readers) {
+                result.get();
+            }
+        }
+    }
+
+    private static void writeRound(Store store, int keyCount, int round) {
+        WriteSet writes = new WriteSet();
+        for (int index = 0; index < keyCount; index++) {
+            writes.put(
+                    Family.ROWS,
+                    new byte[] {(byte) index},
+                    ByteBuffer.allocate(Integer.BYTES).putInt(round).array());
+        }
+        store.write(writes);
+    }
+
+    private static void readUntilRound(Store store, int keyCount, int lastRound) {
+        int previousRound = 0;
+        while (previousRound < lastRound) {
+            List<Integer> rounds = new ArrayList<>();
+            try (StoreIterator iterator = store.openIterator(Family.ROWS, new byte[0], END_KEY, false, false)) {
+                while (iterator.next()) {
+                    rounds.add(ByteBuffer.wrap(iterator.getValue()).getInt());
+                }
+            }
+            assertThat(rounds).hasSize(keyCount).containsOnly(rounds.getFirst());
+            assertThat(rounds.getFirst()).isGreaterThanOrEqualTo(previousRound);
+            previousRound = rounds.getFirst();
+        }
+    }
+
+    private BufferedStore openStore(long bufferBytes) {
+        RocksOptions options = new RocksOptions(RocksOptions.Role.VIEW, cache, 1 << 20);
+        return new BufferedStore(new RocksStore(directory, options), bufferBytes, "test-flush");
+    }
+
+    private static WriteSet createWrites(SplittableRandom random, NavigableMap<byte[], byte[]> expected) {
+        WriteSet writes = new WriteSet();
+        for (int count = random.nextInt(1, 30); count > 0; count--) {
+            byte[] key = createKey(random);
+            int choice = random.nextInt(300);
+            if (choice == 0) {
+                byte[] end = createKey(random);
+                writes.deleteRange(Family.ROWS, key, end);
+                selectRange(expected, key, end).clear();
+            } else if (choice < 60) {
+                writes.delete(Family.ROWS, key);
+                expected.remove(key);
+            } else {
+                byte[] value = new byte[choice == 60 ? 20_000 : random.nextInt(60)];
+                random.nextBytes(value);
+                writes.put(Family.ROWS, key, value);
+                expected.put(key, value);
+            }
+        }
+        return writes;
+    }
+
+    /** Returns one of about 9,000 keys. They include prefixes of each other, zero bytes and bytes above 127. */
+    private static byte[] createKey(SplittableRandom random) {
+        byte[] key = new byte[random.nextInt(1, 6)];
+        for (int index = 0; index < key.length; index++) {
+            key[index] = (byte) (random.nextInt(6) * 50);
+        }
+        return key;
+    }
+
+    private static void checkReads(StoreReader reader, NavigableMap<byte[], byte[]> expected, SplittableRandom random) {
+        byte[] start = createKey(random);
+        byte[] end = createKey(random);
+        NavigableMap<byte[], byte[]> range = selectRange(expected, start, end);
+        boolean isReversed = random.nextBoolean();
+
+        assertThat(reader.get(Family.ROWS, start)).isEqualTo(expected.get(start));
+        assertThat(scan(reader, start, end, isReversed)).isEqualTo(format(isReversed ? range.descendingMap() : range));
+    }
+
+    private static NavigableMap<byte[], byte[]> selectRange(
+            NavigableMap<byte[], byte[]> map, byte[] start, byte[] end) {
+        return map.subMap(start, true, Arrays.compareUnsigned(start, end) < 0 ? end : start, false);
+    }
+
+    private static List<String> scan(StoreReader reader, byte[] start, byte[] end, boolean isReversed) {
+        List<String> records = new ArrayList<>();
+        try (StoreIterator iterator = reader.openIterator(Family.ROWS, start, end, isReversed, false)) {
+            while (iterator.next()) {
+                records.add(format(iterator.getKey(), iterator.getValue()));
+            }
+        }
+        return records;
+    }
+
+    private static List<String> format(NavigableMap<byte[], byte[]> records) {
+        return records.entrySet().stream()
+                .map(entry -> format(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    private static String format(byte[] key, byte[] value) {
+        return HEX.formatHex(key) + "=" + Arrays.hashCode(value);
+    }
+}
