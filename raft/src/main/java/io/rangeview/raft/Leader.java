@@ -57,6 +57,10 @@ final class Leader implements Role {
         return transfer.startTransfer(nodeId);
     }
 
+    void nominateSuccessor() {
+        transfer.sendFinalTimeoutNow();
+    }
+
     long computePinnedIndex() {
         return members.computePinnedIndex();
     }
@@ -138,7 +142,7 @@ final class Leader implements Role {
         if (isHeartbeatDue || confirmations.isRoundDue()) {
             sendHeartbeats();
         }
-        if (!transfer.isInProgress() && (!replica.isEligible() || isRemoved())) {
+        if (!transfer.isInProgress() && (isRemoved() || (!replica.isEligible() && !transfer.wasRecentlyAbandoned()))) {
             transfer.startTransferToBestVoter(getCaughtUpIndex());
         }
         transfer.sendTimeoutNowIfCaughtUp();

@@ -4,9 +4,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Hands leadership to another voter: proposals stop, the target catches up, then it is told to campaign. A transfer
- * that has not ended the term within an election timeout is abandoned.
+ * that has not ended the term within an election timeout, or whose target falls silent, is abandoned.
  */
 final class LeadershipTransfer {
+    /** Proposals wait during a transfer, so its target gets less time than a member needs to count as responsive. */
+    private static final long MAX_MISSED_HEARTBEATS = 2;
+
     private final Replica replica;
     private final MemberTable members;
     private @Nullable ReplicationStream target;
@@ -33,27 +36,29 @@ final class LeadershipTransfer {
         return target != null && target.followerId == nodeId;
     }
 
+    /** Returns whether a transfer was abandoned so recently that proposals need their turn before the next. */
+    boolean wasRecentlyAbandoned() {
+        return deadlineTick != 0 && members.getTickCount() < deadlineTick + replica.options.minElectionTicks();
+    }
+
     /** Starts a transfer to the voter with the longest log, if that reaches {@code minIndex}. */
     void startTransferToBestVoter(long minIndex) {
-        // The pause after an abandoned transfer lets proposals through.
-        if (deadlineTick != 0 && members.getTickCount() < deadlineTick + replica.options.minElectionTicks()) {
-            return;
+        startTransfer(findBestVoter(minIndex));
+    }
+
+    /** Tells the best voter to campaign, although it may lack entries; a voter with a longer log then takes over. */
+    void sendFinalTimeoutNow() {
+        long successorId = target == null ? findBestVoter(0) : target.followerId;
+        if (successorId != Replica.NO_NODE) {
+            replica.output.sendMessage(successorId, new Message.TimeoutNow(replica.getTerm()));
         }
-        long bestId = Replica.NO_NODE;
-        long bestIndex = minIndex - 1;
-        for (ReplicationStream stream : members.getStreams()) {
-            if (stream.progress.matchIndex.getValue() > bestIndex && canLead(stream)) {
-                bestId = stream.followerId;
-                bestIndex = stream.progress.matchIndex.getValue();
-            }
-        }
-        startTransfer(bestId);
     }
 
     void handleTick(boolean isHeartbeatDue) {
         isTimeoutNowDue |= isHeartbeatDue;
         if (target != null && (members.getTickCount() >= deadlineTick || !canLead(target))) {
             target = null;
+            deadlineTick = members.getTickCount();
         }
     }
 
@@ -64,10 +69,23 @@ final class LeadershipTransfer {
         }
     }
 
+    private long findBestVoter(long minIndex) {
+        long bestId = Replica.NO_NODE;
+        long bestIndex = minIndex - 1;
+        for (ReplicationStream stream : members.getStreams()) {
+            if (stream.progress.matchIndex.getValue() > bestIndex && canLead(stream)) {
+                bestId = stream.followerId;
+                bestIndex = stream.progress.matchIndex.getValue();
+            }
+        }
+        return bestId;
+    }
+
     private boolean canLead(ReplicationStream stream) {
+        long silentTicks = members.getTickCount() - stream.progress.responseTick.getValue();
         return stream.progress.isEligible()
                 && stream.progress.isVerified()
-                && members.isResponsive(stream)
+                && silentTicks <= MAX_MISSED_HEARTBEATS * replica.options.heartbeatTicks()
                 && replica.getMembership().voters().contains(stream.followerId);
     }
 }

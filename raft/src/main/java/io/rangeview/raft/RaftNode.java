@@ -153,6 +153,13 @@ public final class RaftNode {
         return replica.getRole() instanceof Leader leader && leader.transferLeadership(nodeId);
     }
 
+    /** Spares the others an election timeout if this replica leads. Call it last, before discarding the node. */
+    public void prepareToClose() {
+        if (replica.getRole() instanceof Leader leader) {
+            leader.nominateSuccessor();
+        }
+    }
+
     /** Returns whether this replica leads, and the node responds, is verified and holds the recent commits. */
     public boolean isCaughtUp(long nodeId) {
         return replica.getRole() instanceof Leader leader && leader.isCaughtUp(nodeId);

@@ -138,6 +138,37 @@ class LeaderTest {
     }
 
     @Test
+    void resumesProposalsWhenTransferTargetMissesTwoHeartbeats() {
+        assertThat(node.transferLeadership(2)).isTrue();
+        replica.runTicks(2 * SMALL_WINDOW.heartbeatTicks() + 1);
+        assertThat(node.proposeCommand(new byte[1])).isEqualTo(2);
+        assertThat(node.transferLeadership(2)).isFalse();
+    }
+
+    @Test
+    void handsOverAtOnceWhenRemovedJustAfterAbandonedTransfer() {
+        assertThat(node.transferLeadership(2)).isTrue();
+        replica.runTicks(SMALL_WINDOW.minElectionTicks());
+        assertThat(node.changeMembership(Membership.ofVoters(1, List.of(2L, 3L, 4L))))
+                .isTrue();
+        for (long index = 2; index <= 3; index++) {
+            replica.completeSyncs();
+            acknowledge(3, index);
+            acknowledge(4, index);
+        }
+        assertThat(replica.takeMessages(3, Message.TimeoutNow.class)).hasSize(1);
+    }
+
+    @Test
+    void nominatesVoterWithLongestLogWhenItCloses() {
+        proposeCommands(2, 1);
+        acknowledge(3, 2);
+        node.prepareToClose();
+        assertThat(replica.takeMessages(3, Message.TimeoutNow.class)).hasSize(1);
+        assertThat(replica.takeMessages(2, Message.TimeoutNow.class)).isEmpty();
+    }
+
+    @Test
     void needsMajoritiesOfBothVoterSetsInJointMembership() {
         Membership target = Membership.ofVoters(1, List.of(1L, 4L, 5L));
         assertThat(node.changeMembership(target)).isTrue();
