@@ -64,6 +64,14 @@ record JobTransitions(MetadataDraft draft, JobScheduler scheduler) {
         if (error != null) {
             return CommandResult.createRefusal(error);
         }
+        // Rebuilds run one at a time. One that is still queued starts after this request, and so satisfies it.
+        for (Job job : draft.jobs) {
+            if (job.getKind() == JobKind.REBUILD
+                    && job.state() == JobState.QUEUED
+                    && job.specification().equals(specification)) {
+                return new CommandResult(true, "", job.id());
+            }
+        }
         return new CommandResult(true, "", scheduler.addJob(specification, false));
     }
 

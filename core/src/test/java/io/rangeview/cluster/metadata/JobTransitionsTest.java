@@ -75,6 +75,16 @@ class JobTransitionsTest {
     }
 
     @Test
+    void answersARepeatedRebuildRequestWithTheQueuedJobButNeverTheRunningOne() {
+        long runningId = startJob(JobKind.REBUILD, false);
+        long queuedId = startJob(JobKind.REBUILD, false);
+        assertThat(queuedId).isNotEqualTo(runningId);
+        assertThat(startJob(JobKind.REBUILD, false)).isEqualTo(queuedId);
+        finishJob(runningId);
+        assertThat(startJob(JobKind.REBUILD, false)).isGreaterThan(queuedId);
+    }
+
+    @Test
     void repairWaitsUntilTheRestoredRangesAreScanned() {
         long targetId = cluster.replaceDisk(3);
         long jobId = startJob(JobKind.REPAIR, false);
