@@ -1,5 +1,7 @@
 package io.rangeview.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.cluster.Member;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.storage.Store;
@@ -15,14 +17,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Slows writes, and then refuses them, so that healthy view replicas stay less than a second behind.
  *
  * <p>Each shard measures its backlog, the time that committed entries wait to be applied and view rows to be stored,
- * and tells its peers on the LOAD channel (a varint of milliseconds) while it has one. The worst backlog delays new
+ * and tells its peers on the LOAD channel (a varint of milliseconds, and whether it replays its log) while it has one. The worst backlog delays new
  * writes, by at most 5 ms if one rack has a backlog and 50 ms otherwise. Writes are refused only when replicas in two racks are behind, as one slow replica merely leaves
  * reads to the other two. A node that is down or far behind counts for nothing.
  *
@@ -48,14 +52,17 @@ public final class AdmissionController {
     private final ReplicaHost replicas;
     private final ViewHost views;
     private final List<Store> stores;
-    private final ConcurrencyLimiter limiter;
+    private final ConcurrencyLimiter writeLimiter;
+    private final ConcurrencyLimiter readLimiter;
+    private final ReplayMonitor replayMonitor;
     private final Map<Long, Report> reportsByNodeId = new TreeMap<>();
     private Map<BaseReplica, CommitSample> commitSamples = Map.of();
+    private volatile Set<Long> replayingNodeIds = Set.of();
     private int remainingSaturatedTickCount;
     private long writeDelayNanos;
     private @Nullable String refusalCause;
 
-    private record Report(long backlogMillis, long receivedNanos) {}
+    private record Report(long backlogMillis, boolean isReplaying, long receivedNanos) {}
 
     private record CommitSample(long commitIndex, long nanos) {}
 
@@ -64,14 +71,28 @@ public final class AdmissionController {
         this.replicas = replicas;
         this.views = views;
         this.stores = stores;
-        this.limiter = new ConcurrencyLimiter(context.getRuntime().shardCount(), context.getNowNanos());
+        this.writeLimiter = new ConcurrencyLimiter(context.getRuntime().shardCount(), context.getNowNanos());
+        this.readLimiter = new ConcurrencyLimiter(context.getRuntime().shardCount(), context.getNowNanos());
+        this.replayMonitor = new ReplayMonitor(context, replicas);
         context.getTransport()
-                .setHandler(Channel.LOAD, (senderId, reader) -> addReport(senderId, reader.readVarLong()));
+                .setHandler(
+                        Channel.LOAD,
+                        (senderId, reader) -> addReport(senderId, reader.readVarLong(), reader.readBoolean()));
         context.getRuntime().loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
     }
 
-    ConcurrencyLimiter getLimiter() {
-        return limiter;
+    /** Reads have their own limit, so that neither excess writes nor those that wait for an election displace them. */
+    ConcurrencyLimiter getLimiter(boolean isWrite) {
+        return isWrite ? writeLimiter : readLimiter;
+    }
+
+    CompletableFuture<Void> getReplayCompletion() {
+        return replayMonitor.getCompletion();
+    }
+
+    /** Returns whether this shard of {@code nodeId} reports that it replays its log. Any thread may call this. */
+    boolean isReplaying(long nodeId) {
+        return !replayingNodeIds.isEmpty() && replayingNodeIds.contains(nodeId);
     }
 
     long getWriteDelayNanos() {
@@ -85,24 +106,33 @@ public final class AdmissionController {
     }
 
     private void handleTick() {
-        remainingSaturatedTickCount =
-                limiter.consumeSaturation() ? SATURATION_MEMORY_TICKS : Math.max(0, remainingSaturatedTickCount - 1);
+        remainingSaturatedTickCount = writeLimiter.consumeSaturation()
+                ? SATURATION_MEMORY_TICKS
+                : Math.max(0, remainingSaturatedTickCount - 1);
         long backlogMillis = Math.max(measureBacklogMillis(), areViewsBehindUnderLoad() ? REFUSAL_BACKLOG_MILLIS : 0);
-        if (backlogMillis >= DELAY_BACKLOG_MILLIS) {
-            addReport(context.getNodeId(), backlogMillis);
+        boolean isReplaying = replayMonitor.pollReplay();
+        if (backlogMillis >= DELAY_BACKLOG_MILLIS || isReplaying) {
+            addReport(context.getNodeId(), backlogMillis, isReplaying);
             for (long peerId : context.getTransport().getReachablePeers()) {
-                context.getTransport().send(peerId, Channel.LOAD, writer -> writer.writeVarLong(backlogMillis));
+                context.getTransport()
+                        .send(
+                                peerId,
+                                Channel.LOAD,
+                                writer -> writer.writeVarLong(backlogMillis).writeBoolean(isReplaying));
             }
         }
         reportsByNodeId
                 .values()
                 .removeIf(report -> context.getNowNanos() - report.receivedNanos() >= REPORT_LIFETIME_NANOS);
         context.setBackloggedNodeIds(Set.copyOf(reportsByNodeId.keySet()));
+        replayingNodeIds = reportsByNodeId.keySet().stream()
+                .filter(nodeId -> requireNonNull(reportsByNodeId.get(nodeId)).isReplaying())
+                .collect(Collectors.toUnmodifiableSet());
         updateLimits();
     }
 
-    private void addReport(long nodeId, long backlogMillis) {
-        reportsByNodeId.put(nodeId, new Report(backlogMillis, context.getNowNanos()));
+    private void addReport(long nodeId, long backlogMillis, boolean isReplaying) {
+        reportsByNodeId.put(nodeId, new Report(backlogMillis, isReplaying, context.getNowNanos()));
     }
 
     private boolean areViewsBehindUnderLoad() {
@@ -140,10 +170,10 @@ public final class AdmissionController {
         for (Map.Entry<Long, Report> entry : reportsByNodeId.entrySet()) {
             long backlogMillis = entry.getValue().backlogMillis();
             Member member = context.getMetadata().findMember(entry.getKey());
-            if (backlogMillis < IGNORED_BACKLOG_MILLIS) {
+            if (backlogMillis < IGNORED_BACKLOG_MILLIS && !entry.getValue().isReplaying()) {
                 worstBacklogMillis = Math.max(worstBacklogMillis, backlogMillis);
             }
-            if (member != null) {
+            if (member != null && backlogMillis >= DELAY_BACKLOG_MILLIS) {
                 reportingRacks.add(member.info().rack());
             }
             if (member != null && backlogMillis >= REFUSAL_BACKLOG_MILLIS) {

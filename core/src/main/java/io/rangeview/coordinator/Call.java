@@ -21,8 +21,8 @@ final class Call {
     private int unansweredAttemptCount;
     private @Nullable RequestException lastCause;
 
-    /** What the call took from the {@link ConcurrencyLimiter}, and when. */
-    record Admission(int permitCount, long startNanos) {}
+    /** What the call took from {@code limiter}, and when. */
+    record Admission(ConcurrencyLimiter limiter, int permitCount, long startNanos) {}
 
     /** The part of a call that depends on the kind of request. */
     interface Operation {

@@ -85,13 +85,17 @@ public final class ClusterDatabase implements Database {
 
     @Override
     public boolean isReachable(long peerId) {
-        return reachableNodeIds.contains(peerId);
+        return reachableNodeIds.contains(peerId)
+                && coordinators.stream()
+                        .noneMatch(coordinator -> coordinator.getAdmission().isReplaying(peerId));
     }
 
     @Override
     public boolean refuseIfOverloaded() {
         for (ShardCoordinator coordinator : coordinators) {
-            if (!coordinator.isAtLimit()) {
+            AdmissionController admission = coordinator.getAdmission();
+            if (!admission.getLimiter(true).isAtLimit()
+                    || !admission.getLimiter(false).isAtLimit()) {
                 return false;
             }
         }

@@ -4,10 +4,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Limits one shard's unfinished requests to what the cluster can finish well within the request timeout, so that excess
+ * Limits one shard's unfinished writes, or its reads, to what the cluster can finish well within the request timeout, so that excess
  * load is refused at once and no work goes into requests that time out. See journal/admission-control.md.
  *
- * <p>If even the fastest write or the fastest read of a window took longer than the target latency, requests are
+ * <p>If even the fastest request of a window took longer than the target latency, requests are
  * queueing, and the limit becomes the number that finished per target latency. An election or one slow node delays only
  * some requests, so it does not lower the limit. Otherwise the limit grows, up to one second of the recent peak rate.
  *
@@ -25,7 +25,6 @@ final class ConcurrencyLimiter {
     private static final int WRITE_BYTES_PER_PERMIT = 8 << 10;
     private static final double GROWTH_PER_WINDOW = 1.125;
     private static final double PEAK_RATE_DECAY_PER_WINDOW = 0.95;
-    private static final long NO_SAMPLE = Long.MAX_VALUE;
 
     private final int minLimit;
     private final int burstLimit;
@@ -34,8 +33,7 @@ final class ConcurrencyLimiter {
     private volatile boolean hasReachedLimit;
     private long windowStartNanos;
     private int successCount;
-    private long minWriteLatencyNanos = NO_SAMPLE;
-    private long minReadLatencyNanos = NO_SAMPLE;
+    private long minLatencyNanos = Long.MAX_VALUE;
     private long standingLatencyNanos;
     private double peakSuccessesPerNano;
 
@@ -79,19 +77,15 @@ final class ConcurrencyLimiter {
         return permitCount.get() >= limit;
     }
 
-    /** Returns the latency of the fastest request of the slower kind, writes or reads, in the last window. */
+    /** Returns the latency of the fastest request in the last window. */
     long getStandingLatencyNanos() {
         return standingLatencyNanos;
     }
 
     /** Records a request that succeeded or timed out. A refusal says nothing about the length of the queues. */
-    void recordLatency(boolean isWrite, int successfulPermitCount, long startNanos, long nowNanos) {
+    void recordLatency(int successfulPermitCount, long startNanos, long nowNanos) {
         successCount += successfulPermitCount;
-        if (isWrite) {
-            minWriteLatencyNanos = Math.min(minWriteLatencyNanos, nowNanos - startNanos);
-        } else {
-            minReadLatencyNanos = Math.min(minReadLatencyNanos, nowNanos - startNanos);
-        }
+        minLatencyNanos = Math.min(minLatencyNanos, nowNanos - startNanos);
         if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
             finishWindow(nowNanos);
         }
@@ -100,16 +94,13 @@ final class ConcurrencyLimiter {
     private void finishWindow(long nowNanos) {
         double successesPerNano = (double) successCount / (nowNanos - windowStartNanos);
         peakSuccessesPerNano = Math.max(successesPerNano, peakSuccessesPerNano * PEAK_RATE_DECAY_PER_WINDOW);
-        standingLatencyNanos = Math.max(
-                minWriteLatencyNanos == NO_SAMPLE ? 0 : minWriteLatencyNanos,
-                minReadLatencyNanos == NO_SAMPLE ? 0 : minReadLatencyNanos);
+        standingLatencyNanos = minLatencyNanos;
         double newLimit = standingLatencyNanos > TARGET_LATENCY_NANOS
                 ? Math.min(limit, successesPerNano * TARGET_LATENCY_NANOS)
                 : Math.min(limit * GROWTH_PER_WINDOW, Math.max(burstLimit, peakSuccessesPerNano * MAX_BACKLOG_NANOS));
         limit = (int) Math.max(minLimit, Math.ceil(newLimit));
         windowStartNanos = nowNanos;
         successCount = 0;
-        minWriteLatencyNanos = NO_SAMPLE;
-        minReadLatencyNanos = NO_SAMPLE;
+        minLatencyNanos = Long.MAX_VALUE;
     }
 }

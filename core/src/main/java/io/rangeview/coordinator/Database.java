@@ -32,7 +32,7 @@ public interface Database {
 
     long getLocalNodeId();
 
-    /** Returns whether this node currently hears from {@code nodeId}. */
+    /** Returns whether this node currently hears from {@code nodeId}, and that node has replayed its log. */
     boolean isReachable(long nodeId);
 
     /**

@@ -8,12 +8,13 @@ import io.rangeview.table.Counters;
 import io.rangeview.table.PartitionWrite;
 import io.rangeview.table.Reply;
 import io.rangeview.table.RequestException;
-import io.rangeview.table.replica.RangeMember;
 import io.rangeview.table.replica.ReplicaHost;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.view.gate.ViewReader;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -30,20 +31,20 @@ public final class ShardCoordinator {
     private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(450);
     private static final int ATTEMPT_TIMEOUT_PER_STANDING_LATENCY = 4;
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+    private static final int MAX_WRITE_DELAY_FACTOR = 6;
     private static final int MAX_IMMEDIATE_ATTEMPTS = RangePlacement.REPLICA_COUNT + 1;
 
     private final ShardContext context;
-    private final ReplicaHost replicas;
     private final AdmissionController admission;
-    private final ConcurrencyLimiter limiter;
+    private final LeaderDirectory leaders;
     private final RequestChannel channel;
     private final WriteSequencer sequencer;
     private final long requestTimeoutNanos;
     private final long maxQueuedBytes;
-    private final long[] leaderHints;
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private long nextCallId;
-    private long queuedBytes;
+    private long queuedWriteBytes;
+    private long queuedReadBytes;
     private boolean isTickScheduled;
 
     public ShardCoordinator(
@@ -54,15 +55,13 @@ public final class ShardCoordinator {
             Duration requestTimeout,
             long maxQueuedBytes) {
         this.context = context;
-        this.replicas = replicas;
         this.admission = admission;
-        this.limiter = admission.getLimiter();
+        this.leaders = new LeaderDirectory(context, replicas, this::redirectWrites);
         this.channel =
                 new RequestChannel(context, new RequestHandler(context, replicas, viewReader), this::handleReply);
         this.sequencer = new WriteSequencer(context.getRuntime().incarnation());
         this.requestTimeoutNanos = requestTimeout.toNanos();
         this.maxQueuedBytes = maxQueuedBytes;
-        this.leaderHints = new long[context.getLayout().rangeCount()];
         this.nextCallId = context.getRuntime().random().nextLong();
         context.getTransport().addPeerListener((nodeId, isReachable) -> {
             if (!isReachable) {
@@ -71,10 +70,27 @@ public final class ShardCoordinator {
         });
     }
 
+    /** Tells all coordinators that this node has become the leader of a Raft group, unless that is not a range's. */
+    public void announceLeadership(int groupId) {
+        if (groupId >= 0) {
+            leaders.announceLeadership(groupId);
+        }
+    }
+
+    /** Returns a future that completes when this shard has replayed its log. Any thread may call this. */
+    public CompletableFuture<Void> getReplayCompletion() {
+        return admission.getReplayCompletion();
+    }
+
+    AdmissionController getAdmission() {
+        return admission;
+    }
+
     /** Any thread may call this. */
     void submitWrite(int range, PartitionWrite write, byte[] encodedWrite, CompletableFuture<Void> future) {
         submitCall(
                 range,
+                admission.getLimiter(true),
                 ConcurrencyLimiter.countPermits(encodedWrite.length),
                 () -> sequencer.createOperation(range, write, encodedWrite, future),
                 future);
@@ -82,22 +98,21 @@ public final class ShardCoordinator {
 
     /** Any thread may call this. */
     void submitRead(int range, ReadOperation operation) {
-        submitCall(range, 1, () -> operation, operation.future());
-    }
-
-    /** Returns whether the next request would be refused. Any thread may call this. */
-    boolean isAtLimit() {
-        return limiter.isAtLimit();
+        submitCall(range, admission.getLimiter(false), 1, () -> operation, operation.future());
     }
 
     /** Takes the permits on the caller's thread, so that the limit also covers the event loop's task queue. */
     private void submitCall(
-            int range, int permitCount, Supplier<Call.Operation> operationFactory, CompletableFuture<?> future) {
+            int range,
+            ConcurrencyLimiter limiter,
+            int permitCount,
+            Supplier<Call.Operation> operationFactory,
+            CompletableFuture<?> future) {
         if (limiter.tryAcquirePermits(permitCount)) {
             long startNanos = context.getNowNanos();
             getLoop()
-                    .execute(() ->
-                            startCall(range, operationFactory.get(), new Call.Admission(permitCount, startNanos)));
+                    .execute(() -> startCall(
+                            range, operationFactory.get(), new Call.Admission(limiter, permitCount, startNanos)));
         } else {
             context.getCounters().increment(Counters.Counter.OVERLOADED_REQUESTS);
             future.completeExceptionally(new RequestException(
@@ -111,14 +126,16 @@ public final class ShardCoordinator {
     }
 
     private void startCall(int range, Call.Operation operation, Call.Admission callAdmission) {
-        int localSlot = context.getReplicas(range).indexOf(context.getNodeId());
-        int firstSlot =
-                localSlot >= 0 ? localSlot : context.getRuntime().random().nextInt(RangePlacement.REPLICA_COUNT);
         Call call = new Call(
-                nextCallId++, range, operation, callAdmission, context.getNowNanos() + requestTimeoutNanos, firstSlot);
+                nextCallId++,
+                range,
+                operation,
+                callAdmission,
+                context.getNowNanos() + requestTimeoutNanos,
+                chooseFirstSlot(range));
         String overloadCause = findOverloadCause(operation);
         calls.put(call.getId(), call);
-        queuedBytes += operation.getWeightBytes();
+        addQueuedBytes(operation, 1);
         scheduleTick();
         if (overloadCause != null) {
             call.recordRefusal(new RequestException(RequestException.Kind.OVERLOADED, overloadCause));
@@ -128,8 +145,23 @@ public final class ShardCoordinator {
         }
     }
 
+    private int chooseFirstSlot(int range) {
+        List<Long> replicaIds = context.getReplicas(range);
+        int localSlot = replicaIds.indexOf(context.getNodeId());
+        int slot = localSlot >= 0 ? localSlot : context.getRuntime().random().nextInt(RangePlacement.REPLICA_COUNT);
+        return slot < replicaIds.size() && admission.isReplaying(replicaIds.get(slot)) ? slot + 1 : slot;
+    }
+
+    private void addQueuedBytes(Call.Operation operation, int sign) {
+        if (operation.isWrite()) {
+            queuedWriteBytes += (long) sign * operation.getWeightBytes();
+        } else {
+            queuedReadBytes += (long) sign * operation.getWeightBytes();
+        }
+    }
+
     private @Nullable String findOverloadCause(Call.Operation operation) {
-        if (queuedBytes >= maxQueuedBytes) {
+        if ((operation.isWrite() ? queuedWriteBytes : queuedReadBytes) >= maxQueuedBytes) {
             return "the coordinator has " + calls.size() + " unfinished requests";
         }
         return operation.isWrite() ? admission.getRefusalCause() : null;
@@ -140,20 +172,31 @@ public final class ShardCoordinator {
             startAttempt(call);
             return;
         }
+        int attemptCount = call.getAttemptCount();
         getLoop().schedule(delayNanos, () -> {
-            if (calls.containsKey(call.getId())) {
+            if (calls.containsKey(call.getId()) && call.getAttemptCount() == attemptCount) {
                 startAttempt(call);
             }
         });
     }
 
     private void startAttempt(Call call) {
+        long leaderId = call.getOperation().isWrite()
+                ? leaders.findLeader(call.getRange(), call.getAttemptCount())
+                : ShardRuntime.NO_NODE;
+        startAttempt(
+                call,
+                leaderId != ShardRuntime.NO_NODE
+                        ? leaderId
+                        : context.findReachableReplica(call.getRange(), call.getNextSlot()));
+    }
+
+    private void startAttempt(Call call, long targetId) {
         long nowNanos = context.getNowNanos();
         // An attempt just before the deadline would only turn a certain refusal into an unknown outcome.
         if (call.getAttemptCount() > 0 && call.isExpired(nowNanos + 2 * TICK_NANOS)) {
             return;
         }
-        long targetId = chooseTarget(call);
         if (targetId == ShardRuntime.NO_NODE) {
             String cause = context.getMetadata().ranges().isEmpty()
                     ? "the cluster is waiting for its first nodes"
@@ -167,21 +210,6 @@ public final class ShardCoordinator {
         channel.sendRequest(targetId, call.getId(), call.getAttemptCount(), call.getRange(), request);
     }
 
-    private long chooseTarget(Call call) {
-        if (call.getOperation().isWrite()) {
-            RangeMember member = replicas.findMember(call.getRange());
-            long localLeaderId = member == null
-                    ? ShardRuntime.NO_NODE
-                    : member.getRaftGroup().getLeaderId();
-            boolean isLocalKnowledgeUsable = localLeaderId != ShardRuntime.NO_NODE && call.getAttemptCount() % 2 == 0;
-            long leaderId = isLocalKnowledgeUsable ? localLeaderId : leaderHints[call.getRange()];
-            if (leaderId != ShardRuntime.NO_NODE && context.getTransport().isReachable(leaderId)) {
-                return leaderId;
-            }
-        }
-        return context.findReachableReplica(call.getRange(), call.getNextSlot());
-    }
-
     private void handleReply(long callId, int attempt, Reply reply) {
         Call call = calls.get(callId);
         if (call == null) {
@@ -190,7 +218,7 @@ public final class ShardCoordinator {
         switch (reply) {
             case Reply.Success success -> {
                 if (call.getOperation().isWrite() && call.isCurrentAttempt(attempt)) {
-                    leaderHints[call.getRange()] = call.getTargetId();
+                    leaders.setHint(call.getRange(), call.getTargetId());
                 }
                 recordLatency(call, true);
                 removeCall(call);
@@ -212,7 +240,7 @@ public final class ShardCoordinator {
         call.recordRefusal(retry.cause());
         boolean isWrite = call.getOperation().isWrite();
         if (isWrite) {
-            leaderHints[call.getRange()] = retry.leaderId();
+            leaders.setHint(call.getRange(), retry.leaderId());
         }
         boolean hasOtherReplica = !isWrite && call.getAttemptCount() < RangePlacement.REPLICA_COUNT;
         if (retry.cause().getKind() == RequestException.Kind.OVERLOADED
@@ -220,14 +248,29 @@ public final class ShardCoordinator {
                 && !hasOtherReplica) {
             giveUp(call);
         } else {
-            startAttemptAfter(call.getAttemptCount() < MAX_IMMEDIATE_ATTEMPTS ? 0 : RETRY_DELAY_NANOS, call);
+            // A new leader announces itself, so writes need not poll for it at a rate that would delay its election.
+            long delayFactor = Math.clamp(
+                    call.getAttemptCount() + 1L - MAX_IMMEDIATE_ATTEMPTS, 0, isWrite ? MAX_WRITE_DELAY_FACTOR : 1);
+            startAttemptAfter(delayFactor * RETRY_DELAY_NANOS, call);
+        }
+    }
+
+    /** Repeats, in their original order, the writes to {@code ranges} that wait for another node or for a retry. */
+    private void redirectWrites(long leaderId, BitSet ranges) {
+        for (Call call : List.copyOf(calls.values())) {
+            if (ranges.get(call.getRange())
+                    && call.getOperation().isWrite()
+                    && call.getAttemptCount() > 0
+                    && call.getTargetId() != leaderId) {
+                startAttempt(call, leaderId);
+            }
         }
     }
 
     private void retryCalls(Predicate<Call> predicate) {
         for (Call call : calls.values().stream().filter(predicate).toList()) {
             call.abandonAttempt();
-            leaderHints[call.getRange()] = ShardRuntime.NO_NODE;
+            leaders.setHint(call.getRange(), ShardRuntime.NO_NODE);
             startAttempt(call);
         }
     }
@@ -245,13 +288,16 @@ public final class ShardCoordinator {
                 .takeWhile(call -> call.isExpired(nowNanos))
                 .toList()
                 .forEach(this::giveUp);
-        // While every request waits in queues, a slow attempt is not a lost one, and a second would double the load.
-        long queueingTimeoutNanos = Math.min(
-                ATTEMPT_TIMEOUT_PER_STANDING_LATENCY * limiter.getStandingLatencyNanos(), requestTimeoutNanos / 2);
-        long attemptTimeoutNanos = Math.max(ATTEMPT_TIMEOUT_NANOS, queueingTimeoutNanos);
-        retryCalls(call -> call.hasWaitedFor(attemptTimeoutNanos, nowNanos));
+        retryCalls(call -> call.hasWaitedFor(computeAttemptTimeoutNanos(call), nowNanos));
         isTickScheduled = false;
         scheduleTick();
+    }
+
+    /** While every request waits in queues, a slow attempt is not a lost one, and a second would double the load. */
+    private long computeAttemptTimeoutNanos(Call call) {
+        long queueingTimeoutNanos = ATTEMPT_TIMEOUT_PER_STANDING_LATENCY
+                * call.getAdmission().limiter().getStandingLatencyNanos();
+        return Math.max(ATTEMPT_TIMEOUT_NANOS, Math.min(queueingTimeoutNanos, requestTimeoutNanos / 2));
     }
 
     private void giveUp(Call call) {
@@ -275,7 +321,9 @@ public final class ShardCoordinator {
         boolean isWrite = call.getOperation().isWrite();
         long startNanos = call.getAdmission().startNanos();
         long nowNanos = context.getNowNanos();
-        limiter.recordLatency(isWrite, isSuccess ? call.getAdmission().permitCount() : 0, startNanos, nowNanos);
+        call.getAdmission()
+                .limiter()
+                .recordLatency(isSuccess ? call.getAdmission().permitCount() : 0, startNanos, nowNanos);
         if (isSuccess) {
             context.getStatistics().recordRequest(findTable(call), isWrite, nowNanos - startNanos);
         }
@@ -286,8 +334,8 @@ public final class ShardCoordinator {
     }
 
     private void removeCall(Call call) {
-        limiter.releasePermits(call.getAdmission().permitCount());
+        call.getAdmission().limiter().releasePermits(call.getAdmission().permitCount());
         calls.remove(call.getId());
-        queuedBytes -= call.getOperation().getWeightBytes();
+        addQueuedBytes(call.getOperation(), -1);
     }
 }

@@ -64,6 +64,13 @@ public final class Node {
                 .thenApply(builder::buildStatus);
     }
 
+    /** Completes once the node has applied its log and what it missed while it was down, or has waited 30 s for that. */
+    public CompletableFuture<Void> awaitReplay() {
+        return CompletableFuture.allOf(shards.stream()
+                .map(shard -> shard.getCoordinator().getReplayCompletion())
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
     /** Moves the leadership of all ranges to other nodes, for a clean shutdown. It completes within about a second. */
     public CompletableFuture<Void> handOverLeadership() {
         return this.<Boolean>callShards((shard, future) -> awaitHandover(shard, future, MAX_HANDOVER_POLLS))

@@ -62,6 +62,7 @@ final class Shard {
                 context, replicas, views, List.of(environment.baseStore(), environment.viewStore()));
         this.coordinator = new ShardCoordinator(
                 context, replicas, viewReader, admission, options.requestTimeout(), options.queueBytes());
+        raftHost.setLeadershipListener(coordinator::announceLeadership);
         long changeLogBytes = options.changeLogMaxBytes() / runtime.shardCount();
         runtime.loop()
                 .scheduleRepeatedly(

@@ -3,6 +3,7 @@ package io.rangeview.replication;
 import io.rangeview.raft.RaftOptions;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Transport;
+import java.util.function.IntConsumer;
 
 /** What the groups of one {@link RaftHost} share. */
 record HostContext(
@@ -11,4 +12,5 @@ record HostContext(
         RaftOptions options,
         DiskAudit audit,
         Outbox outbox,
-        TurnScheduler scheduler) {}
+        TurnScheduler scheduler,
+        IntConsumer leadershipListener) {}

@@ -32,6 +32,7 @@ final class HostedGroup implements RaftGroup {
     private final PeerVerification verification;
     private long appliedIndex;
     private long durableIndex;
+    private long announcedTerm;
     private boolean isScheduled;
     private boolean isOpen = true;
 
@@ -248,6 +249,10 @@ final class HostedGroup implements RaftGroup {
 
     void notifyStateMachine() {
         notifier.notifyChanges(node);
+        if (isLeader() && announcedTerm != node.getTerm()) {
+            announcedTerm = node.getTerm();
+            host.leadershipListener().accept(groupId);
+        }
     }
 
     void scheduleFlush() {
@@ -258,6 +263,7 @@ final class HostedGroup implements RaftGroup {
     }
 
     void close() {
+        node.prepareToClose();
         isOpen = false;
         reads.failReads();
         scheduleFlush();

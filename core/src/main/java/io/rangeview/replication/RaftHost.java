@@ -11,6 +11,7 @@ import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -42,6 +43,7 @@ public final class RaftHost {
     private final TurnScheduler scheduler;
     private final HostContext context;
     private final Int2ObjectHashMap<HostedGroup> groups = new Int2ObjectHashMap<>();
+    private IntConsumer leadershipListener = _ -> {};
     private long tickNumber;
     private long announcedSyncCount;
     private long maxCachedBytes = Long.MAX_VALUE;
@@ -59,7 +61,8 @@ public final class RaftHost {
         audit = new DiskAudit(runtime, raftLog, transport.getLocalAddress());
         outbox = new Outbox(transport, audit);
         scheduler = new TurnScheduler(runtime.loop(), raftLog, outbox, audit);
-        context = new HostContext(runtime, transport, options, audit, outbox, scheduler);
+        context = new HostContext(
+                runtime, transport, options, audit, outbox, scheduler, groupId -> leadershipListener.accept(groupId));
         transport.setHandler(Channel.RAFT, this::handleBatch);
         transport.addPeerListener(this::handleReachabilityChange);
         runtime.loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
@@ -112,6 +115,11 @@ public final class RaftHost {
     /** Limits the committed entries that all groups together keep in memory. The others are read from the log. */
     public void setMaxCachedBytes(long byteCount) {
         maxCachedBytes = byteCount;
+    }
+
+    /** Passes the id of each group in which this node has become the leader to {@code listener}. */
+    public void setLeadershipListener(IntConsumer listener) {
+        leadershipListener = listener;
     }
 
     public RaftLog getRaftLog() {

@@ -11,5 +11,6 @@ public enum Channel {
     FEED_SUBSCRIBER,
     DIGEST,
     LOAD,
+    LEADERS,
     STATUS
 }

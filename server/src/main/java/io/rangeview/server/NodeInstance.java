@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One start of one node id: it assembles the node, serves until the first {@link StopReason}, and closes everything in
  * reverse order. The CQL port opens only when the node is a member of a cluster whose ranges are placed, so that no
- * driver sees an empty ring.
+ * driver sees an empty ring, and when it has replayed its log, so that no request competes with that.
  */
 final class NodeInstance {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeInstance.class);
@@ -128,7 +128,7 @@ final class NodeInstance {
         AdministeredNodeAdapter adapter =
                 new AdministeredNodeAdapter(identity, configuration.address(), node, statusExchange, internodeServer);
         startAdminServer(adapter, security);
-        if (awaitUnlessStopped(memberSignal)) {
+        if (awaitUnlessStopped(memberSignal) && awaitUnlessStopped(node.awaitReplay())) {
             startCqlServer(node, runtime, security);
             adapter.setServing(true);
         }

@@ -1,0 +1,95 @@
+package io.rangeview.coordinator;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.DecodingException;
+import io.rangeview.runtime.CoalescedTask;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.table.replica.RangeMember;
+import io.rangeview.table.replica.ReplicaHost;
+import io.rangeview.table.replica.ShardContext;
+import io.rangeview.transport.Channel;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * What one shard's coordinator believes about the leaders of its ranges. A wrong belief costs one redirect.
+ *
+ * <p>A new leader announces itself to all nodes on the LEADERS channel, as a list of ranges (varints). Writes that
+ * wait for its silent predecessor then move at once, not when their attempt times out.
+ */
+final class LeaderDirectory {
+    private final ShardContext context;
+    private final ReplicaHost replicas;
+    private final Listener listener;
+    private final CoalescedTask announcer;
+    private final long[] leaderHints;
+    private List<Integer> unannouncedRanges = new ArrayList<>();
+
+    @FunctionalInterface
+    interface Listener {
+        void handleNewLeader(long leaderId, BitSet ranges);
+    }
+
+    LeaderDirectory(ShardContext context, ReplicaHost replicas, Listener listener) {
+        this.context = context;
+        this.replicas = replicas;
+        this.listener = listener;
+        this.announcer = new CoalescedTask(context.getRuntime().loop(), this::sendAnnouncements);
+        this.leaderHints = new long[context.getLayout().rangeCount()];
+        context.getTransport().setHandler(Channel.LEADERS, this::handleAnnouncement);
+    }
+
+    /** Returns a reachable node that probably leads {@code range}, or 0. Attempts alternate between the two sources. */
+    long findLeader(int range, int earlierAttemptCount) {
+        RangeMember member = replicas.findMember(range);
+        long localLeaderId =
+                member == null ? ShardRuntime.NO_NODE : member.getRaftGroup().getLeaderId();
+        boolean isLocalKnowledgeUsable = localLeaderId != ShardRuntime.NO_NODE && earlierAttemptCount % 2 == 0;
+        long leaderId = isLocalKnowledgeUsable ? localLeaderId : leaderHints[range];
+        return leaderId != ShardRuntime.NO_NODE && context.getTransport().isReachable(leaderId)
+                ? leaderId
+                : ShardRuntime.NO_NODE;
+    }
+
+    /** Records the leader of {@code range}, or with 0 that it is unknown. */
+    void setHint(int range, long leaderId) {
+        leaderHints[range] = leaderId;
+    }
+
+    /** Tells all nodes, this one included, that this node now leads {@code range}. */
+    void announceLeadership(int range) {
+        unannouncedRanges.add(range);
+        announcer.requestRun();
+    }
+
+    private void sendAnnouncements() {
+        List<Integer> ranges = unannouncedRanges;
+        unannouncedRanges = new ArrayList<>();
+        for (long peerId : context.getTransport().getReachablePeers()) {
+            context.getTransport()
+                    .send(
+                            peerId,
+                            Channel.LEADERS,
+                            writer -> writer.writeList(ranges, (range, output) -> output.writeVarLong(range)));
+        }
+        recordLeader(context.getNodeId(), ranges);
+    }
+
+    private void handleAnnouncement(long senderId, ByteReader reader) {
+        List<Integer> ranges = reader.readList(ByteReader::readVarInt);
+        if (ranges.stream().anyMatch(range -> range >= leaderHints.length)) {
+            throw new DecodingException("announced ranges must be below " + leaderHints.length + ", got " + ranges);
+        }
+        recordLeader(senderId, ranges);
+    }
+
+    private void recordLeader(long leaderId, List<Integer> ranges) {
+        BitSet rangeSet = new BitSet();
+        for (int range : ranges) {
+            leaderHints[range] = leaderId;
+            rangeSet.set(range);
+        }
+        listener.handleNewLeader(leaderId, rangeSet);
+    }
+}
