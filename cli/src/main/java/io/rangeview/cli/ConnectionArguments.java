@@ -1,9 +1,16 @@
 package io.rangeview.cli;
 
+import com.datastax.oss.driver.api.core.AllNodesFailedException;
+import com.datastax.oss.driver.api.core.CqlSession;
 import io.rangeview.cli.client.ClusterClient;
+import io.rangeview.cli.client.CqlSessions;
+import io.rangeview.cli.console.FailureMessages;
+import io.rangeview.protocol.CqlServer;
 import io.rangeview.server.config.NodeConfiguration;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
@@ -24,7 +31,8 @@ final class ConnectionArguments extends LoginArguments {
             names = "--port",
             scope = ScopeType.INHERIT,
             paramLabel = "PORT",
-            description = "Its CQL port for shell (default: 9042), else its admin port (default: 7180).")
+            description =
+                    "Its CQL port for shell, import and export (default: 9042), else its admin port (default: 7180).")
     @Nullable
     Integer port;
 
@@ -34,6 +42,29 @@ final class ConnectionArguments extends LoginArguments {
                 getPort(NodeConfiguration.DEFAULT_ADMIN_PORT),
                 readCredentials(),
                 specification.commandLine().getErr());
+    }
+
+    CqlSession openCqlSession(Duration requestTimeout) throws IOException {
+        InetSocketAddress address = resolveCqlAddress();
+        try {
+            // For this application name the server sends the cause of a refusal in a form that the driver keeps.
+            return CqlSessions.openSession(
+                    List.of(address), readCredentials(), requestTimeout, CqlServer.SHELL_APPLICATION_NAME);
+        } catch (AllNodesFailedException failure) {
+            String cause = failure.getAllErrors().values().stream()
+                    .flatMap(List::stream)
+                    .findFirst()
+                    .map(ConnectionArguments::describeConnectionFailure)
+                    .orElse("no node is available");
+            throw new CommandException(
+                    "cannot connect to " + address.getHostString() + ":" + address.getPort() + ": " + cause, failure);
+        }
+    }
+
+    /** The driver attaches the socket's own error as a suppressed exception. */
+    private static String describeConnectionFailure(Throwable failure) {
+        Throwable[] suppressed = failure.getSuppressed();
+        return FailureMessages.describeFailure(suppressed.length > 0 ? suppressed[0] : failure);
     }
 
     InetSocketAddress resolveCqlAddress() {

@@ -33,6 +33,8 @@ import picocli.CommandLine.TypeConversionException;
             RemoveNodeCommand.class,
             RecoverRangeCommand.class,
             ShellCommand.class,
+            ImportCommand.class,
+            ExportCommand.class,
             BenchCommand.class,
             ChaosCommand.class,
             DebugCommand.class

@@ -2,16 +2,11 @@ package io.rangeview.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.CqlSession;
-import io.rangeview.cli.client.CqlSessions;
-import io.rangeview.cli.console.FailureMessages;
 import io.rangeview.cli.shell.CqlShell;
 import io.rangeview.cli.shell.InteractiveConsole;
-import io.rangeview.protocol.CqlServer;
 import java.io.Console;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,7 +55,7 @@ final class ShellCommand extends BaseCommand {
     @Override
     public Integer call() throws IOException {
         List<String> scripts = readScripts();
-        try (CqlSession session = openSession()) {
+        try (CqlSession session = connection.openCqlSession(REQUEST_TIMEOUT)) {
             var shell = new CqlShell(session, getOutput(), getErrorOutput());
             if (keyspace != null) {
                 shell.executeScript("USE " + keyspace);
@@ -91,28 +86,5 @@ final class ShellCommand extends BaseCommand {
             scripts.add(new String(System.in.readAllBytes(), UTF_8));
         }
         return scripts;
-    }
-
-    private CqlSession openSession() throws IOException {
-        InetSocketAddress address = connection.resolveCqlAddress();
-        try {
-            // For this application name the server sends the cause of a refusal in a form that the driver keeps.
-            return CqlSessions.openSession(
-                    List.of(address), connection.readCredentials(), REQUEST_TIMEOUT, CqlServer.SHELL_APPLICATION_NAME);
-        } catch (AllNodesFailedException failure) {
-            String cause = failure.getAllErrors().values().stream()
-                    .flatMap(List::stream)
-                    .findFirst()
-                    .map(ShellCommand::describeConnectionFailure)
-                    .orElse("no node is available");
-            throw new CommandException(
-                    "cannot connect to " + address.getHostString() + ":" + address.getPort() + ": " + cause, failure);
-        }
-    }
-
-    /** The driver attaches the socket's own error as a suppressed exception. */
-    private static String describeConnectionFailure(Throwable failure) {
-        Throwable[] suppressed = failure.getSuppressed();
-        return FailureMessages.describeFailure(suppressed.length > 0 ? suppressed[0] : failure);
     }
 }

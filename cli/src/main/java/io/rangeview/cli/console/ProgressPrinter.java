@@ -17,6 +17,11 @@ public final class ProgressPrinter {
         this.output = output;
     }
 
+    /** Returns whether a changed message would be printed now, so that a hot loop need not format one. */
+    public boolean isReportDue() {
+        return System.nanoTime() - lastPrintNanos >= CHANGED_INTERVAL.toNanos();
+    }
+
     public void reportProgress(String message) {
         long nowNanos = System.nanoTime();
         Duration interval = message.equals(lastMessage) ? UNCHANGED_INTERVAL : CHANGED_INTERVAL;

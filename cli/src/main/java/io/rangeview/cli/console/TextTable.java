@@ -39,6 +39,22 @@ public final class TextTable {
         output.flush();
     }
 
+    /** Keeps each row on one line, and keeps stored escape sequences from reaching the terminal. */
+    public static String escapeControlCharacters(String text) {
+        StringBuilder escaped = new StringBuilder(text.length());
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            if (character == '\n') {
+                escaped.append("\\n");
+            } else if (Character.isISOControl(character)) {
+                escaped.append("\\x%02x".formatted((int) character));
+            } else {
+                escaped.append(character);
+            }
+        }
+        return escaped.toString();
+    }
+
     private String formatRow(List<String> row) {
         List<String> cells = new ArrayList<>();
         for (int index = 0; index < row.size(); index++) {

@@ -52,7 +52,7 @@ final class ResultPrinter {
         Object[] values = new Object[row.size()];
         for (int index = 0; index < values.length; index++) {
             Object value = row.getObject(index);
-            values[index] = escapeControlCharacters(
+            values[index] = TextTable.escapeControlCharacters(
                     switch (value) {
                         case null -> "null";
                         case String text -> text;
@@ -68,21 +68,5 @@ final class ResultPrinter {
     /** Removes the quotes that a CQL literal has around dates, times and addresses. */
     private static String removeQuotes(String literal) {
         return literal.startsWith("'") ? literal.substring(1, literal.length() - 1) : literal;
-    }
-
-    /** Keeps each row on one line, and keeps stored escape sequences from reaching the terminal. */
-    static String escapeControlCharacters(String text) {
-        StringBuilder escaped = new StringBuilder(text.length());
-        for (int index = 0; index < text.length(); index++) {
-            char character = text.charAt(index);
-            if (character == '\n') {
-                escaped.append("\\n");
-            } else if (Character.isISOControl(character)) {
-                escaped.append("\\x%02x".formatted((int) character));
-            } else {
-                escaped.append(character);
-            }
-        }
-        return escaped.toString();
     }
 }

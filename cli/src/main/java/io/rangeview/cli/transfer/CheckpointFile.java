@@ -1,0 +1,52 @@
+package io.rangeview.cli.transfer;
+
+import io.rangeview.codec.DecodingException;
+import io.rangeview.codec.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+
+/** A JSON file from which an interrupted import or export continues. It is replaced atomically. */
+final class CheckpointFile {
+    private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
+
+    private final Path path;
+    private long lastSaveNanos = System.nanoTime();
+
+    CheckpointFile(Path path) {
+        this.path = path;
+    }
+
+    boolean isSaveDue() {
+        return System.nanoTime() - lastSaveNanos >= SAVE_INTERVAL.toNanos();
+    }
+
+    void saveState(Object state) throws IOException {
+        Path temporaryFile = Path.of(path + ".tmp");
+        Files.deleteIfExists(temporaryFile);
+        Files.write(temporaryFile, Json.encode(state), StandardOpenOption.CREATE_NEW, StandardOpenOption.DSYNC);
+        Files.move(temporaryFile, path, StandardCopyOption.ATOMIC_MOVE);
+        lastSaveNanos = System.nanoTime();
+    }
+
+    <T> T loadState(Class<T> type) throws IOException {
+        if (!Files.exists(path)) {
+            throw new TransferException("there is no checkpoint " + path + "; run the command without --resume");
+        }
+        try {
+            return Json.decode(Files.readAllBytes(path), type);
+        } catch (DecodingException failure) {
+            throw new TransferException(
+                    path + " is not a checkpoint of this command; run it without --resume", failure);
+        }
+    }
+
+    void deleteFile() throws IOException {
+        if (Files.exists(path)) {
+            Files.delete(path);
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package io.rangeview.cli.transfer;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import io.rangeview.cli.console.FailureMessages;
+import io.rangeview.cli.transfer.CsvRecords.CsvRecord;
+import io.rangeview.cli.transfer.CsvRecords.Field;
+import io.rangeview.cli.transfer.TableLayout.TableColumn;
+import io.rangeview.cli.value.Notation;
+import io.rangeview.cli.value.ValueParser;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.SequenceReader;
+import org.jspecify.annotations.Nullable;
+
+/** Reads CSV as in RFC 4180. An empty field is null, and a quoted empty field is the empty text. */
+final class CsvSource implements RowSource {
+    /**
+     * A last line that no file can hold. The parser accepts an unclosed quote and reads the rest of the file into that
+     * field, which then ends with this marker.
+     */
+    private static final String END_MARKER = "\ud800";
+
+    private final TableLayout table;
+    private final InputOptions options;
+    private final CsvHeader header;
+    private final ValueParser valueParser;
+    private final Iterator<CsvRecord> records;
+    private final int requiredFieldCount;
+    private long lastLineNumber;
+
+    CsvSource(BufferedReader reader, TableLayout table, InputOptions options, PrintWriter log) throws IOException {
+        char[] buffer = new char[CsvHeader.SAMPLE_LENGTH];
+        String sample = new String(buffer, 0, IOUtils.read(reader, buffer));
+        this.table = table;
+        this.options = options;
+        this.header = CsvHeader.findHeader(sample, table, options);
+        Notation notation = options.notation();
+        this.valueParser = new ValueParser(header.separator() == ';' ? notation.withLikelyDecimalComma() : notation);
+        this.records = CsvRecords.readRecords(
+                new SequenceReader(new StringReader(sample), reader, new StringReader("\n" + END_MARKER)),
+                header.separator(),
+                header.isPadded());
+        int fieldCount = header.names().size();
+        while (header.names().get(fieldCount - 1).isBlank()) {
+            fieldCount--;
+        }
+        this.requiredFieldCount = fieldCount;
+        if (header.lineNumber() > 1) {
+            log.println("The header is in line " + header.lineNumber() + ". The lines above it are skipped.");
+        }
+    }
+
+    @Override
+    public @Nullable InputRow readRow(long firstLineNumber) {
+        for (CsvRecord record = readRecord(); record != null; record = readRecord()) {
+            if (record.lineNumber() >= firstLineNumber && record.lineNumber() > header.lineNumber() && isData(record)) {
+                return convertRecord(record);
+            }
+        }
+        return null;
+    }
+
+    private @Nullable CsvRecord readRecord() {
+        CsvRecord record;
+        try {
+            record = records.next();
+        } catch (CsvParseException failure) {
+            Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+            throw new TransferException(
+                    "the record after line " + lastLineNumber + " is not valid CSV (a quote in a quoted field must be"
+                            + " doubled): " + cause.getMessage(),
+                    failure);
+        } catch (UncheckedIOException failure) {
+            throw new TransferException(
+                    "cannot read the record after line " + lastLineNumber + ": "
+                            + FailureMessages.describeFailure(failure),
+                    failure);
+        }
+        lastLineNumber = record.lineNumber();
+        Field lastField = record.fields().getLast();
+        if (!lastField.text().endsWith(END_MARKER)) {
+            return record;
+        }
+        if (lastField.isQuoted()) {
+            throw new TransferException("line " + record.lineNumber() + " has a quote that is never closed");
+        }
+        return null;
+    }
+
+    /** Concatenated files repeat the header. An export quotes text, so none of its rows looks like the header. */
+    private boolean isData(CsvRecord record) {
+        boolean isEmpty = true;
+        boolean isHeader = record.fields().size() == header.names().size();
+        for (int index = 0; index < record.fields().size() && (isEmpty || isHeader); index++) {
+            Field field = record.fields().get(index);
+            isEmpty &= field.isBlank();
+            isHeader = isHeader
+                    && !field.isQuoted()
+                    && field.text().equals(header.names().get(index));
+        }
+        return !isEmpty && !isHeader;
+    }
+
+    private InputRow convertRecord(CsvRecord record) {
+        var row = new InputRow(record.lineNumber(), table.columns().size());
+        List<Field> fields = record.fields();
+        int headerSize = header.names().size();
+        boolean hasSurplus = fields.size() > headerSize
+                && !fields.subList(headerSize, fields.size()).stream().allMatch(Field::isBlank);
+        if (hasSurplus || fields.size() < requiredFieldCount) {
+            row.reject("expected " + requiredFieldCount + " fields, got " + fields.size());
+            return row;
+        }
+        for (int index = 0; index < Math.min(headerSize, fields.size()); index++) {
+            int columnIndex = header.columnIndexes().get(index);
+            if (columnIndex >= 0) {
+                convertField(fields.get(index), columnIndex, row);
+            } else if (!options.ignoresExtraColumns()
+                    && !fields.get(index).text().isBlank()) {
+                row.reject(
+                        "field " + (index + 1) + " has no name in the header; name it, or pass --ignore-extra-columns");
+            }
+        }
+        return row;
+    }
+
+    private void convertField(Field field, int columnIndex, InputRow row) {
+        TableColumn column = table.columns().get(columnIndex);
+        String text = header.isPadded() && !field.isQuoted() ? field.text().strip() : field.text();
+        if ((text.isEmpty() && !field.isQuoted()) || text.equals(options.nullText())) {
+            row.setValue(columnIndex, null);
+        } else if (InputText.hasInvalidBytes(text)) {
+            row.reject(InputText.INVALID_BYTES_MESSAGE);
+        } else {
+            try {
+                row.setValue(columnIndex, valueParser.parseText(FormulaEscaping.unescapeText(text), column.type()));
+            } catch (IllegalArgumentException failure) {
+                row.reject("column " + column.name() + ": " + failure.getMessage());
+            }
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package io.rangeview.cli.transfer;
+
+import io.rangeview.cli.value.Notation;
+import java.nio.charset.Charset;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to read an import file.
+ *
+ * @param charset unless the file has a byte order mark
+ * @param separator null to infer it from the header
+ * @param columnNames the columns of a CSV file without a header, else empty
+ * @param nullText a CSV field with this text is null
+ */
+public record InputOptions(
+        FileFormat format,
+        Charset charset,
+        @Nullable Character separator,
+        List<String> columnNames,
+        @Nullable String nullText,
+        boolean ignoresExtraColumns,
+        Notation notation) {}

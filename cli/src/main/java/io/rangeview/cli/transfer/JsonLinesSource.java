@@ -1,0 +1,119 @@
+package io.rangeview.cli.transfer;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import io.rangeview.cli.transfer.TableLayout.TableColumn;
+import io.rangeview.cli.value.NameMatcher;
+import io.rangeview.cli.value.ValueParser;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.Reader;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.commons.io.input.ProxyReader;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one JSON object a line. A null deletes the cell, and an absent column keeps its stored value. */
+final class JsonLinesSource implements RowSource {
+    private static final int MAX_CACHED_NAME_COUNT = 4096;
+
+    private final TableLayout table;
+    private final InputOptions options;
+    private final BufferedReader reader;
+    private final ValueParser valueParser;
+    private final NameMatcher matcher;
+    private final Map<String, Integer> columnIndexes = new HashMap<>();
+    private long lineNumber;
+    private long lineLength;
+    private boolean hasRecords;
+
+    JsonLinesSource(Reader input, TableLayout table, InputOptions options) {
+        this.table = table;
+        this.options = options;
+        this.valueParser = new ValueParser(options.notation());
+        this.matcher = table.createMatcher();
+        this.reader = new BufferedReader(
+                new ProxyReader(input) {
+                    @Override
+                    protected void afterRead(int characterCount) {
+                        lineLength += characterCount;
+                        if (lineLength > MAX_RECORD_LENGTH) {
+                            throw new TransferException(
+                                    "line " + (lineNumber + 1) + " has more than " + MAX_RECORD_LENGTH + " characters");
+                        }
+                    }
+                },
+                1 << 16);
+    }
+
+    @Override
+    public @Nullable InputRow readRow(long firstLineNumber) throws IOException {
+        for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+            lineNumber++;
+            lineLength = 0;
+            if (line.isBlank()) {
+                continue;
+            }
+            if (!hasRecords
+                    && (line.stripLeading().startsWith("[") || line.strip().equals("{"))) {
+                throw new TransferException("the file is a JSON array or indented JSON, but JSON Lines has one object a"
+                        + " line; convert an array with: jq -c '.[]'");
+            }
+            hasRecords = true;
+            if (lineNumber >= firstLineNumber) {
+                return convertLine(line);
+            }
+        }
+        return null;
+    }
+
+    private InputRow convertLine(String line) throws IOException {
+        var row = new InputRow(lineNumber, table.columns().size());
+        if (InputText.hasInvalidBytes(line)) {
+            row.reject(InputText.INVALID_BYTES_MESSAGE);
+            return row;
+        }
+        try (JsonParser parser = valueParser.createJsonParser(line)) {
+            if (parser.nextToken() != JsonToken.START_OBJECT) {
+                throw new IllegalArgumentException("expected a JSON object");
+            }
+            for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+                parser.nextToken();
+                readColumn(name, parser, row);
+            }
+            if (parser.nextToken() != null) {
+                row.reject("it has more than one JSON value");
+            }
+        } catch (JsonProcessingException failure) {
+            row.reject("invalid JSON: " + failure.getOriginalMessage());
+        } catch (IllegalArgumentException failure) {
+            row.reject(String.valueOf(failure.getMessage()));
+        }
+        return row;
+    }
+
+    private void readColumn(String name, JsonParser parser, InputRow row) throws IOException {
+        if (columnIndexes.size() > MAX_CACHED_NAME_COUNT) {
+            columnIndexes.clear();
+        }
+        int columnIndex = columnIndexes.computeIfAbsent(name, matcher::findIndex);
+        if (columnIndex < 0) {
+            if (!options.ignoresExtraColumns()) {
+                throw new IllegalArgumentException(
+                        table.describeUnknownColumn(name) + "; rename it, or pass --ignore-extra-columns");
+            }
+            parser.skipChildren();
+            return;
+        }
+        TableColumn column = table.columns().get(columnIndex);
+        if (row.isSet(columnIndex)) {
+            throw new IllegalArgumentException("column " + column.name() + " is named twice");
+        }
+        try {
+            row.setValue(columnIndex, valueParser.readJson(parser, column.type()));
+        } catch (IllegalArgumentException failure) {
+            throw new IllegalArgumentException("column " + column.name() + ": " + failure.getMessage(), failure);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package io.rangeview.cli.transfer;
+
+import com.datastax.oss.driver.api.core.type.DataType;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.QuoteStrategy;
+import io.rangeview.cli.transfer.TableLayout.TableColumn;
+import io.rangeview.cli.value.ValueFormatter;
+import io.rangeview.cli.value.ValueTypes;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes rows in UTF-8. In CSV, text is always quoted, null is an empty field, and only a number can start with a sign
+ * ({@link FormulaEscaping}). Thread-safe.
+ */
+final class RowEncoder {
+    private final FileFormat format;
+    private final List<TableColumn> columns;
+    private final ValueFormatter formatter = new ValueFormatter();
+    private final JsonFactory jsonFactory = new JsonFactory().setRootValueSeparator(null);
+
+    RowEncoder(FileFormat format, List<TableColumn> columns) {
+        this.format = format;
+        this.columns = columns;
+    }
+
+    byte[] encodeHeader() throws IOException {
+        var output = new ByteArrayOutputStream();
+        if (format != FileFormat.JSONL) {
+            try (CsvWriter writer = createCsvWriter().build(output)) {
+                writer.writeRecord(columns.stream()
+                        .map(column -> FormulaEscaping.escapeText(column.name().asInternal()))
+                        .toList());
+            }
+        }
+        return output.toByteArray();
+    }
+
+    /** Each row has the encoded value of each column. */
+    void writeRows(List<List<byte @Nullable []>> rows, OutputStream output) throws IOException {
+        if (format == FileFormat.JSONL) {
+            writeJsonLines(rows, output);
+        } else {
+            writeCsv(rows, output);
+        }
+    }
+
+    private void writeJsonLines(List<List<byte @Nullable []>> rows, OutputStream output) throws IOException {
+        try (JsonGenerator generator = jsonFactory.createGenerator(output)) {
+            for (List<byte @Nullable []> row : rows) {
+                generator.writeStartObject();
+                for (int index = 0; index < columns.size(); index++) {
+                    generator.writeFieldName(columns.get(index).name().asInternal());
+                    formatter.writeJson(row.get(index), columns.get(index).type(), generator);
+                }
+                generator.writeEndObject();
+                generator.writeRaw('\n');
+            }
+        }
+    }
+
+    private void writeCsv(List<List<byte @Nullable []>> rows, OutputStream output) throws IOException {
+        try (CsvWriter writer =
+                createCsvWriter().quoteStrategy(new TextQuoting()).build(output)) {
+            for (List<byte @Nullable []> row : rows) {
+                List<@Nullable String> fields = new ArrayList<>(columns.size());
+                for (int index = 0; index < columns.size(); index++) {
+                    fields.add(formatField(row.get(index), columns.get(index).type()));
+                }
+                writer.writeRecord(fields);
+            }
+        }
+    }
+
+    private @Nullable String formatField(byte @Nullable [] value, DataType type) {
+        String text = formatter.formatText(value, type);
+        if (text == null || (ValueTypes.isNumber(type) && !text.equals("-Infinity"))) {
+            return text;
+        }
+        return FormulaEscaping.escapeText(text);
+    }
+
+    private CsvWriter.CsvWriterBuilder createCsvWriter() {
+        return CsvWriter.builder().fieldSeparator(format == FileFormat.TSV ? '\t' : ',');
+    }
+
+    private final class TextQuoting implements QuoteStrategy {
+        @Override
+        public boolean quoteEmpty(int lineNumber, int fieldIndex) {
+            return true;
+        }
+
+        @Override
+        public boolean quoteValue(int lineNumber, int fieldIndex, String value) {
+            return ValueTypes.isText(columns.get(fieldIndex).type());
+        }
+    }
+}

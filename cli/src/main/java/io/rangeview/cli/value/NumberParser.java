@@ -1,0 +1,91 @@
+package io.rangeview.cli.value;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Parses numbers as programs and spreadsheets write them. Invalid text throws {@link IllegalArgumentException}. */
+record NumberParser(Notation notation) {
+    /** Bounds the quadratic cost of decimal conversion. A value of 8,192 bytes has 19,729 digits. */
+    static final int MAX_LENGTH = 20_000;
+
+    private static final Pattern POINT_NUMBER = compileSyntax("\\.", ",");
+    private static final Pattern COMMA_NUMBER = compileSyntax(",", ".");
+    private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("[+-]?[1-9]\\d{0,2}([.,])\\d{3}");
+
+    BigInteger parseInteger(String text) {
+        if (isPlainInteger(text)) {
+            return new BigInteger(text);
+        }
+        BigDecimal number = new BigDecimal(normalizeNumber(text, true));
+        if (number.scale() < 0) {
+            throw new IllegalArgumentException(
+                    "the exponent replaces its last digits; save the file with the column formatted as text");
+        }
+        if (number.signum() == 0) {
+            return BigInteger.ZERO;
+        }
+        if (number.stripTrailingZeros().scale() > 0) {
+            throw new IllegalArgumentException("it has a fraction");
+        }
+        return number.toBigInteger();
+    }
+
+    BigDecimal parseDecimal(String text) {
+        return new BigDecimal(normalizeNumber(text, notation.isDecimalCommaLikely()));
+    }
+
+    /** Returns text for {@link Double#parseDouble} or {@link Float#parseFloat}. */
+    String normalizeFloat(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "nan" -> "NaN";
+            case "infinity", "+infinity", "inf" -> "Infinity";
+            case "-infinity", "-inf" -> "-Infinity";
+            default -> normalizeNumber(text, notation.isDecimalCommaLikely());
+        };
+    }
+
+    /** Returns the number with a decimal point and without digit grouping. */
+    private String normalizeNumber(String originalText, boolean isPointAmbiguous) {
+        if (originalText.length() > MAX_LENGTH) {
+            throw new IllegalArgumentException("it has more than " + MAX_LENGTH + " characters");
+        }
+        String text = originalText.replace('\u2212', '-');
+        Character separator = notation.decimalSeparator();
+        Matcher ambiguity = AMBIGUOUS_NUMBER.matcher(text);
+        if (separator == null && ambiguity.matches() && (isPointAmbiguous || text.contains(","))) {
+            throw new IllegalArgumentException("its '" + ambiguity.group(1)
+                    + "' may separate thousands or a fraction; pass --decimal-separator . or --decimal-separator ,");
+        }
+        Matcher matcher = (separator != null && separator == ',' ? COMMA_NUMBER : POINT_NUMBER).matcher(text);
+        if (!matcher.matches()
+                && (separator != null || !matcher.usePattern(COMMA_NUMBER).matches())) {
+            throw new IllegalArgumentException(
+                    "expected a number such as -1234" + (separator == null ? '.' : separator) + "5");
+        }
+        var number = new StringBuilder(matcher.group("sign"));
+        matcher.group("digits").chars().filter(Character::isDigit).forEach(number::appendCodePoint);
+        if (matcher.group("fraction") != null) {
+            number.append('.').append(matcher.group("fraction"));
+        }
+        return number.append(matcher.group("exponent")).toString();
+    }
+
+    private static boolean isPlainInteger(String text) {
+        int startIndex = text.startsWith("-") ? 1 : 0;
+        for (int index = startIndex; index < text.length(); index++) {
+            if (text.charAt(index) < '0' || text.charAt(index) > '9') {
+                return false;
+            }
+        }
+        return text.length() > startIndex && text.length() <= MAX_LENGTH;
+    }
+
+    private static Pattern compileSyntax(String decimalSeparator, String groupSeparator) {
+        String groupedDigits = "[1-9]\\d{0,2}(?:[" + groupSeparator + " '\u2019\u00a0\u202f]\\d{3}){1,20}";
+        return Pattern.compile("(?<sign>[+-]?)(?=" + decimalSeparator + "?\\d)(?<digits>\\d*|" + groupedDigits + ")(?:"
+                + decimalSeparator + "(?<fraction>\\d*))?(?<exponent>(?:[eE][+-]?\\d{1,10})?)");
+    }
+}

@@ -1,0 +1,149 @@
+package io.rangeview.cli.value;
+
+import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.BIGINT;
+import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.BLOB;
+import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.BOOLEAN;
+import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.COUNTER;
+import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.DATE;
+import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.DECIMAL;
+import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.DOUBLE;
+import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.DURATION;
+import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.FLOAT;
+import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.INET;
+import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.INT;
+import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.SMALLINT;
+import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.TIME;
+import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.TIMESTAMP;
+import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.TIMEUUID;
+import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.TINYINT;
+import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.UUID;
+import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.VARINT;
+
+import com.datastax.oss.driver.api.core.data.CqlDuration;
+import com.datastax.oss.driver.api.core.type.DataType;
+import io.rangeview.schema.DurationValue;
+import io.rangeview.schema.Values;
+import java.math.BigInteger;
+import java.net.InetAddress;
+import java.time.DateTimeException;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** Converts the text of a value that is not a collection, tuple or user type to the native protocol's encoding. */
+final class ScalarParser {
+    private static final int MAX_QUOTED_LENGTH = 60;
+    private static final Pattern UUID_SYNTAX = Pattern.compile("\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
+    private final NumberParser numbers;
+    private final TemporalParser temporals;
+
+    ScalarParser(Notation notation) {
+        this.numbers = new NumberParser(notation);
+        this.temporals = new TemporalParser(notation);
+    }
+
+    /** Throws {@link IllegalArgumentException} with a message that names the text, the type and the cause. */
+    byte[] parseScalar(String text, DataType type) {
+        try {
+            return ValueTypes.isText(type) ? encodeText(text) : encodeValue(ValueTypes.stripSpaces(text), type);
+        } catch (IllegalArgumentException | DateTimeException failure) {
+            throw createFailure(text, type, String.valueOf(failure.getMessage()));
+        } catch (ArithmeticException _) {
+            throw createFailure(text, type, "it is out of range");
+        }
+    }
+
+    static IllegalArgumentException createFailure(String text, DataType type, String cause) {
+        String quotedText = text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text;
+        return new IllegalArgumentException(
+                "'" + quotedText + "' is not a valid " + type.asCql(false, true) + ": " + cause);
+    }
+
+    private byte[] encodeValue(String text, DataType type) {
+        return switch (type.getProtocolCode()) {
+            case TINYINT -> encodeInteger(text, Byte.BYTES);
+            case SMALLINT -> encodeInteger(text, Short.BYTES);
+            case INT -> encodeInteger(text, Integer.BYTES);
+            case BIGINT, COUNTER -> encodeInteger(text, Long.BYTES);
+            case VARINT -> numbers.parseInteger(text).toByteArray();
+            case DECIMAL -> Values.encodeDecimal(numbers.parseDecimal(text));
+            case FLOAT, DOUBLE -> encodeFloat(numbers.normalizeFloat(text), type.getProtocolCode() == FLOAT);
+            case BOOLEAN -> Values.encodeBoolean(parseBoolean(text));
+            case BLOB -> parseBlob(text);
+            case UUID, TIMEUUID -> encodeUuid(text);
+            case INET -> parseAddress(text);
+            case TIMESTAMP -> Values.encodeBigint(temporals.parseTimestamp(text).toEpochMilli());
+            case DATE ->
+                Values.encodeInt(Math.toIntExact(temporals.parseDate(text).toEpochDay()) ^ Integer.MIN_VALUE);
+            case TIME -> Values.encodeBigint(temporals.parseTime(text).toNanoOfDay());
+            case DURATION -> encodeDuration(CqlDuration.from(text));
+            default -> throw new IllegalArgumentException("the type is not supported");
+        };
+    }
+
+    /** {@link String#getBytes} would silently replace an unpaired surrogate. */
+    private static byte[] encodeText(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            if (Character.isSurrogate(text.charAt(index)) && Character.isBmpCodePoint(text.codePointAt(index++))) {
+                throw new IllegalArgumentException("it has an unpaired surrogate");
+            }
+        }
+        return Values.encodeText(text);
+    }
+
+    private byte[] encodeInteger(String text, int byteCount) {
+        BigInteger number = numbers.parseInteger(text);
+        if (number.bitLength() >= byteCount * Byte.SIZE) {
+            throw new ArithmeticException();
+        }
+        return Values.encodeInteger(number.longValue(), byteCount);
+    }
+
+    private static byte[] encodeFloat(String text, boolean isSinglePrecision) {
+        double number = isSinglePrecision ? Float.parseFloat(text) : Double.parseDouble(text);
+        if (Double.isInfinite(number) && !text.endsWith("Infinity")) {
+            throw new ArithmeticException();
+        }
+        return isSinglePrecision ? Values.encodeFloat((float) number) : Values.encodeDouble(number);
+    }
+
+    private static boolean parseBoolean(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "true", "t", "yes", "y", "1" -> true;
+            case "false", "f", "no", "n", "0" -> false;
+            default -> throw new IllegalArgumentException("expected true or false");
+        };
+    }
+
+    private static byte[] parseBlob(String text) {
+        if (!text.regionMatches(true, 0, "0x", 0, 2) || text.length() % 2 != 0) {
+            throw new IllegalArgumentException("expected 0x and an even number of hexadecimal digits");
+        }
+        return HexFormat.of().parseHex(text, 2, text.length());
+    }
+
+    private static byte[] encodeUuid(String text) {
+        if (!UUID_SYNTAX.matcher(text).matches()) {
+            throw new IllegalArgumentException("expected hexadecimal digits in groups of 8, 4, 4, 4 and 12");
+        }
+        return Values.encodeUuid(java.util.UUID.fromString(text));
+    }
+
+    /** {@link InetAddress} accepts {@code 1.5} as an address, and shortens an IPv4-mapped address to four bytes. */
+    private static byte[] parseAddress(String text) {
+        boolean isVersion6 = text.contains(":");
+        if (!isVersion6 && text.chars().filter(character -> character == '.').count() != 3) {
+            throw new IllegalArgumentException("expected an IPv4 or IPv6 address");
+        }
+        byte[] address = InetAddress.ofLiteral(text).getAddress();
+        if (isVersion6 && address.length == 4) {
+            return new byte[] {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, -1, -1, address[0], address[1], address[2], address[3]};
+        }
+        return address;
+    }
+
+    private static byte[] encodeDuration(CqlDuration duration) {
+        return new DurationValue(duration.getMonths(), duration.getDays(), duration.getNanoseconds()).encodeValue();
+    }
+}

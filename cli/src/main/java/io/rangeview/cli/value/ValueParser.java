@@ -1,0 +1,163 @@
+package io.rangeview.cli.value;
+
+import com.datastax.oss.driver.api.core.CqlIdentifier;
+import com.datastax.oss.driver.api.core.type.ContainerType;
+import com.datastax.oss.driver.api.core.type.DataType;
+import com.datastax.oss.driver.api.core.type.ListType;
+import com.datastax.oss.driver.api.core.type.MapType;
+import com.datastax.oss.driver.api.core.type.SetType;
+import com.datastax.oss.driver.api.core.type.TupleType;
+import com.datastax.oss.driver.api.core.type.UserDefinedType;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import io.rangeview.schema.Values;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts text and JSON to the native protocol's encoding. It accepts what {@link ValueFormatter} and Cassandra's
+ * {@code SELECT JSON} write. An invalid value throws {@link IllegalArgumentException}.
+ */
+public final class ValueParser {
+    private static final Set<String> NULL_TEXTS = Set.of("", "null", "NULL", "Null", "\\N");
+    private static final int MAX_NULL_TEXT_LENGTH = 16;
+
+    private final JsonFactory jsonFactory = JsonFactory.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNumberLength(NumberParser.MAX_LENGTH)
+                    .maxStringLength(Integer.MAX_VALUE)
+                    .maxNameLength(Integer.MAX_VALUE)
+                    .build())
+            .build();
+    private final ScalarParser scalars;
+    private final ScalarParser nestedScalars;
+
+    public ValueParser(Notation notation) {
+        this.scalars = new ScalarParser(notation);
+        this.nestedScalars = new ScalarParser(new Notation(notation.dateOrder(), notation.timeZone(), '.', false));
+    }
+
+    public JsonParser createJsonParser(String text) throws IOException {
+        return jsonFactory.createParser(text);
+    }
+
+    /** Returns null if {@code type} is not text, and {@code text} is blank or a common spelling of null. */
+    public byte @Nullable [] parseText(String text, DataType type) {
+        if (!ValueTypes.isText(type)
+                && text.length() <= MAX_NULL_TEXT_LENGTH
+                && NULL_TEXTS.contains(ValueTypes.stripSpaces(text))) {
+            return null;
+        }
+        return ValueTypes.isComposite(type) ? parseComposite(text, type) : scalars.parseScalar(text, type);
+    }
+
+    /** Reads the value that starts at the parser's current token. */
+    public byte @Nullable [] readJson(JsonParser parser, DataType type) throws IOException {
+        JsonToken token = parser.currentToken();
+        if (token == JsonToken.VALUE_NULL) {
+            return null;
+        }
+        if (token == JsonToken.VALUE_STRING) {
+            return parseText(parser.getText(), type);
+        }
+        boolean isArray = token == JsonToken.START_ARRAY;
+        boolean isObject = token == JsonToken.START_OBJECT;
+        return switch (type) {
+            case ListType _, SetType _ when isArray -> readElements(parser, ((ContainerType) type).getElementType());
+            case MapType map when isObject -> readMap(parser, map);
+            case TupleType tuple when isArray -> readTuple(parser, tuple);
+            case UserDefinedType userType when isObject -> readUserType(parser, userType);
+            default -> {
+                if (isArray || isObject || ValueTypes.isComposite(type)) {
+                    throw new IllegalArgumentException("expected a " + type.asCql(false, true) + ", got "
+                            + (isArray ? "an array" : isObject ? "an object" : parser.getText()));
+                }
+                yield nestedScalars.parseScalar(parser.getText(), type);
+            }
+        };
+    }
+
+    private byte @Nullable [] parseComposite(String text, DataType type) {
+        try (JsonParser parser = createJsonParser(text)) {
+            JsonToken token = parser.nextToken();
+            if (token == null || !token.isStructStart()) {
+                throw ScalarParser.createFailure(text, type, "expected a JSON array or object");
+            }
+            byte[] value = readJson(parser, type);
+            if (parser.nextToken() != null) {
+                throw ScalarParser.createFailure(text, type, "it has more than one JSON value");
+            }
+            return value;
+        } catch (JsonProcessingException failure) {
+            throw ScalarParser.createFailure(text, type, "invalid JSON: " + failure.getOriginalMessage());
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    private byte[] readElements(JsonParser parser, DataType elementType) throws IOException {
+        List<byte[]> elements = new ArrayList<>();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+            elements.add(requireElement(readJson(parser, elementType)));
+        }
+        return Values.encodeElements(elements);
+    }
+
+    private byte[] readMap(JsonParser parser, MapType type) throws IOException {
+        DataType keyType = type.getKeyType();
+        List<byte[]> keysAndValues = new ArrayList<>();
+        for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+            keysAndValues.add(requireElement(
+                    ValueTypes.isComposite(keyType)
+                            ? parseComposite(key, keyType)
+                            : nestedScalars.parseScalar(key, keyType)));
+            parser.nextToken();
+            keysAndValues.add(requireElement(readJson(parser, type.getValueType())));
+        }
+        return Values.encodeMap(keysAndValues);
+    }
+
+    private byte[] readTuple(JsonParser parser, TupleType type) throws IOException {
+        List<DataType> componentTypes = type.getComponentTypes();
+        List<byte @Nullable []> components = new ArrayList<>();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+            if (components.size() == componentTypes.size()) {
+                throw new IllegalArgumentException("expected at most " + componentTypes.size() + " tuple components");
+            }
+            components.add(readJson(parser, componentTypes.get(components.size())));
+        }
+        return Values.encodeFields(components);
+    }
+
+    private byte[] readUserType(JsonParser parser, UserDefinedType type) throws IOException {
+        List<CqlIdentifier> fieldNames = type.getFieldNames();
+        List<byte @Nullable []> fields = new ArrayList<>(Collections.nCopies(fieldNames.size(), null));
+        var matcher = new NameMatcher(fieldNames);
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            int index = matcher.findIndex(name);
+            if (index < 0) {
+                throw new IllegalArgumentException("the type " + type.getName() + " has no field '" + name + "'");
+            }
+            parser.nextToken();
+            fields.set(index, readJson(parser, type.getFieldTypes().get(index)));
+        }
+        return Values.encodeFields(fields);
+    }
+
+    private static byte[] requireElement(byte @Nullable [] element) {
+        if (element == null) {
+            throw new IllegalArgumentException("a collection cannot hold null");
+        }
+        return element;
+    }
+}

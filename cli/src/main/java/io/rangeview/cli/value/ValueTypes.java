@@ -1,0 +1,47 @@
+package io.rangeview.cli.value;
+
+import com.datastax.oss.driver.api.core.type.DataType;
+import com.datastax.oss.driver.api.core.type.ListType;
+import com.datastax.oss.driver.api.core.type.MapType;
+import com.datastax.oss.driver.api.core.type.SetType;
+import com.datastax.oss.driver.api.core.type.TupleType;
+import com.datastax.oss.driver.api.core.type.UserDefinedType;
+import com.datastax.oss.protocol.internal.ProtocolConstants;
+
+/** Classifies the driver's data types. */
+public final class ValueTypes {
+    private ValueTypes() {}
+
+    public static boolean isText(DataType type) {
+        int code = type.getProtocolCode();
+        return code == ProtocolConstants.DataType.VARCHAR || code == ProtocolConstants.DataType.ASCII;
+    }
+
+    public static boolean isNumber(DataType type) {
+        return switch (type.getProtocolCode()) {
+            case ProtocolConstants.DataType.TINYINT,
+                    ProtocolConstants.DataType.SMALLINT,
+                    ProtocolConstants.DataType.INT,
+                    ProtocolConstants.DataType.BIGINT,
+                    ProtocolConstants.DataType.COUNTER,
+                    ProtocolConstants.DataType.VARINT,
+                    ProtocolConstants.DataType.DECIMAL,
+                    ProtocolConstants.DataType.FLOAT,
+                    ProtocolConstants.DataType.DOUBLE -> true;
+            default -> false;
+        };
+    }
+
+    /** Also strips no-break spaces, which {@link String#strip} keeps. */
+    public static String stripSpaces(String text) {
+        return text.replace('\u00a0', ' ').strip();
+    }
+
+    static boolean isComposite(DataType type) {
+        return type instanceof ListType
+                || type instanceof SetType
+                || type instanceof MapType
+                || type instanceof TupleType
+                || type instanceof UserDefinedType;
+    }
+}

@@ -1,0 +1,193 @@
+package io.rangeview.cli.transfer;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.datastax.oss.driver.api.core.CqlIdentifier;
+import com.datastax.oss.driver.api.core.data.ByteUtils;
+import com.datastax.oss.driver.api.core.type.DataTypes;
+import io.rangeview.cli.transfer.TableLayout.ColumnKind;
+import io.rangeview.cli.transfer.TableLayout.TableColumn;
+import io.rangeview.cli.value.Notation;
+import io.rangeview.cli.value.ValueFormatter;
+import io.rangeview.schema.Values;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.StringJoiner;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RowSourceTest {
+    private static final TableLayout TABLE = new TableLayout(
+            "k.t",
+            "1",
+            List.of(
+                    new TableColumn(CqlIdentifier.fromCql("id"), DataTypes.INT, ColumnKind.PARTITION_KEY),
+                    new TableColumn(CqlIdentifier.fromCql("driver_name"), DataTypes.TEXT, ColumnKind.REGULAR),
+                    new TableColumn(CqlIdentifier.fromCql("weight"), DataTypes.DOUBLE, ColumnKind.REGULAR)),
+            false);
+    private static final List<String> EXPECTED_ROWS = List.of("1|<Åsa>|1.5", "2|null|null");
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,driver_name,weight\n1,Åsa,1.5\n2,,\n",
+                "\ufeffid,driver_name,weight\r\n1,Åsa,1.5\r\n2,,",
+                "id,driver_name,weight\r1,Åsa,1.5\r2,,\r",
+                "sep=;\nID;Driver Name;Weight\n1;Åsa;1,5\n2;;\n",
+                "weight\tdriverName\tid\n1.5\tÅsa\t1\n\t\t2\n",
+                "id|driver_name|weight\n1|Åsa|1.5\n2||NULL\n",
+                "Drivers, May 2030\n\nid,driver_name,weight\n\n1,Åsa,1.5\n,,\n  \n2,,\n\n",
+                "id, driver_name, weight\n1, \"Åsa\", 1.5\n2, , \n",
+                "id,driver_name,weight,,\n1,Åsa,1.5,,\n2,,\n",
+                "id,driver_name,weight\n1,Åsa,1.5\nid,driver_name,weight\n2,,\n"
+            })
+    void readsCsvAsPeopleSaveIt(String text) throws IOException {
+        assertThat(readRows(text, FileFormat.CSV)).isEqualTo(EXPECTED_ROWS);
+        String textWithMark = text.startsWith("\ufeff") ? text : "\ufeff" + text;
+        assertThat(readRows(textWithMark.getBytes(UTF_16LE), createOptions(FileFormat.CSV)))
+                .isEqualTo(EXPECTED_ROWS);
+    }
+
+    @Test
+    void readsCsvWithoutHeaderByTheOptions() throws IOException {
+        var options = new InputOptions(
+                FileFormat.CSV,
+                ISO_8859_1,
+                null,
+                List.of("id", "other", "driver_name", "weight"),
+                "-",
+                true,
+                Notation.DEFAULT);
+        assertThat(readRows("1;x;Åsa;1,5\n2;y;-;-\n".getBytes(ISO_8859_1), options))
+                .isEqualTo(EXPECTED_ROWS);
+    }
+
+    @Test
+    void rejectsOnlyTheInvalidCsvLinesByNumber() throws IOException {
+        String text = "id;driver_name;weight\n1;\"a\nb\";1\nx;c;1\n3;d\n4;Åsa;1\n5;e;1.234\n6;\"\";1;2\n7;\"\";\n";
+        assertThat(readRows(text.getBytes(ISO_8859_1), createOptions(FileFormat.CSV)))
+                .satisfiesExactly(
+                        row -> assertThat(row).isEqualTo("1|<a\nb>|1.0"),
+                        row -> assertThat(row).startsWith("line 4: column id: 'x' is not a valid int"),
+                        row -> assertThat(row).isEqualTo("line 5: expected 3 fields, got 2"),
+                        row -> assertThat(row).startsWith("line 6:").contains("--encoding"),
+                        row -> assertThat(row).startsWith("line 7:").contains("--decimal-separator"),
+                        row -> assertThat(row).isEqualTo("line 8: expected 3 fields, got 4"),
+                        row -> assertThat(row).isEqualTo("7|<>|null"));
+    }
+
+    @Test
+    void rejectsOnlyTheInvalidJsonLinesByNumber() throws IOException {
+        String text = """
+                {"ID": 1, "\\"driver_name\\"": "=a", "weight": null}
+
+                {"id": 2,
+                {"id": 3, "colour": "red"}
+                {"id": 4, "Id": 5}
+                {"id": 6} {"id": 7}
+                {"id": "8", "weight": -0.0}
+                """;
+        assertThat(readRows(text, FileFormat.JSONL))
+                .satisfiesExactly(
+                        row -> assertThat(row).isEqualTo("1|<=a>|null"),
+                        row -> assertThat(row).startsWith("line 3: invalid JSON"),
+                        row -> assertThat(row).startsWith("line 4: k.t has no column 'colour'"),
+                        row -> assertThat(row).isEqualTo("line 5: column id is named twice"),
+                        row -> assertThat(row).isEqualTo("line 6: it has more than one JSON value"),
+                        row -> assertThat(row).isEqualTo("8|unset|-0.0"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            CSV   | ''                             | has no header
+            CSV   | 1,a,2                          | pass --columns
+            CSV   | id,colour                      | no column 'colour'
+            CSV   | id,weight,Weight               | weight is named twice
+            CSV   | driver_name,weight             | key column id is missing
+            CSV   | {"a": 1}                       | --format jsonl
+            CSV   | id,driver_name/1,a/2,"b/3,c    | line 3 has a quote that is never closed
+            CSV   | id,driver_name/1,a/2,"b"c"/3,c | after line 2 is not valid CSV
+            JSONL | [{"id": 1}]                    | JSON array
+            """)
+    void refusesFileWhoseRecordsCannotBeIdentified(FileFormat format, String lines, String expectedCause) {
+        assertThatThrownBy(() -> readRows(lines.replace('/', '\n'), format))
+                .isInstanceOf(TransferException.class)
+                .hasMessageContaining(expectedCause);
+    }
+
+    @ParameterizedTest
+    @EnumSource(FileFormat.class)
+    void restoresExportedTextAndExportsNoFormula(FileFormat format) throws IOException {
+        String[] fragments = {
+            "=", "+", "-", "@", "'", "\"", " ", "\t", "\r", "\n", ",", ";", "a", "\\", "\0", "😀", "NULL"
+        };
+        var random = new Random(1);
+        List<List<byte[]>> rows = new ArrayList<>();
+        List<String> expectedRows = new ArrayList<>();
+        for (int id = 0; id < 5000; id++) {
+            var text = new StringBuilder();
+            random.ints(random.nextInt(5), 0, fragments.length).forEach(index -> text.append(fragments[index]));
+            rows.add(Arrays.asList(Values.encodeInt(id), Values.encodeText(text.toString()), null));
+            expectedRows.add(id + "|<" + text + ">|null");
+        }
+        var encoder = new RowEncoder(format, TABLE.columns());
+        var output = new ByteArrayOutputStream();
+        output.write(encoder.encodeHeader());
+        encoder.writeRows(rows, output);
+
+        assertThat(readRows(output.toByteArray(), createOptions(format))).isEqualTo(expectedRows);
+        assertThat(output.toString(UTF_8)).doesNotContainPattern(Pattern.compile("(?m)^\\d+[,\t]\"?[ \0]*[-=+@\t\r]"));
+    }
+
+    private static InputOptions createOptions(FileFormat format) {
+        return new InputOptions(format, UTF_8, null, List.of(), null, false, Notation.DEFAULT);
+    }
+
+    private static List<String> readRows(String text, FileFormat format) throws IOException {
+        return readRows(text.getBytes(UTF_8), createOptions(format));
+    }
+
+    private static List<String> readRows(byte[] content, InputOptions options) throws IOException {
+        RowSource source = RowSource.openSource(
+                new ByteArrayInputStream(content), TABLE, options, new PrintWriter(Writer.nullWriter()));
+        List<String> rows = new ArrayList<>();
+        for (InputRow row = source.readRow(1); row != null; row = source.readRow(1)) {
+            rows.add(
+                    row.getRejection() == null
+                            ? formatRow(row)
+                            : "line " + row.getLineNumber() + ": " + row.getRejection());
+        }
+        return rows;
+    }
+
+    private static String formatRow(InputRow row) {
+        var fields = new StringJoiner("|");
+        for (int index = 0; index < TABLE.columns().size(); index++) {
+            if (row.hasValue(index)) {
+                String text = new ValueFormatter()
+                        .formatText(
+                                ByteUtils.getArray(row.getValue(index)),
+                                TABLE.columns().get(index).type());
+                fields.add(index == 1 ? "<" + text + ">" : text);
+            } else {
+                fields.add(row.isSet(index) ? "null" : "unset");
+            }
+        }
+        return fields.toString();
+    }
+}

@@ -1,0 +1,183 @@
+package io.rangeview.cli.value;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.datastax.oss.driver.api.core.CqlIdentifier;
+import com.datastax.oss.driver.api.core.ProtocolVersion;
+import com.datastax.oss.driver.api.core.type.DataType;
+import com.datastax.oss.driver.api.core.type.DataTypes;
+import com.datastax.oss.driver.api.core.type.codec.TypeCodec;
+import com.datastax.oss.driver.api.core.type.codec.registry.CodecRegistry;
+import com.datastax.oss.driver.internal.core.metadata.schema.parsing.DataTypeCqlNameParser;
+import com.datastax.oss.driver.internal.core.type.UserDefinedTypeBuilder;
+import io.rangeview.cli.value.Notation.DateOrder;
+import java.nio.ByteBuffer;
+import java.time.ZoneId;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ValueParserTest {
+    private final ValueParser parser = new ValueParser(Notation.DEFAULT);
+    private final ValueFormatter formatter = new ValueFormatter();
+
+    /** The driver's codec is the independent decoder. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            int       | +12                              | 12
+            int       | ` 12 `                           | 12
+            int       | 12.0                             | 12
+            int       | 1,234,567                        | 1234567
+            int       | 12 000                           | 12000
+            tinyint   | \u2212128                        | -128
+            varint    | -123456789012345678901234567890  | -123456789012345678901234567890
+            decimal   | 1.50                             | 1.50
+            decimal   | 1.234,50                         | 1234.50
+            decimal   | 1,234.50                         | 1234.50
+            decimal   | 0,125                            | 0.125
+            double    | 1.234                            | 1.234
+            double    | -0.0                             | -0.0
+            double    | 1,5E+03                          | 1500.0
+            float     | -inf                             | -Infinity
+            boolean   | TRUE                             | true
+            boolean   | no                               | false
+            blob      | 0xCAFE                           | 0xcafe
+            inet      | ::1                              | '0:0:0:0:0:0:0:1'
+            date      | 2030/5/6                         | '2030-05-06'
+            date      | 06.05.2030                       | '2030-05-06'
+            date      | 25/12/2030                       | '2030-12-25'
+            date      | 12/25/2030                       | '2030-12-25'
+            date      | 6-May-2030                       | '2030-05-06'
+            date      | Monday, May 6, 2030              | '2030-05-06'
+            date      | 2030-05-06 00:00:00              | '2030-05-06'
+            time      | 12:08 AM                         | '00:08:00.000000000'
+            duration  | P1DT12H                          | 1d12h
+            int       | NULL                             | NULL
+            text      | NULL                             | 'NULL'
+            list<int> | [3, "1"]                         | [3,1]
+            map<int, text>  | {"1": "it's"}              | {1:'it''s'}
+            tuple<int, text> | [null, 7]                 | (NULL,'7')
+            address   | {"Zip": 1, "street": ""}         | {street:'',zip:1}
+            """)
+    void parsesCommonSpellings(String typeName, String text, String expectedLiteral) {
+        DataType type = parseType(typeName);
+        byte[] value = parser.parseText(text, type);
+        TypeCodec<Object> codec = CodecRegistry.DEFAULT.codecFor(type);
+        Object decoded = value == null ? null : codec.decode(ByteBuffer.wrap(value), ProtocolVersion.V4);
+        assertThat(codec.format(decoded)).isEqualTo(expectedLiteral);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            2030-05-06 07:08:09.123000+0000 | 2030-05-06T07:08:09.123Z
+            2030-05-06T09:08:09+02:00       | 2030-05-06T07:08:09Z
+            2030-05-06 07:08:09 UTC         | 2030-05-06T07:08:09Z
+            5/16/2030 7:08 PM               | 2030-05-16T19:08:00Z
+            2030-05-06                      | 2030-05-06T00:00:00Z
+            1904281689000                   | 2030-05-06T07:08:09Z
+            """)
+    void parsesTimestamps(String text, String expectedText) {
+        assertThat(convertText(parser, text, DataTypes.TIMESTAMP)).isEqualTo(expectedText);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            int       | 1.234                | --decimal-separator
+            double    | 1,234                | --decimal-separator
+            int       | 1.5                  | fraction
+            int       | 1e-999999999         | fraction
+            bigint    | 1.23457E+15          | last digits
+            tinyint   | 128                  | out of range
+            float     | 1e39                 | out of range
+            double    | 1d                   | expected a number
+            double    | 1,23,4               | expected a number
+            date      | 01/02/2030           | --date-order
+            date      | 01/02/30             | four-digit year
+            date      | 47609                | expected a date
+            date      | 2030-02-30           | FEBRUARY 30
+            date      | 2030-05-06 07:08     | time of day
+            timestamp | 1904281689           | expected a date
+            timestamp | 2030-05-06 07:08 CST | CST
+            uuid      | 1-1-1-1-1            | groups of 8
+            inet      | 1.5                  | IPv4 or IPv6
+            blob      | cafe                 | 0x
+            list<int> | [1, null]            | cannot hold null
+            list<int> | [[1]]                | got an array
+            list<int> | [1] [2]              | more than one
+            list<text> | ["\\ud800"]         | unpaired surrogate
+            tuple<int, text> | [1, "a", 2]   | at most 2
+            address   | {"town": "x"}        | no field 'town'
+            """)
+    void refusesInvalidAndAmbiguousText(String typeName, String text, String expectedCause) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parser.parseText(text, parseType(typeName)))
+                .withMessageContaining(expectedCause);
+    }
+
+    @Test
+    void resolvesAmbiguityByTheNotation() {
+        var german = new ValueParser(new Notation(DateOrder.DMY, ZoneId.of("Europe/Berlin"), ',', false));
+        assertThat(convertText(german, "01/07/2030 12:00", DataTypes.TIMESTAMP)).isEqualTo("2030-07-01T10:00:00Z");
+        assertThat(convertText(german, "1.234", DataTypes.DOUBLE)).isEqualTo("1234.0");
+        assertThat(convertText(german, "[1.234]", DataTypes.listOf(DataTypes.DOUBLE)))
+                .isEqualTo("[1.234]");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> german.parseText("27/10/2030 02:30", DataTypes.TIMESTAMP))
+                .withMessageContaining("clock change");
+    }
+
+    @Test
+    void restoresRandomBitPatterns() {
+        Map<DataType, Integer> lengths = Map.of(
+                DataTypes.BIGINT,
+                8,
+                DataTypes.TIMESTAMP,
+                8,
+                DataTypes.DATE,
+                4,
+                DataTypes.FLOAT,
+                4,
+                DataTypes.DOUBLE,
+                8,
+                DataTypes.INET,
+                16,
+                DataTypes.UUID,
+                16,
+                DataTypes.DECIMAL,
+                12);
+        lengths.forEach((type, length) -> {
+            var random = new Random(length);
+            for (int iteration = 0; iteration < 2000; iteration++) {
+                byte[] value = new byte[length];
+                random.nextBytes(value);
+                String text = formatter.formatText(value, type);
+                assertThat(convertText(parser, text, type)).isEqualTo(text);
+                if (!text.equals("NaN") && !type.equals(DataTypes.DECIMAL)) {
+                    assertThat(parser.parseText(text, type)).as(text).isEqualTo(value);
+                }
+            }
+        });
+    }
+
+    private String convertText(ValueParser valueParser, String text, DataType type) {
+        return formatter.formatText(valueParser.parseText(text, type), type);
+    }
+
+    private static DataType parseType(String name) {
+        return switch (name) {
+            case "list<int>" -> DataTypes.listOf(DataTypes.INT);
+            case "list<text>" -> DataTypes.listOf(DataTypes.TEXT);
+            case "map<int, text>" -> DataTypes.mapOf(DataTypes.INT, DataTypes.TEXT);
+            case "tuple<int, text>" -> DataTypes.tupleOf(DataTypes.INT, DataTypes.TEXT);
+            case "address" ->
+                new UserDefinedTypeBuilder("k", name)
+                        .withField("street", DataTypes.TEXT)
+                        .withField("zip", DataTypes.INT)
+                        .build();
+            default -> new DataTypeCqlNameParser().parse(CqlIdentifier.fromCql("k"), name, Map.of(), null);
+        };
+    }
+}
