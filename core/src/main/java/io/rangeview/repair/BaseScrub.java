@@ -8,11 +8,13 @@ import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.CheckedRead;
 import io.rangeview.table.replica.RangeScan;
+import io.rangeview.table.replica.ShardContext;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.PartitionHeader;
 import io.rangeview.table.row.ValueLoader;
 import io.rangeview.table.row.ViewFunction;
 import io.rangeview.table.row.ViewRow;
+import io.rangeview.table.statistics.PartitionSizeCollector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,11 +28,13 @@ import org.jspecify.annotations.Nullable;
 final class BaseScrub {
     private static final int MAX_PURGED_KEYS_PER_CHUNK = 256;
 
+    private final ShardContext context;
     private final ShardRuntime runtime;
     private final BaseReplica replica;
     private final ScrubOptions options;
     private final Consumer<Result> callback;
     private final List<byte[]> expiredKeys = new ArrayList<>();
+    private final PartitionSizeCollector partitionSizes = new PartitionSizeCollector();
 
     /**
      * The end of a scrub.
@@ -41,8 +45,9 @@ final class BaseScrub {
         static final Result UNAVAILABLE = new Result(false, null, 0);
     }
 
-    BaseScrub(ShardRuntime runtime, BaseReplica replica, ScrubOptions options, Consumer<Result> callback) {
-        this.runtime = runtime;
+    BaseScrub(ShardContext context, BaseReplica replica, ScrubOptions options, Consumer<Result> callback) {
+        this.context = context;
+        this.runtime = context.getRuntime();
         this.replica = replica;
         this.options = options;
         this.callback = callback;
@@ -69,6 +74,7 @@ final class BaseScrub {
         long nowMicros = runtime.clock().getWallClockMicros();
         RangeScan.RowVisitor visitor = (key, record, row, loader) -> {
             if (row.isLive()) {
+                partitionSizes.addRow(key, key.length + row.getValueBytes());
                 addViewRows(scan.getState().getSchema(), key, row, loader, digests);
             } else if (expiredKeys.size() < MAX_PURGED_KEYS_PER_CHUNK && hasExpiredTombstone(key, record, nowMicros)) {
                 expiredKeys.add(key);
@@ -117,6 +123,8 @@ final class BaseScrub {
 
     private void finishScan(RangeScan scan, SegmentDigests digests, @Nullable String driftCause) {
         if (driftCause == null) {
+            List<Integer> tableIds = scan.getState().getSchema().listBaseTableIds();
+            context.getStatistics().getLargestPartitions().recordScan(replica.getRange(), tableIds, partitionSizes);
             replica.getVerifier()
                     .awaitVerified(
                             scan.getState().getPosition().index(),

@@ -1,8 +1,8 @@
 package io.rangeview.repair;
 
-import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.replica.BaseReplica;
+import io.rangeview.table.replica.ShardContext;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Scrubs one base replica, and states its segment digests from the last clean scrub. */
 final class DigestSource {
-    private final ShardRuntime runtime;
+    private final ShardContext context;
     private final BaseReplica replica;
     private final ArrayDeque<Query> queries = new ArrayDeque<>();
     private @Nullable SegmentDigests digests;
@@ -19,8 +19,8 @@ final class DigestSource {
 
     private record Query(DigestMessage.Request request, Consumer<@Nullable Long> callback) {}
 
-    DigestSource(ShardRuntime runtime, BaseReplica replica) {
-        this.runtime = runtime;
+    DigestSource(ShardContext context, BaseReplica replica) {
+        this.context = context;
         this.replica = replica;
     }
 
@@ -30,7 +30,7 @@ final class DigestSource {
 
     void scrubReplica(ScrubOptions options, Consumer<BaseScrub.Result> callback) {
         runningScrubCount++;
-        new BaseScrub(runtime, replica, options, result -> {
+        new BaseScrub(context, replica, options, result -> {
                     runningScrubCount--;
                     digests = result.digests();
                     isKnownToHaveDrifted = result.isDrifted();
@@ -62,7 +62,7 @@ final class DigestSource {
         DigestMessage.Request request = queries.getFirst().request();
         SegmentDigests currentDigests = digests;
         replica.readSnapshot(
-                runtime.backgroundWorkers(),
+                context.getRuntime().backgroundWorkers(),
                 snapshot -> Optional.ofNullable(currentDigests)
                         .flatMap(scrubbed -> scrubbed.computeDigest(
                                 new ChangeLog(snapshot, replica.getKeyspace()),

@@ -103,7 +103,7 @@ public final class RepairShard {
         BaseReplica replica = replicas.findReplica(range);
         if (replica != null && !sources.containsKey(replica)) {
             sources.values().removeIf(DigestSource::isClosed);
-            sources.put(replica, new DigestSource(context.getRuntime(), replica));
+            sources.put(replica, new DigestSource(context, replica));
         }
         return sources.get(replica);
     }

@@ -3,18 +3,19 @@ package io.rangeview.repair;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
+import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
-import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.DriftException;
-import io.rangeview.table.row.LargeCells;
-import io.rangeview.table.row.RowStorage;
+import io.rangeview.table.row.RowScanner;
 import io.rangeview.table.row.ViewRow;
+import io.rangeview.table.statistics.PartitionSizeCollector;
 import io.rangeview.view.subscriber.IncomingFeed;
 import io.rangeview.view.subscriber.ViewRangeId;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 
 /** Hashes the rows that one store snapshot holds in one view range, per base range. One worker uses it at a time. */
 final class ViewRangeScan implements AutoCloseable {
@@ -24,7 +25,8 @@ final class ViewRangeScan implements AutoCloseable {
     private final long[] digests;
     private final long[] rowCounts;
     private final BitSet damagedSegments = new BitSet();
-    private KeyRange remainingKeys;
+    private final PartitionSizeCollector partitionSizes = new PartitionSizeCollector();
+    private final RowScanner rows;
     private long scannedBytes;
 
     /** Opens a snapshot and reads its segments' positions. It blocks on the disk. */
@@ -34,7 +36,9 @@ final class ViewRangeScan implements AutoCloseable {
         this.feeds = IncomingFeed.loadFeeds(snapshot, layout, id.viewId(), id.viewId());
         this.digests = new long[layout.rangeCount()];
         this.rowCounts = new long[layout.rangeCount()];
-        this.remainingKeys = id.getKeys(layout);
+        this.rows = new RowScanner(snapshot, id.getKeys(layout), true);
+        List<KeyRange> keys = List.of(id.getKeys(layout));
+        snapshot.narrowTo(Map.of(Family.ROWS, keys, Family.LARGE_CELLS, keys));
     }
 
     /** Returns the view's feeds as they are in the snapshot. */
@@ -45,13 +49,12 @@ final class ViewRangeScan implements AutoCloseable {
     /** Hashes the next rows, and returns whether more remain. */
     boolean scanChunk(int chunkBytes) {
         long endBytes = scannedBytes + chunkBytes;
-        try (StoreIterator rows = RowStorage.scanRows(snapshot, remainingKeys)) {
-            while (rows.next()) {
-                if (scannedBytes >= endBytes) {
-                    remainingKeys = remainingKeys.withStart(rows.getKey());
-                    return true;
-                }
-                addRecord(rows.getKey(), rows.getValue());
+        while (rows.next()) {
+            long startBytes = scannedBytes;
+            addRecord(rows.getKey(), rows.getRecord());
+            partitionSizes.addRow(rows.getKey(), scannedBytes - startBytes);
+            if (scannedBytes >= endBytes) {
+                return true;
             }
         }
         return false;
@@ -65,12 +68,17 @@ final class ViewRangeScan implements AutoCloseable {
         return rowCounts[baseRange];
     }
 
+    PartitionSizeCollector getPartitionSizes() {
+        return partitionSizes;
+    }
+
     long getScannedBytes() {
         return scannedBytes;
     }
 
     @Override
     public void close() {
+        rows.close();
         snapshot.close();
     }
 
@@ -91,7 +99,7 @@ final class ViewRangeScan implements AutoCloseable {
         scannedBytes += row.key().length + row.record().length;
         try {
             for (Cell cell : row.cells()) {
-                scannedBytes += cell.isLarge() ? LargeCells.loadValue(snapshot, row.key(), cell).length : 0;
+                scannedBytes += cell.isLarge() ? rows.loadValue(cell).length : 0;
             }
         } catch (DriftException _) {
             damagedSegments.set(baseRange);

@@ -107,6 +107,11 @@ final class ViewRepairUnit implements RepairUnit {
                 options.scheduleNextChunk(environment.getLoop(), () -> scanChunks(scan, callback));
             } else {
                 scan.close();
+                environment
+                        .context()
+                        .getStatistics()
+                        .getLargestPartitions()
+                        .recordScan(id.range(), List.of(id.viewId()), scan.getPartitionSizes());
                 callback.run();
             }
         });

@@ -1,5 +1,8 @@
 package io.rangeview.storage;
 
+import io.rangeview.schema.KeyRange;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -217,10 +220,10 @@ final class BufferedStore implements Store, AutoCloseable {
     }
 
     private final class LayeredSnapshot implements StoreSnapshot {
-        private final Layers pinnedLayers;
         private final StoreSnapshot databaseSnapshot;
-        private final long sequence;
         private final AtomicBoolean isReleased = new AtomicBoolean();
+        private Layers pinnedLayers;
+        private long sequence;
 
         LayeredSnapshot(Layers pinnedLayers, StoreSnapshot databaseSnapshot) {
             this.pinnedLayers = pinnedLayers;
@@ -247,6 +250,19 @@ final class BufferedStore implements Store, AutoCloseable {
                             pinnedLayers.previous(), WriteBuffer.LATEST, family, scan, databaseLayer);
             Scan scan = new Scan(start, end, isReversed, isBulkScan);
             return new BufferIterator(pinnedLayers.active(), sequence, family, scan, olderLayers);
+        }
+
+        @Override
+        public void narrowTo(Map<Family, List<KeyRange>> rangesByFamily) {
+            checkNotReleased();
+            BufferExcerpt excerpt = new BufferExcerpt(rangesByFamily);
+            if (!pinnedLayers.isPreviousDurable()) {
+                excerpt.addBuffer(pinnedLayers.previous(), WriteBuffer.LATEST);
+            }
+            excerpt.addBuffer(pinnedLayers.active(), sequence);
+            pinnedLayers.active().unpin();
+            pinnedLayers = new Layers(excerpt.getBuffer(), new WriteBuffer(), true);
+            sequence = excerpt.getBuffer().pin();
         }
 
         @Override

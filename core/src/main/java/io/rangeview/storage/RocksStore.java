@@ -171,7 +171,10 @@ final class RocksStore implements StoreReader, AutoCloseable {
     }
 
     private RocksCursor openCursor(Family family, @Nullable Snapshot snapshot, Scan scan) {
-        return register(new RocksCursor(database, getHandle(family), snapshot, scan, directory, openHandles));
+        // A blob's CRC-32C runs in software, and would take two thirds of the scan's time.
+        boolean verifiesChecksums = family != Family.LARGE_CELLS || !scan.isBulkScan();
+        return register(new RocksCursor(
+                database, getHandle(family), verifiesChecksums, snapshot, scan, directory, openHandles));
     }
 
     private <T extends RocksHandle> T register(T handle) {

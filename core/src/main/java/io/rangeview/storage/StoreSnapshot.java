@@ -1,7 +1,17 @@
 package io.rangeview.storage;
 
+import io.rangeview.schema.KeyRange;
+import java.util.List;
+import java.util.Map;
+
 /** An unchanging view of all families of a {@link Store}. Close its iterators before the snapshot. */
 public interface StoreSnapshot extends StoreReader, AutoCloseable {
+    /**
+     * Declares that all later reads are within {@code rangesByFamily}, so that the snapshot can release the memory that
+     * holds other keys. A snapshot that stays open for seconds calls this, before another thread uses it.
+     */
+    default void narrowTo(Map<Family, List<KeyRange>> rangesByFamily) {}
+
     @Override
     void close();
 }

@@ -1,11 +1,16 @@
 package io.rangeview.simulation;
 
+import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -161,10 +166,27 @@ public final class SimulatedStore implements Store {
     }
 
     private final class Snapshot extends Handle implements StoreSnapshot {
-        private final @Nullable PersistentTree[] snapshotTrees;
+        private @Nullable PersistentTree[] snapshotTrees;
 
         Snapshot(@Nullable PersistentTree[] snapshotTrees) {
             this.snapshotTrees = snapshotTrees;
+        }
+
+        /** Drops all other keys, so that a read outside the declared ranges gives a wrong result. */
+        @Override
+        public void narrowTo(Map<Family, List<KeyRange>> rangesByFamily) {
+            snapshotTrees = snapshotTrees.clone();
+            for (Family family : Family.values()) {
+                List<KeyRange> ranges = new ArrayList<>(rangesByFamily.getOrDefault(family, List.of()));
+                ranges.sort(Comparator.comparing(KeyRange::start, Arrays::compareUnsigned));
+                ranges.add(new KeyRange(new byte[] {-1, -1}, new byte[0]));
+                byte[] gapStart = new byte[0];
+                for (KeyRange keys : ranges) {
+                    snapshotTrees[family.ordinal()] =
+                            PersistentTree.deleteRange(snapshotTrees[family.ordinal()], gapStart, keys.start());
+                    gapStart = keys.end();
+                }
+            }
         }
 
         @Override

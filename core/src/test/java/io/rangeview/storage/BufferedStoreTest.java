@@ -2,6 +2,7 @@ package io.rangeview.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.schema.KeyRange;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -59,6 +61,11 @@ final class BufferedStoreTest {
                 store.write(createWrites(random, expected));
                 if (random.nextInt(10) == 0) {
                     versions.addLast(new Version(store.openSnapshot(), new TreeMap<>(expected)));
+                }
+                if (!versions.isEmpty() && round % 20 == 0) {
+                    versions.getLast()
+                            .snapshot()
+                            .narrowTo(Map.of(Family.ROWS, List.of(new KeyRange(new byte[0], END_KEY))));
                 }
                 if (versions.size() > snapshotCount) {
                     versions.removeFirst().snapshot().close();

@@ -1,8 +1,8 @@
 package io.rangeview.table.replica;
 
 import io.rangeview.schema.KeyRange;
+import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
-import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.table.apply.RangeState;
@@ -12,9 +12,11 @@ import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.DriftException;
 import io.rangeview.table.row.Hashes;
-import io.rangeview.table.row.RowStorage;
+import io.rangeview.table.row.RowScanner;
 import io.rangeview.table.row.ValueLoader;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +28,11 @@ public final class RangeScan implements AutoCloseable {
     private final StoreSnapshot snapshot;
     private final RangeState state;
     private final ArrayDeque<Integer> remainingTableIds;
-    private byte @Nullable [] nextKey;
+    private @Nullable RowScanner rows;
     private long tableDigest;
     private long scannedBytes;
 
-    /** Receives each record, deleted rows and partition headers included. */
+    /** Receives each record, deleted rows and partition headers included. {@code loader} is valid only during the call. */
     @FunctionalInterface
     public interface RowVisitor {
         void visitRow(byte[] key, byte[] record, BaseRow liveCells, ValueLoader loader);
@@ -50,6 +52,16 @@ public final class RangeScan implements AutoCloseable {
             snapshot.close();
             return Optional.empty();
         }
+        List<KeyRange> rowKeys = state.getSchema().listBaseTableIds().stream()
+                .map(keyspace::getRowKeys)
+                .toList();
+        snapshot.narrowTo(Map.of(
+                Family.ROWS,
+                rowKeys,
+                Family.LARGE_CELLS,
+                rowKeys,
+                Family.CHANGE_LOG,
+                List.of(keyspace.getChangeLogKeys(0))));
         return Optional.of(new RangeScan(snapshot, state));
     }
 
@@ -71,16 +83,16 @@ public final class RangeScan implements AutoCloseable {
         long endBytes = scannedBytes + maxBytes;
         while (!remainingTableIds.isEmpty()) {
             int tableId = remainingTableIds.getFirst();
-            KeyRange keys = state.getKeyspace().getRowKeys(tableId);
-            try (StoreIterator rows = RowStorage.scanRows(snapshot, nextKey == null ? keys : keys.withStart(nextKey))) {
-                while (rows.next()) {
-                    if (scannedBytes >= endBytes) {
-                        nextKey = rows.getKey();
-                        return true;
-                    }
-                    checkRow(rows.getKey(), rows.getValue(), visitor);
+            if (rows == null) {
+                rows = new RowScanner(snapshot, state.getKeyspace().getRowKeys(tableId), true);
+            }
+            while (rows.next()) {
+                checkRow(rows, visitor);
+                if (scannedBytes >= endBytes) {
+                    return true;
                 }
             }
+            closeRows();
             finishTable(tableId);
         }
         return false;
@@ -101,18 +113,27 @@ public final class RangeScan implements AutoCloseable {
 
     @Override
     public void close() {
+        closeRows();
         snapshot.close();
     }
 
-    private void checkRow(byte[] key, byte[] record, RowVisitor visitor) {
+    private void closeRows() {
+        if (rows != null) {
+            rows.close();
+            rows = null;
+        }
+    }
+
+    private void checkRow(RowScanner scanner, RowVisitor visitor) {
+        byte[] key = scanner.getKey();
+        byte[] record = scanner.getRecord();
         BaseRow row = BaseRow.decodeLiveCells(record);
-        ValueLoader loader = ValueLoader.forStoredRow(snapshot, key);
         for (Cell cell : row.cells()) {
-            scannedBytes += cell.isLarge() ? loader.loadValue(cell).length : 0;
+            scannedBytes += cell.isLarge() ? scanner.loadValue(cell).length : 0;
         }
         scannedBytes += key.length + record.length;
         tableDigest += Hashes.hashRow(key, record);
-        visitor.visitRow(key, record, row, loader);
+        visitor.visitRow(key, record, row, scanner);
     }
 
     private void finishTable(int tableId) {
@@ -121,7 +142,6 @@ public final class RangeScan implements AutoCloseable {
                     + state.getPosition().index());
         }
         remainingTableIds.removeFirst();
-        nextKey = null;
         tableDigest = 0;
     }
 }

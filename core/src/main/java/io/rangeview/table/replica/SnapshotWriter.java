@@ -121,7 +121,7 @@ final class SnapshotWriter {
     /** Every write is blind, so this may be repeated. */
     private static void installStagedChunks(Store store, RangeKeyspace keyspace) {
         KeyRange keys = getStagingKeys(keyspace);
-        try (StoreIterator chunks = store.openIterator(Family.LARGE_CELLS, keys.start(), keys.end(), false, true)) {
+        try (StoreIterator chunks = store.openIterator(Family.LARGE_CELLS, keys.start(), keys.end(), false, false)) {
             while (chunks.next()) {
                 WriteSet writes = new WriteSet();
                 addChunk(store, keyspace, decodeChunk(chunks.getValue()), writes);

@@ -2,7 +2,6 @@ package io.rangeview.view.source;
 
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Table;
-import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.table.Counters;
 import io.rangeview.table.changelog.ChangeLog;
@@ -10,7 +9,7 @@ import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.RowMutation;
-import io.rangeview.table.row.RowStorage;
+import io.rangeview.table.row.RowScanner;
 import io.rangeview.table.row.ValueLoader;
 import io.rangeview.table.row.ViewFunction;
 import io.rangeview.table.row.ViewRow;
@@ -67,12 +66,12 @@ final class CopyReader {
 
         byte[] nextKey = null;
         long rowCount = 0;
-        try (StoreIterator rows = RowStorage.scanRows(snapshot, tableKeys.withStart(getStartKey()))) {
+        try (RowScanner rows = new RowScanner(snapshot, tableKeys.withStart(getStartKey()), copiesMostRows())) {
             while (nextKey == null && rows.next()) {
                 if (byteCount >= chunkBytes) {
                     nextKey = rows.getKey();
                 } else {
-                    copyRow(snapshot, rows.getKey(), rows.getValue());
+                    copyRow(rows.getKey(), rows.getRecord(), rows);
                     rowCount++;
                 }
             }
@@ -94,10 +93,15 @@ final class CopyReader {
                 .orElseThrow();
     }
 
-    private void copyRow(StoreReader snapshot, byte[] key, byte[] record) {
+    private boolean copiesMostRows() {
+        BitSet viewRanges = new BitSet();
+        destinations.forEach(destination -> viewRanges.or(destination.viewRanges()));
+        return 2 * viewRanges.cardinality() >= keyspace.layout().rangeCount();
+    }
+
+    private void copyRow(byte[] key, byte[] record, ValueLoader loader) {
         byteCount += key.length + record.length;
         BaseRow baseRow = BaseRow.decodeLiveCells(record);
-        ValueLoader loader = ValueLoader.forStoredRow(snapshot, key);
         for (ViewFunction view : views) {
             ViewRow row = view.deriveRow(key, baseRow, loader);
             if (row != null) {
