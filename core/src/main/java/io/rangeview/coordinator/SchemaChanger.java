@@ -3,12 +3,14 @@ package io.rangeview.coordinator;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
 import io.rangeview.table.RequestException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Commits schema changes through the metadata group, by compare-and-set on the schema version. */
 final class SchemaChanger {
@@ -48,7 +50,7 @@ final class SchemaChanger {
                     return translateTimeout(metadataService.submit(command), RequestException.Kind.TIMEOUT)
                             .thenCompose(result -> {
                                 if (result.isAccepted()) {
-                                    return awaitDrops(oldSchema, newSchema).thenApply(_ -> true);
+                                    return awaitRanges(oldSchema, newSchema).thenApply(_ -> true);
                                 }
                                 return attempt < MAX_ATTEMPTS
                                         ? attemptChange(change, attempt + 1)
@@ -58,9 +60,12 @@ final class SchemaChanger {
                 });
     }
 
-    /** Until its log has the new schema, a range would still acknowledge writes to a dropped or truncated table. */
-    private CompletableFuture<Void> awaitDrops(Schema oldSchema, Schema newSchema) {
-        if (oldSchema.tables().stream().allMatch(table -> newSchema.findTable(table.id()) != null)) {
+    /**
+     * Until its log has the new schema, a range would still acknowledge writes to a dropped or truncated table, or to a
+     * dropped column. Once all ranges have it, so has every node that leads one, and those nodes plan with it.
+     */
+    private CompletableFuture<Void> awaitRanges(Schema oldSchema, Schema newSchema) {
+        if (oldSchema.tables().stream().allMatch(table -> hasSamePlans(table, newSchema.findTable(table.id())))) {
             return CompletableFuture.completedFuture(null);
         }
         return barrier.apply(newSchema.version())
@@ -69,5 +74,12 @@ final class SchemaChanger {
                         "The schema change is committed, but not every range has applied it yet. "
                                 + Objects.requireNonNullElse(failure.getCause(), failure)
                                         .getMessage())));
+    }
+
+    /** Options are not compared, so that {@code max_staleness} can be raised while a range has no majority. */
+    private static boolean hasSamePlans(Table oldTable, @Nullable Table newTable) {
+        return newTable != null
+                && oldTable.getColumns().equals(newTable.getColumns())
+                && oldTable.defaultTtlSeconds() == newTable.defaultTtlSeconds();
     }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param staticColumns sorted by name; a view has none
  * @param regularColumns sorted by name
  * @param nextColumnId above the id of every column that the table has or had, so that no id is used twice
+ * @param droppedColumnTypes the CQL name of the type of each dropped column, by its name
  * @param defaultTtlSeconds the TTL of writes without {@code USING TTL}, or 0 for no expiry
  * @param options the options of the {@code WITH} clause, each value as CQL source text, such as {@code 'a comment'}
  * @param view null for a base table
@@ -28,6 +29,7 @@ public record Table(
         List<Column> staticColumns,
         List<Column> regularColumns,
         int nextColumnId,
+        Map<String, String> droppedColumnTypes,
         int defaultTtlSeconds,
         Map<String, String> options,
         @Nullable ViewDefinition view) {
@@ -38,6 +40,7 @@ public record Table(
         clusteringKey = List.copyOf(clusteringKey);
         staticColumns = List.copyOf(staticColumns);
         regularColumns = List.copyOf(regularColumns);
+        droppedColumnTypes = Collections.unmodifiableMap(new TreeMap<>(droppedColumnTypes));
         options = Collections.unmodifiableMap(new TreeMap<>(options));
         for (List<Column> columns : List.of(partitionKey, clusteringKey, staticColumns, regularColumns)) {
             for (Column column : columns) {
@@ -56,7 +59,7 @@ public record Table(
             List<Column> regularColumns,
             Map<String, String> options,
             @Nullable ViewDefinition view) {
-        this(id, keyspace, name, partitionKey, clusteringKey, List.of(), regularColumns, 0, 0, options, view);
+        this(id, keyspace, name, partitionKey, clusteringKey, List.of(), regularColumns, 0, Map.of(), 0, options, view);
     }
 
     public boolean isView() {
@@ -133,6 +136,13 @@ public record Table(
         return copyTable(draft -> draft.columns = columns);
     }
 
+    public Table withDroppedColumn(Column column) {
+        return copyTable(draft -> {
+            draft.columns.remove(column);
+            draft.droppedColumnTypes.put(column.name(), column.type().getCqlName());
+        });
+    }
+
     /** Returns this table with {@code newType} as the definition of every user type that has its name. */
     public Table withUserType(UserType newType) {
         Table table = withColumns(getColumns().stream()
@@ -150,6 +160,7 @@ public record Table(
 
     /** The components that a copy can change. */
     private static final class Draft {
+        private final Map<String, String> droppedColumnTypes;
         private int id;
         private List<Column> columns;
         private int defaultTtlSeconds;
@@ -157,6 +168,7 @@ public record Table(
         private @Nullable ViewDefinition view;
 
         Draft(Table table) {
+            droppedColumnTypes = new TreeMap<>(table.droppedColumnTypes);
             id = table.id;
             columns = table.getColumns();
             defaultTtlSeconds = table.defaultTtlSeconds;
@@ -181,6 +193,7 @@ public record Table(
                 draft.listColumns(ColumnKind.STATIC),
                 draft.listColumns(ColumnKind.REGULAR),
                 nextColumnId,
+                draft.droppedColumnTypes,
                 draft.defaultTtlSeconds,
                 draft.options,
                 draft.view);
