@@ -27,6 +27,11 @@ record FaultInjectingTransport(Transport delegate, FaultInjector faults, Counter
     }
 
     @Override
+    public void sendDeferrable(long nodeId, Channel channel, Encodable message) {
+        delegate.sendDeferrable(nodeId, channel, message);
+    }
+
+    @Override
     public void addPeerListener(PeerListener listener) {
         delegate.addPeerListener(listener);
     }

@@ -16,6 +16,9 @@ public final class JobRunner {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Every node applies and stores every report, so the whole cluster sends at most 50 a second for a job. */
+    private static final long REPORT_INTERVAL_NANOS_PER_MEMBER = TimeUnit.MILLISECONDS.toNanos(20);
+
     private final JobEnvironment environment;
     private final ShardContext context;
     private final Map<Long, Phase> phasesByJobId = new TreeMap<>();
@@ -93,8 +96,9 @@ public final class JobRunner {
         }
         phase.isBusy = true;
         phase.worker.advance(progress -> {
-            boolean isDue =
-                    progress.isFinished() || context.getNowNanos() - phase.lastReportNanos >= REPORT_INTERVAL_NANOS;
+            long intervalNanos = Math.max(
+                    REPORT_INTERVAL_NANOS, context.getMetadata().members().size() * REPORT_INTERVAL_NANOS_PER_MEMBER);
+            boolean isDue = progress.isFinished() || context.getNowNanos() - phase.lastReportNanos >= intervalNanos;
             if (!isDue || progress.equals(job.progress().get(context.getNodeId()))) {
                 phase.isBusy = false;
                 return;

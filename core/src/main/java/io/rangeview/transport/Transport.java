@@ -33,6 +33,14 @@ public interface Transport {
     /** Encodes {@code message} now. It is dropped if the node has no connection or its bounded queue is full. */
     void send(long nodeId, Channel channel, Encodable message);
 
+    /**
+     * Like {@link #send}, but in a large cluster the message may wait up to 50 ms for others to the same node. The order of
+     * messages is kept, and a later {@link #send} ends the wait.
+     */
+    default void sendDeferrable(long nodeId, Channel channel, Encodable message) {
+        send(nodeId, channel, message);
+    }
+
     void setHandler(Channel channel, MessageHandler handler);
 
     void addPeerListener(PeerListener listener);

@@ -10,11 +10,13 @@ import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
 import io.rangeview.replication.Memberships;
+import java.util.List;
 
 /**
  * The state at one log position: the content of the metadata file, and what a lagging or joining node receives.
  *
- * <p>Encoding: {@code [formatVersion:1][epoch:varint][index:varint][term:varint][membership bytes][state JSON bytes]}.
+ * <p>Encoding: {@code [formatVersion:1][epoch:varint][index:varint][term:varint][membership bytes][state JSON bytes]},
+ * without the range map, which follows as {@link RangeMapCodec} writes it.
  *
  * @param epoch starts at 0; only {@link MetadataRecovery} raises it
  */
@@ -30,7 +32,8 @@ record MetadataSnapshot(int epoch, AppliedPosition position, MetadataState state
         int epoch = reader.readVarInt();
         AppliedPosition position = new AppliedPosition(
                 reader.readVarLong(), reader.readVarLong(), Memberships.decodeMembership(reader.readBytes()));
-        return new MetadataSnapshot(epoch, position, Json.decode(reader.readBytes(), MetadataState.class));
+        MetadataState state = Json.decode(reader.readBytes(), MetadataState.class);
+        return new MetadataSnapshot(epoch, position, state.replaceRanges(RangeMapCodec.readRanges(reader)));
     }
 
     @Override
@@ -39,7 +42,8 @@ record MetadataSnapshot(int epoch, AppliedPosition position, MetadataState state
                 .writeVarLong(epoch)
                 .writeVarLong(position.index())
                 .writeVarLong(position.term());
-        writer.writeBytes(position.membership().toBytes()).writeBytes(Json.encode(state));
+        writer.writeBytes(position.membership().toBytes()).writeBytes(Json.encode(state.replaceRanges(List.of())));
+        RangeMapCodec.writeRanges(getMetadata().ranges(), writer);
     }
 
     ClusterMetadata getMetadata() {

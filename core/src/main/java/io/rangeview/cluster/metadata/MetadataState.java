@@ -32,6 +32,7 @@ import io.rangeview.cluster.MetadataCommand.SetJobState;
 import io.rangeview.cluster.MetadataCommand.StartJob;
 import io.rangeview.cluster.MetadataCommand.UpdateSchema;
 import io.rangeview.cluster.NodeInfo;
+import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.Role;
 import io.rangeview.schema.Schema;
 import java.util.List;
@@ -55,6 +56,21 @@ record MetadataState(
         ClusterMetadata metadata = new ClusterMetadata(
                 1, identity, members, List.of(), Schema.EMPTY, List.of(), roles, List.of(), JobTotals.ZERO);
         return new MetadataState(metadata, Map.of(), 1, 2, 0);
+    }
+
+    /** Returns this state with another range map and the same version. */
+    MetadataState replaceRanges(List<RangePlacement> ranges) {
+        var newMetadata = new ClusterMetadata(
+                metadata.version(),
+                metadata.identity(),
+                metadata.members(),
+                ranges,
+                metadata.schema(),
+                metadata.jobs(),
+                metadata.roles(),
+                metadata.removedNodes(),
+                metadata.unreportedDrift());
+        return new MetadataState(newMetadata, sessions, nextJobId, nextMemberNumber, lastBackgroundRepairMillis);
     }
 
     Session getSession(long nodeId) {

@@ -55,6 +55,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private long unwrittenBytes;
     private int silentTickCount;
     private boolean hasWrittenSinceTick;
+    private boolean isFlushRequested;
+    private boolean isFlushDeferred;
     private boolean isInboundBlocked;
     private boolean isOutboundBlocked;
     private boolean isClosed;
@@ -100,18 +102,41 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** Queues or drops a frame, and returns whether it is the first that waits for {@link #flushFrames}. */
+    /** Queues or drops a frame, and returns whether it waits for a flush. */
     boolean queueFrame(int type, Encodable payload) {
         if (isOutboundBlocked || !sendBudget.canGrowQueue(getQueuedBytes())) {
             return false;
         }
-        boolean isFirst = frameWriter.getLength() == 0;
         frameWriter.appendFrame(type, payload);
         if (frameWriter.getLength() >= EARLY_FLUSH_BYTES) {
             flushFrames();
             return false;
         }
-        return isFirst;
+        return true;
+    }
+
+    /** Returns whether the caller must arrange a call of {@link #runRequestedFlush}, because none is pending. */
+    boolean requestFlush() {
+        boolean isNew = !isFlushRequested;
+        isFlushRequested = true;
+        return isNew;
+    }
+
+    void runRequestedFlush() {
+        isFlushRequested = false;
+        flushFrames();
+    }
+
+    /** Returns whether the caller must arrange a call of {@link #runDeferredFlush}, because no flush is pending. */
+    boolean requestDeferredFlush() {
+        boolean isNew = !isFlushRequested && !isFlushDeferred;
+        isFlushDeferred |= isNew;
+        return isNew;
+    }
+
+    void runDeferredFlush() {
+        isFlushDeferred = false;
+        flushFrames();
     }
 
     void sendFrameNow(int type, Encodable payload) {
@@ -119,7 +144,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         flushFrames();
     }
 
-    void flushFrames() {
+    private void flushFrames() {
         int byteCount = frameWriter.getLength();
         if (byteCount == 0 || isClosed || failStop.isStopped()) {
             return;
@@ -146,10 +171,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (peer == null) {
             return;
         }
-        if (!hasWrittenSinceTick) {
+        // A keep-alive counts as a write of the next interval, so an idle connection has one every second tick.
+        boolean isIdle = !hasWrittenSinceTick;
+        hasWrittenSinceTick = false;
+        if (isIdle) {
             sendFrameNow(FrameWriter.KEEP_ALIVE_TYPE, _ -> {});
         }
-        hasWrittenSinceTick = false;
         frameReader.shrinkBuffer();
         frameWriter.shrinkBuffer();
         if (silentTickCount == UNREACHABLE_TICK_COUNT + 1) {

@@ -10,16 +10,27 @@ import io.rangeview.transport.Transport;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Transport} of one shard. {@link Preamble} describes the wire protocol. */
 public final class NettyTransport implements Transport {
+    /**
+     * A socket write costs more than the frame in it, and the more peers a node has, the fewer frames share one. A wait
+     * that grows with the peer count keeps the deferred writes of a shard below 5,000 a second.
+     */
+    private static final long DEFERRAL_NANOS_PER_PEER = TimeUnit.MICROSECONDS.toNanos(200);
+
+    private static final long MAX_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final int MAX_PEER_COUNT_WITHOUT_DEFERRAL = 12;
+
     private final long nodeId;
     private final InetSocketAddress localAddress;
     private final NettyEventLoop loop;
     private final @Nullable MessageHandler[] handlers = new MessageHandler[Channel.values().length];
     private final PeerTable peers = new PeerTable();
     private final List<Connection> unflushedConnections = new ArrayList<>();
+    private final List<Connection> deferredConnections = new ArrayList<>();
     private final LocalQueue localQueue;
     private final ConnectionManager connectionManager;
 
@@ -42,11 +53,32 @@ public final class NettyTransport implements Transport {
             return;
         }
         Connection connection = peers.findConnection(recipientId);
-        if (connection != null && connection.queueFrame(channel.ordinal(), message)) {
+        if (connection != null && connection.queueFrame(channel.ordinal(), message) && connection.requestFlush()) {
             if (unflushedConnections.isEmpty()) {
                 loop.executeAtEndOfTurn(this::flushConnections);
             }
             unflushedConnections.add(connection);
+        }
+    }
+
+    @Override
+    public void sendDeferrable(long recipientId, Channel channel, Encodable message) {
+        int peerCount = peers.getConnectionCount();
+        if (peerCount <= MAX_PEER_COUNT_WITHOUT_DEFERRAL || recipientId == nodeId) {
+            send(recipientId, channel, message);
+            return;
+        }
+        loop.recordMessage();
+        Connection connection = peers.findConnection(recipientId);
+        if (connection != null
+                && connection.queueFrame(channel.ordinal(), message)
+                && connection.requestDeferredFlush()) {
+            if (deferredConnections.isEmpty()) {
+                loop.schedule(
+                        Math.min(MAX_DEFERRAL_NANOS, peerCount * DEFERRAL_NANOS_PER_PEER),
+                        this::flushDeferredConnections);
+            }
+            deferredConnections.add(connection);
         }
     }
 
@@ -100,8 +132,13 @@ public final class NettyTransport implements Transport {
     }
 
     private void flushConnections() {
-        unflushedConnections.forEach(Connection::flushFrames);
+        unflushedConnections.forEach(Connection::runRequestedFlush);
         unflushedConnections.clear();
+    }
+
+    private void flushDeferredConnections() {
+        deferredConnections.forEach(Connection::runDeferredFlush);
+        deferredConnections.clear();
     }
 
     private void deliverMessage(long senderId, int type, ByteReader payload) {

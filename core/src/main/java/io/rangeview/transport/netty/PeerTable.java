@@ -24,6 +24,10 @@ final class PeerTable {
         return connectionsByNodeId.get(nodeId);
     }
 
+    int getConnectionCount() {
+        return connectionsByNodeId.size();
+    }
+
     boolean isConnectedTo(InetSocketAddress listenAddress) {
         return connectedAddresses.contains(listenAddress);
     }

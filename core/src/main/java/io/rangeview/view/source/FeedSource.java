@@ -29,7 +29,12 @@ public final class FeedSource implements ReplicaObserver {
     private static final long SUBSCRIBER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long PIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
     /** Periodic probes wait this long, so that those of many nodes share a read index. */
-    private static final long PROBE_BATCHING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MIN_PROBE_BATCHING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** With many subscribers some probe arrives all the time, so the wait sets the rate of read index rounds. */
+    private static final long PROBE_BATCHING_NANOS_PER_SUBSCRIBER = TimeUnit.MILLISECONDS.toNanos(5);
+
+    private static final long MAX_PROBE_BATCHING_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final ShardContext context;
     private final IntFunction<@Nullable BaseReplica> replicaFinder;
@@ -48,7 +53,7 @@ public final class FeedSource implements ReplicaObserver {
         this.omittedRows = new OmittedRows(context);
         this.copyScheduler = new CopyScheduler(context, this);
         this.catchUpScheduler = new CatchUpScheduler(context, this);
-        this.urgentProofs = new CoalescedTask(context.getRuntime().loop(), this::sendProofs);
+        this.urgentProofs = new CoalescedTask(context.getRuntime().loop(), () -> sendProofs(true));
         context.getTransport().setHandler(Channel.FEED_SOURCE, this::handleMessage);
         context.getTransport().addPeerListener((nodeId, isReachable) -> {
             if (!isReachable) {
@@ -118,15 +123,19 @@ public final class FeedSource implements ReplicaObserver {
             urgentProofs.requestRun();
         } else if (!areProofsScheduled) {
             areProofsScheduled = true;
-            context.getRuntime().loop().schedule(PROBE_BATCHING_NANOS, () -> {
+            long delayNanos = Math.clamp(
+                    feedsBySubscriberId.size() * PROBE_BATCHING_NANOS_PER_SUBSCRIBER,
+                    MIN_PROBE_BATCHING_NANOS,
+                    MAX_PROBE_BATCHING_NANOS);
+            context.getRuntime().loop().schedule(delayNanos, () -> {
                 areProofsScheduled = false;
-                sendProofs();
+                sendProofs(false);
             });
         }
     }
 
-    private void sendProofs() {
-        probedSources.forEach(RangeSource::sendProofs);
+    private void sendProofs(boolean isUrgent) {
+        probedSources.forEach(source -> source.sendProofs(isUrgent));
         probedSources.clear();
     }
 

@@ -32,6 +32,7 @@ final class OutgoingFeed {
     private Stage stage = Stage.VALIDATING;
     private FeedPosition position;
     private long frameCount;
+    private long dueIndex;
     private ProbeStamp latestStamp;
     private long lastProbeNanos;
     private long lastPacedFrameNanos;
@@ -83,6 +84,7 @@ final class OutgoingFeed {
     }
 
     void setStage(Stage newStage) {
+        source.recordStageChange(stage, newStage);
         stage = newStage;
     }
 
@@ -119,32 +121,43 @@ final class OutgoingFeed {
         unacknowledgedFrames.removeIf(sequence -> sequence < storedFrameCount);
     }
 
-    void sendLiveFrame(FeedPosition newPosition, List<RowMutation> mutations, @Nullable ProbeStamp proof) {
-        sendFrame(SubscriberMessage.FrameKind.LIVE, newPosition, mutations, proof);
+    /** Sends deltas or a proof. Unless a read waits for it, the frame may wait for others to the same node. */
+    void sendLiveFrame(
+            FeedPosition newPosition, List<RowMutation> mutations, @Nullable ProbeStamp proof, boolean isUrgent) {
+        sendFrame(SubscriberMessage.FrameKind.LIVE, newPosition, mutations, proof, isUrgent);
     }
 
     /** Sends a copy or catch-up frame, which uses up credit. */
     void sendPacedFrame(SubscriberMessage.FrameKind kind, FeedPosition newPosition, List<RowMutation> mutations) {
         unacknowledgedFrames.addLast(frameCount);
         lastPacedFrameNanos = context.getNowNanos();
-        sendFrame(kind, newPosition, mutations, null);
+        sendFrame(kind, newPosition, mutations, null, true);
     }
 
     void sendKeepAlive() {
-        sendFrame(SubscriberMessage.FrameKind.KEEP_ALIVE, position, List.of(), null);
+        sendFrame(SubscriberMessage.FrameKind.KEEP_ALIVE, position, List.of(), null, false);
+    }
+
+    /** Returns whether this is the first call with {@code releasedIndex}, which must not decrease. */
+    boolean markDeltasDue(long releasedIndex) {
+        boolean isFirst = dueIndex != releasedIndex;
+        dueIndex = releasedIndex;
+        return isFirst;
     }
 
     private void sendFrame(
             SubscriberMessage.FrameKind kind,
             FeedPosition newPosition,
             List<RowMutation> mutations,
-            @Nullable ProbeStamp proof) {
-        context.getTransport()
-                .send(
-                        subscriberId,
-                        Channel.FEED_SUBSCRIBER,
-                        new SubscriberMessage.Frame(
-                                getId(), frameCount++, kind, position.cursor(), newPosition, mutations, proof));
+            @Nullable ProbeStamp proof,
+            boolean isUrgent) {
+        var frame = new SubscriberMessage.Frame(
+                getId(), frameCount++, kind, position.cursor(), newPosition, mutations, proof);
+        if (isUrgent) {
+            context.getTransport().send(subscriberId, Channel.FEED_SUBSCRIBER, frame);
+        } else {
+            context.getTransport().sendDeferrable(subscriberId, Channel.FEED_SUBSCRIBER, frame);
+        }
         position = newPosition;
     }
 }

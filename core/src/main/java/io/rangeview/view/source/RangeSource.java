@@ -1,6 +1,7 @@
 package io.rangeview.view.source;
 
 import io.rangeview.table.apply.AppliedBatch;
+import io.rangeview.table.apply.RangeSchema;
 import io.rangeview.table.apply.ViewDelta;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.ShardContext;
@@ -23,15 +24,21 @@ final class RangeSource {
     private final FeedSource host;
     private final BaseReplica replica;
     private final List<OutgoingFeed> feeds = new ArrayList<>();
+    private final FeedIndex feedIndex;
     private final RecentBatches recentBatches = new RecentBatches();
     private final Set<OutgoingFeed> probedFeeds = new LinkedHashSet<>();
     /** Every live feed has had the deltas up to this position, and {@link #recentBatches} holds all later ones. */
     private FeedPosition released;
 
+    private RangeSchema checkedSchema;
+    private int catchingUpFeedCount;
+
     RangeSource(ShardContext context, FeedSource host, BaseReplica replica) {
         this.context = context;
         this.host = host;
         this.replica = replica;
+        this.feedIndex = new FeedIndex(context.getLayout().rangeCount());
+        this.checkedSchema = replica.getSchema();
         this.released = getAppliedPosition();
     }
 
@@ -45,11 +52,18 @@ final class RangeSource {
 
     void addFeed(OutgoingFeed feed) {
         feeds.add(feed);
+        feedIndex.addFeed(feed);
         awaitHighWaterMark(feed, () -> validateChain(feed));
     }
 
     void removeFeed(OutgoingFeed feed) {
         feeds.remove(feed);
+        feedIndex.removeFeed(feed);
+    }
+
+    void recordStageChange(OutgoingFeed.Stage oldStage, OutgoingFeed.Stage newStage) {
+        catchingUpFeedCount -= oldStage == OutgoingFeed.Stage.CATCHING_UP ? 1 : 0;
+        catchingUpFeedCount += newStage == OutgoingFeed.Stage.CATCHING_UP ? 1 : 0;
     }
 
     void handleBatch(AppliedBatch batch) {
@@ -59,6 +73,10 @@ final class RangeSource {
             released = getAppliedPosition();
             recentBatches.removeBatchesUpTo(released.cursor());
         }
+        if (!hasLostDeltas && replica.getSchema().equals(checkedSchema)) {
+            return;
+        }
+        checkedSchema = replica.getSchema();
         // Backwards, because a feed may remove itself.
         for (int index = feeds.size() - 1; index >= 0; index--) {
             OutgoingFeed feed = feeds.get(index);
@@ -78,12 +96,16 @@ final class RangeSource {
         }
         released = FeedPosition.createExact(verifiedIndex, verifiedChain);
         List<AppliedBatch> batches = recentBatches.listBatchesAfter(previousIndex);
-        boolean isAnyFeedCatchingUp = false;
-        for (OutgoingFeed feed : feeds) {
-            sendDeltas(feed, batches);
-            isAnyFeedCatchingUp |= feed.getStage() == OutgoingFeed.Stage.CATCHING_UP;
+        for (AppliedBatch batch : batches) {
+            for (ViewDelta delta : batch.deltas()) {
+                for (OutgoingFeed feed : feedIndex.findFeeds(delta.viewId(), delta.viewRange())) {
+                    if (feed.markDeltasDue(verifiedIndex)) {
+                        sendDeltas(feed, batches);
+                    }
+                }
+            }
         }
-        if (!isAnyFeedCatchingUp) {
+        if (catchingUpFeedCount == 0) {
             recentBatches.removeBatchesUpTo(verifiedIndex);
         }
     }
@@ -113,7 +135,7 @@ final class RangeSource {
     }
 
     /** Answers the probes that have arrived so far, all with one read index. */
-    void sendProofs() {
+    void sendProofs(boolean isUrgent) {
         if (probedFeeds.isEmpty()) {
             return;
         }
@@ -127,7 +149,7 @@ final class RangeSource {
                 if (feed.getStage() == OutgoingFeed.Stage.LIVE) {
                     FeedPosition position =
                             feed.getPosition().cursor() < released.cursor() ? released : feed.getPosition();
-                    feed.sendLiveFrame(position, List.of(), stamps.get(index));
+                    feed.sendLiveFrame(position, List.of(), stamps.get(index), isUrgent);
                 }
             }
         });
@@ -220,7 +242,7 @@ final class RangeSource {
         if (byteCount > OutgoingFeed.MAX_FRAME_BYTES || context.isSendQueueLong(feed.getSubscriberId())) {
             startCatchUp(feed);
         } else {
-            feed.sendLiveFrame(released, mutations, null);
+            feed.sendLiveFrame(released, mutations, null, false);
         }
     }
 

@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * key      view id (4 bytes), first and last token of the base range (8 each)
- * value    epoch, rebuild number (varints), list of groups: view ranges (bit set), {@link FeedPosition}
+ * value    epoch, rebuild number (varints), list of groups
+ * group    the number of view ranges and the difference of each from the previous one (varints), {@link FeedPosition}
  * </pre>
  */
 public final class IncomingFeed {
@@ -141,9 +142,7 @@ public final class IncomingFeed {
         }
         ByteWriter writer = new ByteWriter().writeVarLong(epoch).writeVarLong(rebuildNumber);
         writer.writeList(
-                groups,
-                (group, output) -> group.getPosition()
-                        .writeTo(output.writeBytes(group.getViewRanges().toByteArray())));
+                groups, (group, output) -> group.getPosition().writeTo(writeRanges(group.getViewRanges(), output)));
         writes.put(Family.STATE, key, writer.toByteArray());
     }
 
@@ -170,9 +169,29 @@ public final class IncomingFeed {
         epoch = reader.readVarInt();
         rebuildNumber = reader.readVarLong();
         groups.addAll(reader.readList(
-                input -> new SegmentGroup(this, BitSet.valueOf(input.readBytes()), FeedPosition.readFrom(input))));
-        if (computeViewRanges().length() > layout.rangeCount()) {
-            throw new DecodingException("view ranges " + computeViewRanges() + " must be below " + layout.rangeCount());
+                input -> new SegmentGroup(this, readRanges(input, layout), FeedPosition.readFrom(input))));
+    }
+
+    private static ByteWriter writeRanges(BitSet ranges, ByteWriter writer) {
+        writer.writeVarLong(ranges.cardinality());
+        int previousRange = 0;
+        for (int range = ranges.nextSetBit(0); range >= 0; range = ranges.nextSetBit(range + 1)) {
+            writer.writeVarLong(range - previousRange);
+            previousRange = range;
         }
+        return writer;
+    }
+
+    private static BitSet readRanges(ByteReader reader, RangeLayout layout) {
+        BitSet ranges = new BitSet();
+        long range = 0;
+        for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+            range += reader.readVarInt();
+            if (range < 0 || range >= layout.rangeCount()) {
+                throw new DecodingException("view range " + range + " must be below " + layout.rangeCount());
+            }
+            ranges.set((int) range);
+        }
+        return ranges;
     }
 }

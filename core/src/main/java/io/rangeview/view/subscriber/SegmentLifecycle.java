@@ -71,11 +71,19 @@ final class SegmentLifecycle {
     void applyFrame(SegmentGroup group, SubscriberMessage.Frame frame) {
         IncomingFeed feed = group.getFeed();
         boolean isLive = frame.kind() == SubscriberMessage.FrameKind.LIVE;
-        if (!isLive || frame.position().cursor() != frame.fromCursor()) {
+        if (!isLive || !frame.mutations().isEmpty()) {
             writer.markFeedChanged(feed);
+        } else if (frame.position().cursor() != frame.fromCursor()) {
+            writer.markCursorAdvanced(feed);
         }
-        if (!isLive || frame.proof() != null) {
+        boolean becomesInexact =
+                group.getPosition().isExact() && !frame.position().isExact();
+        if (becomesInexact || (frame.proof() != null && subscriptions.isReadWaitingForProofs())) {
             writer.markGateChanged(feed.getViewId());
+        } else if (!isLive || frame.proof() != null) {
+            writer.markGateImproved(
+                    feed.getViewId(),
+                    context.getLayout().rangeCount() / context.getRuntime().shardCount());
         }
         group.applyFrame(frame);
         writer.addMutations(frame.mutations());

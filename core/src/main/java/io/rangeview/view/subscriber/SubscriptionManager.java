@@ -23,6 +23,7 @@ import org.agrona.collections.Long2ObjectHashMap;
  */
 final class SubscriptionManager {
     private static final long MIN_URGENT_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+    private static final long URGENT_PROOF_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
 
     private final ShardContext context;
     private final FeedRegistry registry;
@@ -117,9 +118,20 @@ final class SubscriptionManager {
         urgentViewIds.add(viewId);
     }
 
+    /** Returns whether a read has asked for proofs so recently that it may still be waiting. */
+    boolean isReadWaitingForProofs() {
+        return context.getNowNanos() - nextUrgentProbeNanos < URGENT_PROOF_TIMEOUT_NANOS;
+    }
+
     private void sendProbes(int urgentViewId) {
         SourceMessage.Probe probe = new SourceMessage.Probe(readStamp(), urgentViewId);
-        subscriptionCountsBySourceId.keySet().forEach(sourceId -> send(sourceId, probe));
+        for (long sourceId : subscriptionCountsBySourceId.keySet()) {
+            if (urgentViewId == 0) {
+                context.getTransport().sendDeferrable(sourceId, Channel.FEED_SOURCE, probe);
+            } else {
+                send(sourceId, probe);
+            }
+        }
     }
 
     private void handleMessage(long senderId, ByteReader reader) {

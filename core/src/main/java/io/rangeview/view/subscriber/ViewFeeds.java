@@ -5,6 +5,7 @@ import io.rangeview.view.gate.GateStatus;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -58,18 +59,20 @@ final class ViewFeeds {
 
     GateState computeGateState() {
         GateStatus common = GateStatus.NO_SEGMENTS;
-        Map<Integer, GateStatus> exceptions = new HashMap<>();
+        // While a replica moves, every feed has the same two groups.
+        Map<BitSet, GateStatus> statusesByRanges = new LinkedHashMap<>();
         for (IncomingFeed feed : feedsByBaseRange.values()) {
             if (feed.getGroups().size() == 1) {
                 common = common.combine(feed.getGroups().getFirst().getGateStatus());
             } else {
                 for (SegmentGroup group : feed.getGroups()) {
-                    GateStatus status = group.getGateStatus();
-                    group.getViewRanges().stream()
-                            .forEach(range -> exceptions.merge(range, status, GateStatus::combine));
+                    statusesByRanges.merge(group.getViewRanges(), group.getGateStatus(), GateStatus::combine);
                 }
             }
         }
+        Map<Integer, GateStatus> exceptions = new HashMap<>();
+        statusesByRanges.forEach((ranges, status) ->
+                ranges.stream().forEach(range -> exceptions.merge(range, status, GateStatus::combine)));
         return new GateState(heldRanges, common, exceptions);
     }
 }

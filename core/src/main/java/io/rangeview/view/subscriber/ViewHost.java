@@ -6,6 +6,7 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Job;
 import io.rangeview.cluster.JobKind;
 import io.rangeview.cluster.JobState;
+import io.rangeview.cluster.RangePlacement;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.view.feed.ProbeStamp;
 import io.rangeview.view.gate.ViewGate;
@@ -13,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's segments of this node's view replicas. It creates and removes them as the metadata says, and starts the
@@ -21,6 +23,7 @@ import java.util.function.IntPredicate;
 public final class ViewHost {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int TICKS_PER_PROBE = 2;
+    private static final int CURSOR_RECORDS_PER_TICK = 128;
 
     private final ShardContext context;
     private final ViewStorage storage;
@@ -29,7 +32,11 @@ public final class ViewHost {
     private final SegmentLifecycle segments;
     private final BuildCheckpointer checkpointer;
     private final FeedRegistry registry = new FeedRegistry();
+    private @Nullable Assignment reconciledAssignment;
     private long tickCount;
+
+    /** The part of the metadata that determines this shard's segments. Most changes in a large cluster leave it equal. */
+    private record Assignment(BitSet heldRanges, List<Integer> epochs, long schemaVersion, List<Job> pausedJobs) {}
 
     /** The rebuild tasks of one view on one shard, one per base range. */
     public record TaskCounts(int taskCount, int finishedTaskCount, long copiedRowCount) {
@@ -65,6 +72,17 @@ public final class ViewHost {
         for (int range = 0; range < metadata.ranges().size(); range++) {
             heldRanges.set(range, metadata.ranges().get(range).isHeldBy(context.getNodeId()));
         }
+        var assignment = new Assignment(
+                heldRanges,
+                metadata.ranges().stream().map(RangePlacement::epoch).toList(),
+                metadata.schema().version(),
+                metadata.jobs().stream()
+                        .filter(job -> job.state() == JobState.PAUSED)
+                        .toList());
+        if (assignment.equals(reconciledAssignment)) {
+            return;
+        }
+        reconciledAssignment = assignment;
         metadata.schema().getViews().forEach(view -> registry.getOrCreateView(view.id()));
         for (ViewFeeds view : registry.listViews()) {
             boolean isDropped = metadata.schema().findTable(view.getViewId()) == null;
@@ -119,6 +137,7 @@ public final class ViewHost {
 
     /** Runs {@code callback} once the current state of this shard's segments is durable. */
     public void flushStore(Runnable callback) {
+        writer.storeAdvancedFeeds(Integer.MAX_VALUE);
         checkpointer.flushStore(callback);
     }
 
@@ -180,6 +199,7 @@ public final class ViewHost {
         if (tickCount++ % TICKS_PER_PROBE == 0) {
             subscriptions.sendPeriodicProbes();
         }
+        writer.storeAdvancedFeeds(CURSOR_RECORDS_PER_TICK);
         checkpointer.flushIfDue(groups);
     }
 

@@ -8,6 +8,7 @@ import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.gate.GateState;
 import io.rangeview.view.gate.ViewGate;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,9 @@ import java.util.function.IntFunction;
  * store. What arrives during a write forms the next batch.
  */
 final class ViewWriter {
+    /** Computing a gate state visits every feed of the view. This wait limits that to about 1% of a core. */
+    private static final long GATE_DELAY_NANOS_PER_FEED = 25_000;
+
     private final ShardRuntime runtime;
     private final Store store;
     private final ViewGate gate;
@@ -28,6 +32,8 @@ final class ViewWriter {
     private final CoalescedTask dispatcher;
     private final Set<IncomingFeed> changedFeeds = new LinkedHashSet<>();
     private final Set<Integer> changedGateViewIds = new TreeSet<>();
+    private final Set<IncomingFeed> advancedFeeds = new LinkedHashSet<>();
+    private final Set<Integer> improvedGateViewIds = new TreeSet<>();
     private WriteSet writes = new WriteSet();
     private List<Runnable> callbacks = new ArrayList<>();
     private boolean isWriting;
@@ -58,6 +64,34 @@ final class ViewWriter {
     void markGateChanged(int viewId) {
         changedGateViewIds.add(viewId);
         dispatcher.requestRun();
+    }
+
+    /**
+     * Notes that a cursor has moved over indexes that change none of the feed's rows. The stored record remains true, so it
+     * waits for {@link #storeAdvancedFeeds}.
+     */
+    void markCursorAdvanced(IncomingFeed feed) {
+        advancedFeeds.add(feed);
+    }
+
+    /** Stores the records of up to {@code maxCount} feeds whose cursors have advanced, the longest waiting first. */
+    void storeAdvancedFeeds(int maxCount) {
+        Iterator<IncomingFeed> feeds = advancedFeeds.iterator();
+        for (int count = 0; count < maxCount && feeds.hasNext(); count++) {
+            IncomingFeed feed = feeds.next();
+            feeds.remove();
+            markFeedChanged(feed);
+        }
+    }
+
+    /** Publishes the view's gate state soon. The change must close no range. */
+    void markGateImproved(int viewId, int feedCount) {
+        if (improvedGateViewIds.add(viewId)) {
+            runtime.loop().schedule(feedCount * GATE_DELAY_NANOS_PER_FEED, () -> {
+                improvedGateViewIds.remove(viewId);
+                markGateChanged(viewId);
+            });
+        }
     }
 
     /** Runs {@code callback} once the store holds everything that was added before this call. */

@@ -1,0 +1,90 @@
+package io.rangeview.cluster.metadata;
+
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.ReplicaMove;
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.DecodingException;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * Encodes the range map, which every node rewrites with each metadata change, in about 20 bytes a range. One instance
+ * encodes or decodes one map.
+ *
+ * <pre>
+ * map        list of placements
+ * placement  version, epoch (varints), replicas, founders (lists of nodes), preferred leader (node), has move (1), move
+ * move       source, target (nodes), slot (varint), step, reason (1 each)
+ * node       its index in order of first use (varint); at that first use, the node id (8) follows
+ * </pre>
+ */
+final class RangeMapCodec {
+    private static final long MISSING = -1;
+
+    private final Long2LongHashMap indexesByNodeId = new Long2LongHashMap(MISSING);
+    private final List<Long> nodeIds = new ArrayList<>();
+
+    private RangeMapCodec() {}
+
+    static void writeRanges(List<RangePlacement> ranges, ByteWriter writer) {
+        writer.writeList(ranges, new RangeMapCodec()::writePlacement);
+    }
+
+    static List<RangePlacement> readRanges(ByteReader reader) {
+        return reader.readList(new RangeMapCodec()::readPlacement);
+    }
+
+    private void writePlacement(RangePlacement placement, ByteWriter writer) {
+        writer.writeVarLong(placement.version()).writeVarLong(placement.epoch());
+        writer.writeList(placement.replicas(), this::writeNode).writeList(placement.founders(), this::writeNode);
+        writeNode(placement.preferredLeaderId(), writer);
+        ReplicaMove move = placement.move();
+        writer.writeBoolean(move != null);
+        if (move != null) {
+            writeNode(move.sourceId(), writer);
+            writeNode(move.targetId(), writer);
+            writer.writeVarLong(move.slot()).writeEnum(move.step()).writeEnum(move.reason());
+        }
+    }
+
+    private RangePlacement readPlacement(ByteReader reader) {
+        long version = reader.readVarLong();
+        int epoch = reader.readVarInt();
+        List<Long> replicas = reader.readList(this::readNode);
+        List<Long> founders = reader.readList(this::readNode);
+        long preferredLeaderId = readNode(reader);
+        ReplicaMove move = reader.readBoolean() ? readMove(reader) : null;
+        return new RangePlacement(version, epoch, replicas, founders, move, preferredLeaderId);
+    }
+
+    private ReplicaMove readMove(ByteReader reader) {
+        return new ReplicaMove(
+                readNode(reader),
+                readNode(reader),
+                reader.readVarInt(),
+                reader.readEnum(ReplicaMove.Step.values()),
+                reader.readEnum(ReplicaMove.Reason.values()));
+    }
+
+    private void writeNode(long nodeId, ByteWriter writer) {
+        long index = indexesByNodeId.get(nodeId);
+        if (index == MISSING) {
+            writer.writeVarLong(indexesByNodeId.size()).writeLong(nodeId);
+            indexesByNodeId.put(nodeId, indexesByNodeId.size());
+        } else {
+            writer.writeVarLong(index);
+        }
+    }
+
+    private Long readNode(ByteReader reader) {
+        int index = reader.readVarInt();
+        if (index == nodeIds.size()) {
+            nodeIds.add(reader.readLong());
+        } else if (index < 0 || index > nodeIds.size()) {
+            throw new DecodingException("node index " + index + " must be at most " + nodeIds.size());
+        }
+        return nodeIds.get(index);
+    }
+}
