@@ -1,5 +1,7 @@
 package io.rangeview.protocol;
 
+import static io.rangeview.query.api.QueryException.createUnsupported;
+
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ConsistencyLevel;
@@ -10,10 +12,12 @@ import com.datastax.oss.protocol.internal.request.Query;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.rangeview.query.QueryProcessor;
+import io.rangeview.query.api.BatchRequest;
 import io.rangeview.query.api.ClientState;
 import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryOptions;
+import io.rangeview.query.parse.UnsupportedFeatures;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -54,7 +58,7 @@ final class StatementDispatcher {
                     processor.executePrepared(execute.queryId, convertOptions(execute.options), client);
                 case Query query -> processor.executeQuery(query.query, convertOptions(query.options), client);
                 case Prepare prepare -> prepareStatement(prepare.cqlQuery, client);
-                case Batch _ -> processor.executeBatch();
+                case Batch batch -> executeBatch(batch, client);
                 default -> throw new IllegalArgumentException("opcode " + request.opcode + " is not a statement");
             };
         } catch (RuntimeException exception) {
@@ -76,6 +80,9 @@ final class StatementDispatcher {
                 failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
         if (cause instanceof QueryException exception) {
             byte[] preparedId = request instanceof Execute execute ? execute.queryId : new byte[0];
+            if (exception instanceof QueryException.UnpreparedBatchEntry unprepared) {
+                preparedId = unprepared.getId();
+            }
             Message response = ErrorResponses.convertException(exception, getConsistency(request), preparedId);
             if (ErrorResponses.isTextDiscardedByDrivers(response) && tryAcquireLogPermit(nextRefusalLogNanos)) {
                 LOGGER.info("A CQL request failed with {}: {}", exception.getKind(), exception.getMessage());
@@ -96,6 +103,30 @@ final class StatementDispatcher {
             }
             return statement;
         });
+    }
+
+    private CompletableFuture<?> executeBatch(Batch batch, ClientState client) {
+        checkConsistency(batch.consistency);
+        if (batch.type != ProtocolConstants.BatchType.LOGGED && batch.type != ProtocolConstants.BatchType.UNLOGGED) {
+            throw createUnsupported(UnsupportedFeatures.COUNTERS);
+        }
+        List<BatchRequest.Entry> entries = new ArrayList<>(batch.queriesOrIds.size());
+        for (Object statement : batch.queriesOrIds) {
+            List<byte @Nullable []> values = convertValues(batch.values.get(entries.size()));
+            entries.add(
+                    statement instanceof String text
+                            ? new BatchRequest.TextEntry(text, values)
+                            : new BatchRequest.PreparedEntry((byte[]) statement, values));
+        }
+        QueryOptions options = new QueryOptions(List.of(), null, false, 0, null, batch.defaultTimestamp);
+        return processor.executeBatch(
+                new BatchRequest(batch.type == ProtocolConstants.BatchType.LOGGED, entries), options, client);
+    }
+
+    private static void checkConsistency(int consistency) {
+        if (consistency > ConsistencyLevel.LOCAL_ONE) {
+            throw QueryException.createInvalid("consistency level must be from 0 to 10, got " + consistency);
+        }
     }
 
     private static boolean tryAcquireLogPermit(AtomicLong nextLogNanos) {
@@ -119,9 +150,7 @@ final class StatementDispatcher {
 
     private static QueryOptions convertOptions(com.datastax.oss.protocol.internal.request.query.QueryOptions options) {
         int consistency = options.consistency;
-        if (consistency > ConsistencyLevel.LOCAL_ONE) {
-            throw QueryException.createInvalid("consistency level must be from 0 to 10, got " + consistency);
-        }
+        checkConsistency(consistency);
         boolean isSerial = consistency == ConsistencyLevel.SERIAL
                 || consistency == ConsistencyLevel.LOCAL_SERIAL
                 || consistency == ConsistencyLevel.ALL;

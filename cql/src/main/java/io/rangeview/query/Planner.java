@@ -1,19 +1,24 @@
 package io.rangeview.query;
 
+import static io.rangeview.query.api.QueryException.createUnsupported;
+
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.api.VirtualTable;
 import io.rangeview.query.ddl.SchemaPlan;
+import io.rangeview.query.parse.BatchStatement;
 import io.rangeview.query.parse.RoleStatement;
 import io.rangeview.query.parse.SchemaStatement;
 import io.rangeview.query.parse.Statement;
 import io.rangeview.query.parse.TableName;
+import io.rangeview.query.parse.WriteStatement;
 import io.rangeview.query.plan.Plan;
 import io.rangeview.query.plan.SchemaLookup;
 import io.rangeview.query.read.SelectPlan;
 import io.rangeview.query.read.VirtualSelectPlan;
 import io.rangeview.query.role.PasswordHasher;
 import io.rangeview.query.role.RolePlan;
+import io.rangeview.query.write.BatchPlan;
 import io.rangeview.query.write.WritePlanner;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
@@ -46,7 +51,13 @@ final class Planner {
     Plan planStatement(Statement statement, Schema schema) {
         return switch (statement) {
             case Statement.Select select -> planSelect(select, schema);
-            case Statement.Write write -> {
+            case BatchStatement batch -> {
+                batch.statements()
+                        .forEach(write -> checkNotVirtual(write.table().keyspace()));
+                yield BatchPlan.planBatch(batch, schema);
+            }
+            case Statement.Describe _ -> throw createUnsupported("DESCRIBE");
+            case WriteStatement write -> {
                 checkNotVirtual(write.table().keyspace());
                 yield WritePlanner.planWrite(write, schema);
             }
@@ -60,6 +71,9 @@ final class Planner {
     }
 
     private Plan planSelect(Statement.Select select, Schema schema) {
+        if (select.isJson() || select.isDistinct() || !select.groupBy().isEmpty() || select.partitionLimit() != null) {
+            throw createUnsupported("SELECT JSON, DISTINCT, GROUP BY and PER PARTITION LIMIT");
+        }
         if (!virtualKeyspaces.contains(select.table().keyspace())) {
             return new SelectPlan(select, SchemaLookup.getTable(schema, select.table()));
         }

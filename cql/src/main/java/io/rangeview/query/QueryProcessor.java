@@ -2,6 +2,7 @@ package io.rangeview.query;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.coordinator.Database;
+import io.rangeview.query.api.BatchRequest;
 import io.rangeview.query.api.ClientState;
 import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryException;
@@ -21,6 +22,7 @@ import io.rangeview.query.role.Authorizer;
 import io.rangeview.query.role.PasswordHasher;
 import io.rangeview.query.term.Scope;
 import io.rangeview.query.term.ValueGenerator;
+import io.rangeview.query.write.BatchPlan;
 import io.rangeview.runtime.Clock;
 import io.rangeview.runtime.netty.SystemClock;
 import io.rangeview.table.RequestException;
@@ -105,9 +107,9 @@ public final class QueryProcessor {
         return executeStatement(statement, options, client);
     }
 
-    /** Answers the protocol's {@code BATCH} message with the same refusal as {@code BEGIN BATCH}. */
-    public CompletableFuture<QueryResult> executeBatch() {
-        return CompletableFuture.failedFuture(QueryException.createUnsupported(StatementParser.BATCH_FEATURE));
+    /** Takes only the timestamp from {@code options}. */
+    public CompletableFuture<QueryResult> executeBatch(BatchRequest batch, QueryOptions options, ClientState client) {
+        return runWithRefresh(() -> executeBatchOnce(batch, options, client), false, 0);
     }
 
     private CompletableFuture<PreparedStatement> prepareOnce(
@@ -136,6 +138,18 @@ public final class QueryProcessor {
         long schemaVersion = metadata.schema().version();
         return plan.executeStatement(
                 new Execution(database, clock, schemaVersion, scope, options, client, resultMemory));
+    }
+
+    private CompletableFuture<QueryResult> executeBatchOnce(
+            BatchRequest batch, QueryOptions options, ClientState client) {
+        ClusterMetadata metadata = database.getMetadata();
+        List<BatchPlan.BoundWrite> writes =
+                new BatchBinder(cache, planner, authorizer, generator).bindWrites(batch, client, metadata);
+        Scope scope = new Scope(List.of(), List.of(), generator);
+        return BatchPlan.executeBatch(
+                batch.isLogged(),
+                writes,
+                new Execution(database, clock, metadata.schema().version(), scope, options, client, resultMemory));
     }
 
     private <T> CompletableFuture<T> runWithRefresh(

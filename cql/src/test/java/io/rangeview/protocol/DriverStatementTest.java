@@ -193,7 +193,7 @@ class DriverStatementTest {
         assertThatThrownBy(() -> session.execute("CREATE TABLE shop.items (id int PRIMARY KEY)"))
                 .isInstanceOf(AlreadyExistsException.class);
         assertThatThrownBy(() -> session.execute(
-                        BatchStatement.newInstance(BatchType.LOGGED, SimpleStatement.newInstance(INSERT))))
+                        BatchStatement.newInstance(BatchType.COUNTER, SimpleStatement.newInstance(INSERT))))
                 .isInstanceOf(InvalidQueryException.class);
     }
 

@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.query.api.ClientState;
 import io.rangeview.query.api.QueryException.Kind;
 import io.rangeview.query.api.QueryLimits;
-import io.rangeview.query.parse.CqlFormatter;
 import io.rangeview.query.parse.CqlLexer;
 import io.rangeview.query.parse.Statement;
 import io.rangeview.query.parse.StatementParser;
+import io.rangeview.schema.Names;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,7 +35,7 @@ class SyntaxTest {
         for (int type = 1; type <= CqlLexer.VOCABULARY.getMaxTokenType(); type++) {
             String word =
                     String.valueOf(CqlLexer.VOCABULARY.getSymbolicName(type)).toLowerCase(Locale.ROOT);
-            assertThat(StatementParser.parseStatement("USE " + CqlFormatter.formatName(word), null)
+            assertThat(StatementParser.parseStatement("USE " + Names.formatName(word), null)
                             .statement())
                     .isEqualTo(new Statement.Use(word));
         }
@@ -64,51 +64,21 @@ class SyntaxTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            INSERT INTO t (key, json) VALUES (1, 1) USING TIMESTAMP 1 AND TTL 5 | USING TTL
-            INSERT INTO t (key, json) VALUES (1, 1) IF NOT EXISTS       | conditional writes
-            UPDATE t SET type = 1 WHERE key = 1 IF type = 2 AND x > 1   | conditional writes
-            DELETE FROM t WHERE key = 1 IF EXISTS                       | conditional writes
-            BEGIN UNLOGGED BATCH DELETE FROM t WHERE key = 1 APPLY BATCH | BATCH
-            INSERT INTO t JSON '{}' DEFAULT UNSET                       | INSERT JSON
-            SELECT JSON * FROM t                                        | SELECT JSON
-            SELECT DISTINCT key FROM t                                  | SELECT DISTINCT
-            SELECT toJson(key) FROM t                                   | JSON functions
-            SELECT ttl(type) FROM t                                     | the TTL function
-            SELECT max(type) FROM t                                     | the aggregate max
-            SELECT CAST(type AS text) FROM t                            | CAST
             SELECT library.f(type) FROM t                               | user-defined functions
-            SELECT key FROM t GROUP BY key                              | GROUP BY
-            SELECT key FROM t PER PARTITION LIMIT 1 LIMIT 2             | PER PARTITION LIMIT
-            SELECT * FROM t WHERE type CONTAINS KEY 1                   | CONTAINS
             SELECT * FROM t WHERE type LIKE 'a%'                        | LIKE
-            SELECT * FROM t WHERE key = 1 AND (json) > ?                | a bind marker for a tuple
-            UPDATE t SET type = type + 1 WHERE key = 1                  | arithmetic
+            UPDATE t SET type = type + 1 WHERE key = 1                  | counters
             UPDATE t SET type = type -1 WHERE key = 1                   | counter
-            UPDATE t SET type += {1} WHERE key = 1                      | counter and collection updates
-            UPDATE t SET type = {'a': [1]} WHERE key = 1                | literals of collections
-            UPDATE t SET type = (1, 2) WHERE key = 1                    | tuple values
-            DELETE type['a'] FROM t WHERE key = 1                       | elements of collections
-            CREATE TABLE u (a int PRIMARY KEY, b map<int, frozen<set<int>>>) | collections (map)
             CREATE TABLE u (a int PRIMARY KEY, b counter)               | counters
             CREATE TABLE u (a int PRIMARY KEY, b vector<float, 3>)      | vectors
-            CREATE TABLE u (a int, b int STATIC, PRIMARY KEY (a))       | static columns
             CREATE TABLE u (a int PRIMARY KEY) WITH COMPACT STORAGE     | COMPACT STORAGE
-            ALTER TABLE t ADD b int                                     | ALTER TABLE
-            CREATE TYPE address (street text)                           | CREATE TYPE
             CREATE CUSTOM INDEX ON t (type) USING 'sai'                 | secondary indexes
             CREATE OR REPLACE FUNCTION f (a int)                        | user-defined functions
-            DESCRIBE TABLES                                             | DESCRIBE
             GRANT SELECT ON TABLE t TO clerk                            | permissions on tables
             GRANT chief TO clerk                                        | granting roles
             CREATE ROLE r WITH PASSWORD = 'x' AND LOGIN = false         | roles with LOGIN = false
             """)
     void namesUnsupportedFeature(String text, String feature) {
         fixture.assertInvalid(text, "unsupported feature: " + feature);
-    }
-
-    @Test
-    void refusesBatchMessageByName() {
-        assertRefused(() -> fixture.waitForResult(fixture.processor.executeBatch()), Kind.INVALID, "BATCH");
     }
 
     @Test

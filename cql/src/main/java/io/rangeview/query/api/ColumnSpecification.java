@@ -2,5 +2,5 @@ package io.rangeview.query.api;
 
 import io.rangeview.schema.CqlType;
 
-/** A result column or bind variable. All specifications of one statement have the same keyspace and table. */
+/** A result column or bind variable. Only the variables of a batch can differ in keyspace and table. */
 public record ColumnSpecification(String keyspace, String table, String name, CqlType type) {}

@@ -1,5 +1,7 @@
 package io.rangeview.query.api;
 
+import static io.rangeview.query.api.QueryException.createInvalid;
+
 /** A statement that did not succeed. The message is for the client. It has no stack trace. */
 public sealed class QueryException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -47,12 +49,28 @@ public sealed class QueryException extends RuntimeException {
         }
     }
 
-    /** A refusal that newer metadata could lift: a missing keyspace, table or grant. */
+    /** A refusal that newer metadata could lift: a missing keyspace, table, column, type or grant. */
     public static final class MissingMetadata extends QueryException {
         private static final long serialVersionUID = 1;
 
         public MissingMetadata(Kind kind, String message) {
             super(kind, message);
+        }
+    }
+
+    /** The client must prepare one statement of its batch again. */
+    public static final class UnpreparedBatchEntry extends QueryException {
+        private static final long serialVersionUID = 1;
+
+        private final byte[] id;
+
+        public UnpreparedBatchEntry(byte[] id) {
+            super(Kind.UNPREPARED, "a statement of the batch is not prepared on this node for the current schema");
+            this.id = id;
+        }
+
+        public byte[] getId() {
+            return id;
         }
     }
 
@@ -65,6 +83,11 @@ public sealed class QueryException extends RuntimeException {
 
     public static QueryException createInvalid(String message) {
         return new QueryException(Kind.INVALID, message);
+    }
+
+    /** Returns the error for a column, type or field that this node's schema lacks, though the latest may have it. */
+    public static QueryException createUndefined(String message) {
+        return new MissingMetadata(Kind.INVALID, message);
     }
 
     /** Returns the error for valid CQL that Rangeview does not implement. */

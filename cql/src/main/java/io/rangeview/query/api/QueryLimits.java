@@ -5,8 +5,12 @@ public final class QueryLimits {
     public static final int MAX_STATEMENT_LENGTH = 1 << 20;
     public static final int MAX_TOKEN_COUNT = 65_535;
     public static final int MAX_NESTING_DEPTH = 16;
+    public static final int MAX_OPERATOR_COUNT = 32;
     public static final int MAX_IDENTIFIER_LENGTH = 255;
     public static final int MAX_NUMBER_LENGTH = 4096;
+
+    /** The most bytes in a value that a literal or function builds. */
+    public static final int MAX_VALUE_BYTES = 16 << 20;
 
     /** The most bytes in a partition key, a clustering value or a value of a view's key column. */
     public static final int MAX_KEY_BYTES = 65_535;
@@ -29,6 +33,11 @@ public final class QueryLimits {
     /** The most columns in a table or a result. */
     public static final int MAX_COLUMN_COUNT = 1024;
 
+    /** The most types in a type, counting each use of a user type with its fields. */
+    public static final int MAX_NESTED_TYPE_COUNT = 4096;
+
+    public static final int MAX_BATCH_STATEMENT_COUNT = 10_000;
+
     public static final int MAX_KEY_COLUMN_COUNT = 32;
     public static final int MAX_KEYSPACE_NAME_LENGTH = 48;
     public static final int MAX_TABLE_NAME_LENGTH = 222;
@@ -49,5 +58,9 @@ public final class QueryLimits {
         if (actualValue > limit) {
             throw QueryException.createInvalid(quantity + " is " + actualValue + ", above the limit of " + limit);
         }
+    }
+
+    public static void checkValueSize(long byteCount) {
+        checkLimit("the size of a value in bytes", byteCount, MAX_VALUE_BYTES);
     }
 }

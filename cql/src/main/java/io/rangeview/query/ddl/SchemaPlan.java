@@ -1,5 +1,7 @@
 package io.rangeview.query.ddl;
 
+import static io.rangeview.query.api.QueryException.createUnsupported;
+
 import io.rangeview.codec.Json;
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.api.QueryResult;
@@ -32,6 +34,7 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
             case SchemaStatement.AlterView alter -> checkLimits(ViewChanges.alterView(schema, alter));
             case SchemaStatement.DropTable drop -> TableChanges.dropTable(schema, drop);
             case SchemaStatement.Truncate truncate -> TableChanges.truncateTable(schema, truncate);
+            default -> throw createUnsupported("ALTER TABLE, ALTER KEYSPACE and user types");
         };
     }
 
@@ -46,7 +49,7 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
             case SchemaStatement.CreateView create -> describeTableChange(ChangeKind.CREATED, create);
             case SchemaStatement.AlterView alter -> describeTableChange(ChangeKind.UPDATED, alter);
             case SchemaStatement.DropTable drop -> describeTableChange(ChangeKind.DROPPED, drop);
-            case SchemaStatement.Truncate _ -> QueryResult.Empty.INSTANCE;
+            default -> QueryResult.Empty.INSTANCE;
         };
     }
 

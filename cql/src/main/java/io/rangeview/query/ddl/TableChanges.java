@@ -1,10 +1,12 @@
 package io.rangeview.query.ddl;
 
 import static io.rangeview.query.api.QueryException.createInvalid;
+import static io.rangeview.query.api.QueryException.createUnsupported;
 
 import io.rangeview.query.parse.SchemaStatement;
 import io.rangeview.query.parse.TableName;
 import io.rangeview.query.plan.SchemaLookup;
+import io.rangeview.query.term.TypeResolver;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.Schema;
@@ -13,6 +15,7 @@ import io.rangeview.schema.ViewDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** {@code CREATE TABLE}, {@code TRUNCATE}, and {@code DROP} of a table or view. */
 final class TableChanges {
@@ -22,9 +25,18 @@ final class TableChanges {
         if (!SchemaNames.checkNewTableName(schema, statement.table(), statement.isConditional())) {
             return schema;
         }
+        TypeResolver types = TypeResolver.ofKeyspace(Objects.requireNonNull(schema.findKeyspace(statement.keyspace())));
         List<Column> columns = new ArrayList<>();
         for (SchemaStatement.ColumnDefinition definition : statement.columns()) {
-            columns.add(new Column(columns.size(), definition.name(), definition.type(), ColumnKind.REGULAR, false));
+            if (definition.isStatic()) {
+                throw createUnsupported("static columns");
+            }
+            columns.add(new Column(
+                    columns.size(),
+                    definition.name(),
+                    types.resolveColumnType(definition.type()),
+                    ColumnKind.REGULAR,
+                    false));
         }
         ColumnLayout layout = ColumnLayout.arrangeColumns(
                 columns, statement.primaryKey(), statement.options().clusteringOrder());

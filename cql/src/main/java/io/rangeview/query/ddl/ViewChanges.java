@@ -125,8 +125,10 @@ final class ViewChanges {
     }
 
     private static ColumnFilter compileFilter(Relation relation, TermCompiler compiler) {
-        if (relation.kind() != Relation.Kind.COLUMN) {
-            throw createUnsupported("token() and multi-column restrictions in a materialized view");
+        if (relation.kind() != Relation.Kind.COLUMN
+                || relation.operator() == Operator.CONTAINS
+                || relation.operator() == Operator.CONTAINS_KEY) {
+            throw createUnsupported("token(), CONTAINS, element and multi-column restrictions in a materialized view");
         }
         Column column = compiler.getColumn(relation.columnNames().getFirst());
         Operator operator = relation.operator();

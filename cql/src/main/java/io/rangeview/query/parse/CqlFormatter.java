@@ -1,28 +1,16 @@
 package io.rangeview.query.parse;
 
+import static io.rangeview.schema.Names.formatName;
+
 import io.rangeview.schema.Operator;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Writes names, expressions and restrictions as CQL text. */
+/** Writes expressions and restrictions as CQL text. */
 public final class CqlFormatter {
-    private static final Pattern UNQUOTED_NAME = Pattern.compile("[a-z][a-z0-9_]*");
-
-    /** The words that {@code Cql.g4} does not accept as an identifier. */
-    private static final Pattern RESERVED_WORD = Pattern.compile(
-            "allow|alter|and|as|asc|begin|by|columnfamily|create|delete|desc|describe|drop|false|from|grant|if|in"
-                    + "|index|infinity|insert|into|is|keyspace|limit|materialized|modify|nan|not|null|on|or|order"
-                    + "|primary|revoke|schema|select|set|table|to|token|true|truncate|update|use|using|view|where|with");
-
     private CqlFormatter() {}
-
-    /** Quotes {@code name} if it needs quotes. */
-    public static String formatName(String name) {
-        boolean needsQuotes = !UNQUOTED_NAME.matcher(name).matches()
-                || RESERVED_WORD.matcher(name).matches();
-        return needsQuotes ? '"' + name.replace("\"", "\"\"") + '"' : name;
-    }
 
     /** Formats restrictions of single columns as a {@code WHERE} clause without its keyword. */
     public static String formatRelations(List<Relation> relations) {
@@ -40,17 +28,49 @@ public final class CqlFormatter {
             case Expression.FunctionCall call -> call.name() + formatList(call.arguments());
             case Expression.Wildcard _ -> "*";
             case Expression.Tuple tuple -> formatList(tuple.elements());
-            case Expression.TypeHint hint -> "(" + hint.typeName() + ")" + formatExpression(hint.value());
+            case Expression.ListLiteral list -> "[" + formatElements(list.elements()) + "]";
+            case Expression.SetLiteral set -> "{" + formatElements(set.elements()) + "}";
+            case Expression.MapLiteral map -> formatEntries(map.keysAndValues());
+            case Expression.Element element ->
+                formatExpression(element.collection()) + "[" + formatExpression(element.key()) + "]";
+            case Expression.ElementSlice slice ->
+                formatExpression(slice.collection()) + "[" + formatBound(slice.first()) + ".."
+                        + formatBound(slice.last()) + "]";
+            case Expression.Field field -> formatExpression(field.value()) + "." + formatName(field.name());
+            case Expression.TypeHint hint -> "(" + hint.type() + ")" + formatExpression(hint.value());
+            case Expression.Cast cast -> "cast(" + formatExpression(cast.value()) + " as " + cast.type() + ")";
+            case Expression.Arithmetic(char operator, Expression left, Expression right) ->
+                formatExpression(left) + " " + operator + " " + formatExpression(right);
+            case Expression.Negation negation -> "-" + formatExpression(negation.value());
         };
     }
 
     private static String formatRelation(Relation relation) {
         Operator operator = relation.operator();
-        String text = formatName(relation.columnNames().getFirst()) + " " + operator.getSymbol();
+        Expression part = relation.part();
+        String left = part == null ? formatName(relation.columnNames().getFirst()) : formatExpression(part);
+        String text = left + " " + operator.getSymbol();
         return operator == Operator.IS_NOT_NULL ? text : text + " " + formatExpression(relation.operand());
     }
 
     private static String formatList(List<Expression> expressions) {
-        return expressions.stream().map(CqlFormatter::formatExpression).collect(Collectors.joining(", ", "(", ")"));
+        return "(" + formatElements(expressions) + ")";
+    }
+
+    private static String formatElements(List<Expression> expressions) {
+        return expressions.stream().map(CqlFormatter::formatExpression).collect(Collectors.joining(", "));
+    }
+
+    private static String formatEntries(List<Expression> keysAndValues) {
+        StringJoiner text = new StringJoiner(", ", "{", "}");
+        for (int index = 0; index < keysAndValues.size(); index += 2) {
+            text.add(
+                    formatExpression(keysAndValues.get(index)) + ": " + formatExpression(keysAndValues.get(index + 1)));
+        }
+        return text.toString();
+    }
+
+    private static String formatBound(@Nullable Expression bound) {
+        return bound == null ? "" : formatExpression(bound);
     }
 }

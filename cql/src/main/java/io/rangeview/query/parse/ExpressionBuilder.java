@@ -1,12 +1,12 @@
 package io.rangeview.query.parse;
 
 import static io.rangeview.query.api.QueryException.createUnsupported;
+import static io.rangeview.query.parse.NameBuilder.buildIdentifier;
 
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.parse.Expression.Literal;
 import io.rangeview.query.parse.Expression.LiteralKind;
-import io.rangeview.schema.Operator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -14,7 +14,7 @@ import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds the names, expressions and restrictions of one statement. Bind markers are numbered as they are built, so
+ * Builds the table names and expressions of one statement. Bind markers are numbered as they are built, so
  * callers build clauses in source order.
  */
 final class ExpressionBuilder {
@@ -34,41 +34,11 @@ final class ExpressionBuilder {
         return usesClientKeyspace;
     }
 
-    static String buildIdentifier(CqlParser.IdentifierContext context) {
-        Token token = context.getStart();
-        String text = token.getText();
-        String name = token.getType() == CqlLexer.QUOTED_IDENTIFIER
-                ? text.substring(1, text.length() - 1).replace("\"\"", "\"")
-                : text.toLowerCase(Locale.ROOT);
-        QueryLimits.checkLimit("the length of a name", name.length(), QueryLimits.MAX_IDENTIFIER_LENGTH);
-        return name;
-    }
-
-    static List<String> buildIdentifiers(List<CqlParser.IdentifierContext> contexts) {
-        List<String> names = new ArrayList<>(contexts.size());
-        for (CqlParser.IdentifierContext context : contexts) {
-            names.add(buildIdentifier(context));
-        }
-        return names;
-    }
-
-    static String buildColumnName(CqlParser.ColumnReferenceContext context) {
-        if (context.getChildCount() > 1) {
-            throw createUnsupported("elements of collections and fields of user types");
-        }
-        return buildIdentifier(context.identifier());
-    }
-
-    static List<Ordering> buildOrderings(List<CqlParser.OrderingContext> contexts) {
-        List<Ordering> orderings = new ArrayList<>(contexts.size());
-        for (CqlParser.OrderingContext context : contexts) {
-            orderings.add(new Ordering(buildIdentifier(context.identifier()), context.DESC() != null));
-        }
-        return orderings;
-    }
-
     static Literal buildLiteral(CqlParser.ConstantContext context) {
-        Token token = context.getStop();
+        return buildLiteral(context.getStart());
+    }
+
+    static Literal buildLiteral(Token token) {
         if (token.getType() == CqlLexer.STRING) {
             return new Literal(LiteralKind.STRING, unquoteString(token.getText()));
         }
@@ -81,8 +51,7 @@ final class ExpressionBuilder {
             case CqlLexer.NULL -> LiteralKind.NULL;
             default -> LiteralKind.FLOAT;
         };
-        String text = context.getChildCount() == 1 ? token.getText() : context.getText();
-        return new Literal(kind, text.toLowerCase(Locale.ROOT));
+        return new Literal(kind, token.getText().toLowerCase(Locale.ROOT));
     }
 
     static String unquoteString(String text) {
@@ -104,16 +73,6 @@ final class ExpressionBuilder {
         return new TableName(clientKeyspace, name);
     }
 
-    List<Relation> buildRelations(CqlParser.@Nullable WhereContext context) {
-        List<Relation> relations = new ArrayList<>();
-        if (context != null) {
-            for (CqlParser.RelationContext relation : context.relation()) {
-                relations.add(buildRelation(relation));
-            }
-        }
-        return relations;
-    }
-
     List<Expression> buildExpressions(CqlParser.@Nullable ExpressionsContext context) {
         List<Expression> expressions = new ArrayList<>();
         if (context != null) {
@@ -125,25 +84,28 @@ final class ExpressionBuilder {
     }
 
     Expression buildExpression(CqlParser.ExpressionContext context) {
-        if (context.getChildCount() > 1) {
-            throw createUnsupported("arithmetic, which includes counter and collection updates");
-        }
-        return buildOperand(context.operand(0));
+        return buildSum(context, 0, context.getChildCount());
     }
 
     Expression buildOperand(CqlParser.OperandContext context) {
         return switch (context) {
             case CqlParser.ConstantOperandContext operand -> buildLiteral(operand.constant());
             case CqlParser.MarkerOperandContext operand -> buildMarker(operand.marker());
-            case CqlParser.TypeHintOperandContext operand ->
-                new Expression.TypeHint(
-                        buildIdentifier(operand.identifier()), buildValue(operand.constant(), operand.marker()));
-            case CqlParser.TupleOperandContext operand -> new Expression.Tuple(buildExpressions(operand.expressions()));
+            case CqlParser.TypeHintOperandContext operand -> buildTypeHint(operand);
+            case CqlParser.CompoundOperandContext operand -> buildCompoundLiteral(operand.compoundLiteral());
             case CqlParser.FunctionOperandContext operand -> buildFunctionCall(operand);
-            case CqlParser.ColumnOperandContext operand ->
-                new Expression.ColumnName(buildColumnName(operand.columnReference()));
-            default -> throw createUnsupported("literals of collections and user types");
+            case CqlParser.ColumnOperandContext operand -> buildColumnReference(operand.columnReference());
+            default -> new Expression.Negation(buildOperand(context.getChild(CqlParser.OperandContext.class, 0)));
         };
+    }
+
+    Expression buildColumnReference(CqlParser.ColumnReferenceContext context) {
+        QueryLimits.checkLimit("the nesting depth", context.getChildCount(), QueryLimits.MAX_NESTING_DEPTH);
+        Expression reference = new Expression.ColumnName(buildIdentifier(context.identifier()));
+        for (int index = 1; index < context.getChildCount(); index++) {
+            reference = buildSuffix(reference, (CqlParser.ColumnSuffixContext) context.getChild(index));
+        }
+        return reference;
     }
 
     /** Builds {@code constant} if there is one, otherwise {@code marker}. */
@@ -151,56 +113,113 @@ final class ExpressionBuilder {
         return constant != null ? buildLiteral(constant) : buildMarker(marker);
     }
 
-    private Expression buildMarker(CqlParser.MarkerContext context) {
+    Expression buildMarker(CqlParser.MarkerContext context) {
         String name = context.identifier() == null ? null : buildIdentifier(context.identifier());
         return new Expression.Marker(markerCount++, name);
     }
 
-    private Expression buildFunctionCall(CqlParser.FunctionOperandContext context) {
-        if (context.AS() != null) {
-            throw createUnsupported("CAST");
+    /** Builds the children from {@code start} to {@code end}, exclusive, which alternate between operands and operators. */
+    private Expression buildSum(CqlParser.ExpressionContext context, int start, int end) {
+        QueryLimits.checkLimit(
+                "the number of operators in an expression", (end - start) / 2, QueryLimits.MAX_OPERATOR_COUNT);
+        Expression sum = null;
+        char sumOperator = '+';
+        Expression product = buildOperand((CqlParser.OperandContext) context.getChild(start));
+        for (int index = start + 1; index < end; index += 2) {
+            char operator = context.getChild(index).getText().charAt(0);
+            if (operator == ':') {
+                throw createEntryError(context);
+            }
+            Expression operand = buildOperand((CqlParser.OperandContext) context.getChild(index + 1));
+            if (operator == '+' || operator == '-') {
+                sum = sum == null ? product : new Expression.Arithmetic(sumOperator, sum, product);
+                sumOperator = operator;
+                product = operand;
+            } else {
+                product = new Expression.Arithmetic(operator, product, operand);
+            }
         }
-        if (context.keyspace != null && !buildIdentifier(context.keyspace).equals("system")) {
-            throw createUnsupported("user-defined functions; compute in the client");
-        }
-        return new Expression.FunctionCall(
-                context.name == null ? "token" : buildIdentifier(context.name),
-                context.wildcard != null
-                        ? List.of(new Expression.Wildcard())
-                        : buildExpressions(context.expressions()));
+        return sum == null ? product : new Expression.Arithmetic(sumOperator, sum, product);
     }
 
-    private Relation buildRelation(CqlParser.RelationContext context) {
-        if (context.relation() != null) {
-            return buildRelation(context.relation());
+    private Expression buildSuffix(Expression value, CqlParser.ColumnSuffixContext context) {
+        if (context.identifier() != null) {
+            return new Expression.Field(value, buildIdentifier(context.identifier()));
         }
-        if (context.columnReference() == null) {
-            return new Relation(
-                    context.TOKEN() != null ? Relation.Kind.TOKEN : Relation.Kind.COLUMN_TUPLE,
-                    buildIdentifiers(context.identifiers().identifier()),
-                    buildOperator(context.operator()),
-                    buildExpression(context.expression()));
+        if (context.range == null) {
+            return new Expression.Element(value, buildExpression(context.first));
         }
-        List<String> columnNames = List.of(buildColumnName(context.columnReference()));
-        if (context.operator() != null) {
-            Operator operator = buildOperator(context.operator());
-            return new Relation(Relation.Kind.COLUMN, columnNames, operator, buildExpression(context.expression()));
+        Expression first = context.first == null ? null : buildExpression(context.first);
+        if (context.range.getType() == CqlLexer.INTEGER_AND_DOTS) {
+            first = new Literal(LiteralKind.INTEGER, context.range.getText().replace(".", ""));
         }
-        if (context.IS() == null) {
-            throw createUnsupported(context.LIKE() != null ? "LIKE" : "CONTAINS on collections");
-        }
-        return new Relation(Relation.Kind.COLUMN, columnNames, Operator.IS_NOT_NULL, new Expression.Tuple(List.of()));
+        return new Expression.ElementSlice(value, first, context.last == null ? null : buildExpression(context.last));
     }
 
-    private static Operator buildOperator(CqlParser.OperatorContext context) {
+    private Expression buildTypeHint(CqlParser.TypeHintOperandContext context) {
+        TypeName type = context.identifier() != null
+                ? new TypeName(null, buildIdentifier(context.identifier()), List.of())
+                : NameBuilder.buildParameterizedType(context.parameterizedType());
+        return new Expression.TypeHint(
+                type,
+                context.compoundLiteral() != null
+                        ? buildCompoundLiteral(context.compoundLiteral())
+                        : buildValue(context.constant(), context.marker()));
+    }
+
+    private Expression buildCompoundLiteral(CqlParser.CompoundLiteralContext context) {
+        CqlParser.ExpressionsContext elements = context.expressions();
         return switch (context.getStart().getText()) {
-            case "=" -> Operator.EQUAL;
-            case "!=" -> Operator.NOT_EQUAL;
-            case "<" -> Operator.LESS;
-            case "<=" -> Operator.LESS_OR_EQUAL;
-            case ">" -> Operator.GREATER;
-            case ">=" -> Operator.GREATER_OR_EQUAL;
-            default -> Operator.IN;
+            case "(" -> new Expression.Tuple(buildExpressions(elements));
+            case "[" -> new Expression.ListLiteral(buildExpressions(elements));
+            default ->
+                elements == null || findColonIndex(elements.expression(0)) < 0
+                        ? new Expression.SetLiteral(buildExpressions(elements))
+                        : buildMapLiteral(elements);
         };
+    }
+
+    private Expression buildMapLiteral(CqlParser.ExpressionsContext context) {
+        List<Expression> keysAndValues = new ArrayList<>();
+        for (CqlParser.ExpressionContext entry : context.expression()) {
+            int colonIndex = findColonIndex(entry);
+            if (colonIndex < 0) {
+                throw createEntryError(entry);
+            }
+            keysAndValues.add(buildSum(entry, 0, colonIndex));
+            keysAndValues.add(buildSum(entry, colonIndex + 1, entry.getChildCount()));
+        }
+        return new Expression.MapLiteral(keysAndValues);
+    }
+
+    private Expression buildFunctionCall(CqlParser.FunctionOperandContext context) {
+        if (context.keyspace != null && !buildIdentifier(context.keyspace).equals("system")) {
+            throw createUnsupported(UnsupportedFeatures.USER_FUNCTIONS);
+        }
+        String name = context.name == null ? "token" : buildIdentifier(context.name);
+        List<Expression> arguments =
+                context.wildcard != null ? List.of(new Expression.Wildcard()) : buildExpressions(context.expressions());
+        if (context.AS() == null) {
+            return new Expression.FunctionCall(name, arguments);
+        }
+        if (!name.equals("cast") || arguments.size() != 1) {
+            throw StatementParser.createSyntaxError(
+                    context.AS().getSymbol(), "unexpected 'AS' outside CAST(value AS type)");
+        }
+        return new Expression.Cast(arguments.getFirst(), NameBuilder.buildType(context.type()));
+    }
+
+    private static int findColonIndex(CqlParser.ExpressionContext context) {
+        for (int index = 1; index < context.getChildCount(); index += 2) {
+            if (context.getChild(index).getText().equals(":")) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    private static QueryException createEntryError(CqlParser.ExpressionContext context) {
+        return StatementParser.createSyntaxError(
+                context.getStart(), "expected ':' once in each entry of a map or user type literal, and nowhere else");
     }
 }

@@ -2,7 +2,7 @@ package io.rangeview.query.parse;
 
 import static io.rangeview.query.api.QueryException.createInvalid;
 import static io.rangeview.query.api.QueryException.createUnsupported;
-import static io.rangeview.query.parse.ExpressionBuilder.buildIdentifier;
+import static io.rangeview.query.parse.NameBuilder.buildIdentifier;
 
 import io.rangeview.cluster.Grant;
 import io.rangeview.cluster.Permission;

@@ -1,6 +1,5 @@
 package io.rangeview.query.parse;
 
-import io.rangeview.schema.CqlType;
 import java.util.List;
 
 /** A statement that changes the schema. {@code isConditional} means {@code IF EXISTS} or {@code IF NOT EXISTS}. */
@@ -18,13 +17,40 @@ public sealed interface SchemaStatement extends Statement {
         }
     }
 
-    record ColumnDefinition(String name, CqlType type) {}
+    /** A statement about one user type. */
+    sealed interface TypeStatement extends SchemaStatement {
+        TableName type();
+
+        @Override
+        default String keyspace() {
+            return type().keyspace();
+        }
+    }
+
+    /** A column, or a field of a user type, which is never static. */
+    record ColumnDefinition(String name, TypeName type, boolean isStatic) {}
+
+    record Renaming(String oldName, String newName) {}
+
+    /** The change that an {@code ALTER TABLE} or {@code ALTER TYPE} makes. A type has only additions and renamings. */
+    sealed interface Alteration {
+        record Add(List<ColumnDefinition> columns, boolean isConditional) implements Alteration {}
+
+        record Drop(List<String> columnNames, boolean isConditional) implements Alteration {}
+
+        record Rename(List<Renaming> renamings, boolean isConditional) implements Alteration {}
+
+        record SetOptions(List<Property> properties) implements Alteration {}
+    }
 
     record PrimaryKey(List<String> partitionKey, List<String> clusteringKey) {}
 
     record TableOptions(List<Ordering> clusteringOrder, List<Property> properties) {}
 
     record CreateKeyspace(String keyspace, boolean isConditional, List<Property> properties)
+            implements SchemaStatement {}
+
+    record AlterKeyspace(String keyspace, boolean isConditional, List<Property> properties)
             implements SchemaStatement {}
 
     record DropKeyspace(String keyspace, boolean isConditional) implements SchemaStatement {}
@@ -48,9 +74,17 @@ public sealed interface SchemaStatement extends Statement {
             TableOptions options)
             implements TableStatement {}
 
+    record AlterTable(TableName table, boolean isConditional, Alteration alteration) implements TableStatement {}
+
     record AlterView(TableName table, boolean isConditional, List<Property> properties) implements TableStatement {}
 
     record DropTable(TableName table, boolean isConditional, boolean isView) implements TableStatement {}
 
     record Truncate(TableName table) implements TableStatement {}
+
+    record CreateType(TableName type, boolean isConditional, List<ColumnDefinition> fields) implements TypeStatement {}
+
+    record AlterType(TableName type, boolean isConditional, Alteration alteration) implements TypeStatement {}
+
+    record DropType(TableName type, boolean isConditional) implements TypeStatement {}
 }

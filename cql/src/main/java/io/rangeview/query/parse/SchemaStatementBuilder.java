@@ -2,16 +2,16 @@ package io.rangeview.query.parse;
 
 import static io.rangeview.query.api.QueryException.createInvalid;
 import static io.rangeview.query.api.QueryException.createUnsupported;
-import static io.rangeview.query.parse.ExpressionBuilder.buildIdentifier;
-import static io.rangeview.query.parse.ExpressionBuilder.buildIdentifiers;
 import static io.rangeview.query.parse.ExpressionBuilder.buildLiteral;
+import static io.rangeview.query.parse.NameBuilder.buildIdentifier;
+import static io.rangeview.query.parse.NameBuilder.buildIdentifiers;
 
+import io.rangeview.query.api.QueryException;
 import io.rangeview.query.parse.Expression.Literal;
+import io.rangeview.query.parse.SchemaStatement.Alteration;
 import io.rangeview.query.parse.SchemaStatement.ColumnDefinition;
 import io.rangeview.query.parse.SchemaStatement.PrimaryKey;
 import io.rangeview.query.parse.SchemaStatement.TableOptions;
-import io.rangeview.schema.CqlType;
-import io.rangeview.schema.ScalarType;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,6 +50,29 @@ final class SchemaStatementBuilder {
                         context.VIEW() != null);
             case CqlParser.TruncateContext context ->
                 new SchemaStatement.Truncate(expressions.buildTableName(context.tableName()));
+            case CqlParser.AlterKeyspaceContext context ->
+                new SchemaStatement.AlterKeyspace(
+                        buildIdentifier(context.identifier()),
+                        context.ifExists() != null,
+                        buildProperties(context.properties().property()));
+            case CqlParser.AlterTableContext context ->
+                new SchemaStatement.AlterTable(
+                        expressions.buildTableName(context.tableName()),
+                        context.ifExists() != null,
+                        buildAlteration(context.alteration()));
+            case CqlParser.CreateTypeContext context ->
+                new SchemaStatement.CreateType(
+                        expressions.buildTableName(context.tableName()),
+                        context.ifNotExists() != null,
+                        checkFields(buildColumns(context.columnDefinition())));
+            case CqlParser.AlterTypeContext context ->
+                new SchemaStatement.AlterType(
+                        expressions.buildTableName(context.tableName()),
+                        context.ifExists() != null,
+                        buildTypeAlteration(context.alteration()));
+            case CqlParser.DropTypeContext context ->
+                new SchemaStatement.DropType(
+                        expressions.buildTableName(context.tableName()), context.ifExists() != null);
             default -> throw new IllegalArgumentException("no builder for " + tree.getClass());
         };
     }
@@ -62,13 +85,9 @@ final class SchemaStatementBuilder {
                 primaryKeys.add(buildPrimaryKey(element.primaryKey()));
                 continue;
             }
-            if (element.STATIC() != null) {
-                throw createUnsupported("static columns");
-            }
-            String name = buildIdentifier(element.identifier());
-            columns.add(new ColumnDefinition(name, buildType(element.type())));
+            columns.add(buildColumn(element.columnDefinition()));
             if (element.PRIMARY() != null) {
-                primaryKeys.add(new PrimaryKey(List.of(name), List.of()));
+                primaryKeys.add(new PrimaryKey(List.of(columns.getLast().name()), List.of()));
             }
         }
         if (primaryKeys.size() != 1) {
@@ -91,7 +110,7 @@ final class SchemaStatementBuilder {
             }
             columnNames.add(column.name());
         }
-        List<Relation> relations = expressions.buildRelations(context.where());
+        List<Relation> relations = RelationBuilder.buildWhere(context.where(), expressions);
         if (expressions.getMarkerCount() > 0) {
             throw createInvalid("a materialized view cannot have bind markers");
         }
@@ -116,22 +135,53 @@ final class SchemaStatementBuilder {
         return new PrimaryKey(partitionKey, buildIdentifiers(context.clustering));
     }
 
-    private static CqlType buildType(CqlParser.TypeContext context) {
-        if (context.STRING() != null) {
-            throw createUnsupported("custom types");
-        }
-        String name = context.SET() != null ? "set" : buildIdentifier(context.identifier(0));
-        ScalarType type = ScalarType.findByName(name);
-        if (type != null && context.getChildCount() == 1) {
-            return type;
-        }
-        throw switch (name) {
-            case "counter" -> createUnsupported("counters; insert one row for each event and use COUNT");
-            case "list", "set", "map" -> createUnsupported("collections (" + name + ")");
-            case "frozen" -> createUnsupported("frozen collections, tuples and user types");
-            case "tuple", "vector" -> createUnsupported(name + "s");
-            default -> createInvalid("unknown type " + context.getText() + "; user types are unsupported");
+    private static ColumnDefinition buildColumn(CqlParser.ColumnDefinitionContext context) {
+        return new ColumnDefinition(
+                buildIdentifier(context.identifier()), NameBuilder.buildType(context.type()), context.STATIC() != null);
+    }
+
+    private static List<ColumnDefinition> buildColumns(List<CqlParser.ColumnDefinitionContext> contexts) {
+        return contexts.stream().map(SchemaStatementBuilder::buildColumn).toList();
+    }
+
+    private static Alteration buildAlteration(CqlParser.AlterationContext alteration) {
+        return switch (alteration) {
+            case CqlParser.AddAlterationContext context ->
+                new Alteration.Add(
+                        buildColumns(context.columnDefinitions().columnDefinition()), context.ifNotExists() != null);
+            case CqlParser.DropAlterationContext context ->
+                new Alteration.Drop(buildIdentifiers(context.identifiers().identifier()), context.ifExists() != null);
+            case CqlParser.RenameAlterationContext context ->
+                new Alteration.Rename(
+                        context.renaming().stream()
+                                .map(SchemaStatementBuilder::buildRenaming)
+                                .toList(),
+                        context.ifExists() != null);
+            case CqlParser.OptionsAlterationContext context ->
+                new Alteration.SetOptions(buildProperties(context.properties().property()));
+            default -> throw createUnsupported("changing the type of a column or field; add a new one");
         };
+    }
+
+    private static SchemaStatement.Renaming buildRenaming(CqlParser.RenamingContext context) {
+        return new SchemaStatement.Renaming(buildIdentifier(context.oldName), buildIdentifier(context.newName));
+    }
+
+    private static Alteration buildTypeAlteration(CqlParser.AlterationContext context) {
+        Alteration alteration = buildAlteration(context);
+        switch (alteration) {
+            case Alteration.Add add -> checkFields(add.columns());
+            case Alteration.Rename _ -> {}
+            default -> throw StatementParser.createSyntaxError(context.getStart(), "expected ADD or RENAME");
+        }
+        return alteration;
+    }
+
+    private static List<ColumnDefinition> checkFields(List<ColumnDefinition> fields) {
+        if (fields.stream().anyMatch(ColumnDefinition::isStatic)) {
+            throw new QueryException(QueryException.Kind.SYNTAX, "a field of a user type cannot be STATIC");
+        }
+        return fields;
     }
 
     private static TableOptions buildTableOptions(CqlParser.@Nullable TableOptionsContext context) {
@@ -145,7 +195,7 @@ final class SchemaStatementBuilder {
                 if (option.property() != null) {
                     properties.add(option.property());
                 }
-                clusteringOrder.addAll(ExpressionBuilder.buildOrderings(option.ordering()));
+                clusteringOrder.addAll(NameBuilder.buildOrderings(option.ordering()));
             }
         }
         return new TableOptions(clusteringOrder, buildProperties(properties));

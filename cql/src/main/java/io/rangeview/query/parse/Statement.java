@@ -5,45 +5,61 @@ import org.jspecify.annotations.Nullable;
 
 /** The syntax tree of a statement. It is immutable and independent of the schema. */
 public sealed interface Statement
-        permits Statement.Select, Statement.Write, Statement.Use, SchemaStatement, RoleStatement {
+        permits Statement.Select,
+                Statement.Describe,
+                Statement.Use,
+                WriteStatement,
+                BatchStatement,
+                SchemaStatement,
+                RoleStatement {
 
     record Selector(Expression expression, @Nullable String alias) {}
 
     /** @param selectors empty for {@code *} */
     record Select(
             TableName table,
+            boolean isJson,
+            boolean isDistinct,
             List<Selector> selectors,
             List<Relation> relations,
+            List<Expression> groupBy,
             List<Ordering> orderings,
-            @Nullable Expression limit)
+            @Nullable Expression partitionLimit,
+            @Nullable Expression limit,
+            boolean allowsFiltering)
             implements Statement {}
 
-    record ColumnValue(String columnName, Expression value) {}
-
-    /** {@code INSERT}, {@code UPDATE} or {@code DELETE}. */
-    sealed interface Write extends Statement {
-        TableName table();
-
-        /** Returns the operand of {@code USING TIMESTAMP}. */
-        @Nullable
-        Expression timestamp();
+    /**
+     * @param keyspace the keyspace that the text names, otherwise null
+     * @param name null unless the target is one object in a keyspace or {@link Target#ANY}
+     */
+    record Describe(
+            Target target,
+            @Nullable String keyspace,
+            @Nullable String name,
+            boolean includesInternals) implements Statement {
+        /** What is described. */
+        public enum Target {
+            CLUSTER,
+            SCHEMA,
+            FULL_SCHEMA,
+            KEYSPACES,
+            KEYSPACE,
+            ONLY_KEYSPACE,
+            TABLES,
+            TYPES,
+            FUNCTIONS,
+            AGGREGATES,
+            TABLE,
+            VIEW,
+            TYPE,
+            INDEX,
+            FUNCTION,
+            AGGREGATE,
+            /** A keyspace, table or view that is given by its name alone. */
+            ANY
+        }
     }
-
-    record Insert(
-            TableName table,
-            List<ColumnValue> values,
-            @Nullable Expression timestamp) implements Write {}
-
-    record Update(
-            TableName table, @Nullable Expression timestamp, List<ColumnValue> assignments, List<Relation> relations)
-            implements Write {}
-
-    /** @param columnNames empty to delete whole rows */
-    record Delete(
-            TableName table,
-            List<String> columnNames,
-            @Nullable Expression timestamp,
-            List<Relation> relations) implements Write {}
 
     record Use(String keyspace) implements Statement {}
 }

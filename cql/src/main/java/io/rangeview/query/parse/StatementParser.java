@@ -14,6 +14,7 @@ import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.TokenStream;
 import org.antlr.v4.runtime.atn.PredictionMode;
 import org.antlr.v4.runtime.misc.ParseCancellationException;
+import org.antlr.v4.runtime.tree.ParseTree;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * statement that may hold a password.
  */
 public final class StatementParser {
-    public static final String BATCH_FEATURE = "BATCH; send each statement by itself";
-
     private static final int MAX_QUOTED_TOKEN_LENGTH = 40;
     private static final int MAX_LISTED_TOKEN_COUNT = 4;
 
@@ -33,6 +32,7 @@ public final class StatementParser {
         QueryLimits.checkLimit("the statement length", text.length(), QueryLimits.MAX_STATEMENT_LENGTH);
         CommonTokenStream tokens = new CommonTokenStream(new BoundedLexer(text));
         tokens.fill();
+        KeywordResolver.resolveKeywords(tokens.getTokens());
         CqlParser.RootContext root;
         try {
             root = new BoundedParser(tokens).root();
@@ -46,16 +46,30 @@ public final class StatementParser {
             throw QueryException.createUnsupported(getFeatureName(root.unsupportedPrefix()));
         }
         ExpressionBuilder expressions = new ExpressionBuilder(clientKeyspace);
-        Statement statement = new StatementBuilder(expressions).buildStatement(root.statement());
+        Statement statement = buildStatement(root.statement().getChild(0), expressions);
         return new ParsedStatement(statement, tokens.size(), expressions.usesClientKeyspace());
+    }
+
+    private static Statement buildStatement(ParseTree tree, ExpressionBuilder expressions) {
+        return switch (tree) {
+            case CqlParser.SelectContext select -> new ReadStatementBuilder(expressions).buildSelect(select);
+            case CqlParser.WriteContext write -> new WriteStatementBuilder(expressions).buildWrite(write);
+            case CqlParser.BatchContext batch -> new WriteStatementBuilder(expressions).buildBatch(batch);
+            case CqlParser.UseContext use -> new Statement.Use(NameBuilder.buildIdentifier(use.identifier()));
+            case CqlParser.DescribeContext describe -> ReadStatementBuilder.buildDescribe(describe);
+            case CqlParser.CreateRoleContext role -> RoleStatementBuilder.buildCreateRole(role);
+            case CqlParser.AlterRoleContext role -> RoleStatementBuilder.buildAlterRole(role);
+            case CqlParser.DropRoleContext role -> RoleStatementBuilder.buildDropRole(role);
+            case CqlParser.ChangeGrantContext grant -> RoleStatementBuilder.buildChangeGrants(grant);
+            case CqlParser.ListRolesContext _ -> new RoleStatement.ListRoles();
+            default -> new SchemaStatementBuilder(expressions).buildStatement(tree.getChild(0));
+        };
     }
 
     private static String getFeatureName(CqlParser.UnsupportedPrefixContext prefix) {
         return switch (prefix) {
-            case CqlParser.BatchPrefixContext _ -> BATCH_FEATURE;
-            case CqlParser.IndexPrefixContext _ -> "secondary indexes; use a materialized view";
-            case CqlParser.FunctionPrefixContext _ -> "user-defined functions and aggregates; compute in the client";
-            case CqlParser.DescribePrefixContext _ -> "DESCRIBE; read the tables of system_schema";
+            case CqlParser.IndexPrefixContext _ -> UnsupportedFeatures.INDEXES;
+            case CqlParser.FunctionPrefixContext _ -> UnsupportedFeatures.USER_FUNCTIONS;
             case CqlParser.ListPrefixContext _ -> "LIST PERMISSIONS and LIST USERS; use LIST ROLES";
             default -> (prefix.getChild(0).getText() + " " + prefix.getChild(1).getText()).toUpperCase(Locale.ROOT);
         };
@@ -97,7 +111,7 @@ public final class StatementParser {
         return false;
     }
 
-    private static QueryException createSyntaxError(Token token, String description) {
+    static QueryException createSyntaxError(Token token, String description) {
         String position = "line " + token.getLine() + ":" + (token.getCharPositionInLine() + 1);
         return new QueryException(QueryException.Kind.SYNTAX, position + ": " + description);
     }
@@ -134,7 +148,7 @@ public final class StatementParser {
         @Override
         public void enterRule(ParserRuleContext context, int state, int ruleIndex) {
             super.enterRule(context, state, ruleIndex);
-            if (ruleIndex == RULE_expression || ruleIndex == RULE_relation || ruleIndex == RULE_type) {
+            if (ruleIndex == RULE_operand || ruleIndex == RULE_relation || ruleIndex == RULE_type) {
                 int depth = 0;
                 for (ParserRuleContext ancestor = context; ancestor != null; ancestor = ancestor.getParent()) {
                     depth += ancestor.getRuleIndex() == ruleIndex ? 1 : 0;

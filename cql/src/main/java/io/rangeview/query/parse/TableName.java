@@ -1,6 +1,6 @@
 package io.rangeview.query.parse;
 
-/** The name of a table or view. {@code keyspace} is the client's if the statement names none. */
+/** The name of a table, view or user type. {@code keyspace} is the client's if the statement names none. */
 public record TableName(String keyspace, String name) {
     @Override
     public String toString() {

@@ -49,7 +49,11 @@ final class SelectionCompiler implements TermCompiler.RowSource {
     }
 
     @Override
-    public Term getRowValue(Column column, boolean isWriteTime) {
+    public Term getRowValue(Column column, ReadRequest.Selector.Kind kind) {
+        if (kind == ReadRequest.Selector.Kind.TTL || kind == ReadRequest.Selector.Kind.MAX_WRITE_TIME) {
+            throw createUnsupported("the functions TTL and MAXWRITETIME");
+        }
+        boolean isWriteTime = kind == ReadRequest.Selector.Kind.WRITE_TIME;
         if (isWriteTime && !hasWriteTimes) {
             throw createUnsupported("WRITETIME on a view or system table; only base tables store timestamps");
         }
@@ -64,7 +68,7 @@ final class SelectionCompiler implements TermCompiler.RowSource {
     }
 
     private void addColumn(Column column) {
-        outputs.add(getRowValue(column, false));
+        outputs.add(getRowValue(column, ReadRequest.Selector.Kind.VALUE));
         columns.add(compiler.createSpecification(column.name(), column.type()));
     }
 

@@ -77,6 +77,11 @@ public final class RestrictionCompiler {
         if (operator == Operator.NOT_EQUAL || operator == Operator.IS_NOT_NULL) {
             throw QueryException.createUnsupported(operator.getSymbol() + " outside CREATE MATERIALIZED VIEW");
         }
+        if (relation.kind() == Relation.Kind.COLUMN_PART
+                || operator == Operator.CONTAINS
+                || operator == Operator.CONTAINS_KEY) {
+            throw createFilteringError("the elements and fields of column " + firstColumn.name() + " are not a key");
+        }
         if (relation.kind() == Relation.Kind.TOKEN) {
             addTokenRelation(relation, columns);
             return;

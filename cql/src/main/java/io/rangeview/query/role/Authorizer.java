@@ -5,9 +5,11 @@ import io.rangeview.cluster.Permission;
 import io.rangeview.cluster.Role;
 import io.rangeview.query.api.ClientState;
 import io.rangeview.query.api.QueryException;
+import io.rangeview.query.parse.BatchStatement;
 import io.rangeview.query.parse.RoleStatement;
 import io.rangeview.query.parse.SchemaStatement;
 import io.rangeview.query.parse.Statement;
+import io.rangeview.query.parse.WriteStatement;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -25,17 +27,25 @@ public record Authorizer(boolean isLoginRequired, Set<String> publicKeyspaces) {
         }
         Role role = getRole(client, metadata);
         switch (statement) {
-            case Statement.Use _ -> {}
+            case Statement.Use _, Statement.Describe _ -> {}
             case Statement.Select select
             when publicKeyspaces.contains(select.table().keyspace()) -> {}
             case Statement.Select select ->
                 checkPermission(role, Permission.READ, select.table().keyspace());
-            case Statement.Write write ->
-                checkPermission(role, Permission.WRITE, write.table().keyspace());
+            case WriteStatement write -> checkWrite(role, write);
+            case BatchStatement batch -> batch.statements().forEach(write -> checkWrite(role, write));
             case SchemaStatement.Truncate truncate -> checkPermission(role, Permission.WRITE, truncate.keyspace());
             case SchemaStatement change -> checkPermission(role, Permission.ADMIN, change.keyspace());
             case RoleStatement.AlterRole alter when alter.roleName().equals(role.name()) -> {}
             case RoleStatement _ -> checkPermission(role, Permission.ADMIN, null);
+        }
+    }
+
+    /** A conditional write returns stored values. */
+    private static void checkWrite(Role role, WriteStatement write) {
+        checkPermission(role, Permission.WRITE, write.table().keyspace());
+        if (write.condition() != null) {
+            checkPermission(role, Permission.READ, write.table().keyspace());
         }
     }
 

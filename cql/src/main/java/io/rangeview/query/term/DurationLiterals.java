@@ -7,7 +7,7 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Parses durations such as {@code 1h30m} and {@code P1DT12H}. Invalid text throws a {@link RuntimeException}. */
+/** Parses and formats durations such as {@code 1h30m} and {@code P1DT12H}. Invalid text throws a {@link RuntimeException}. */
 final class DurationLiterals {
     /** One capturing group for each of {@link #UNITS}. */
     private static final Pattern UNIT_FORMAT = Pattern.compile("(?=\\d)(?:(\\d+)y)?(?:(\\d+)mo)?(?:(\\d+)w)?"
@@ -16,6 +16,12 @@ final class DurationLiterals {
     /** One capturing group for each of {@link #UNITS} down to seconds. */
     private static final Pattern ISO_FORMAT = Pattern.compile("p(?=t?\\d)(?:(\\d+)y)?(?:(\\d+)m)?(?:(\\d+)w)?"
             + "(?:(\\d+)d)?(?:t(?=\\d)(?:(\\d+)h)?(?:(\\d+)m)?(?:(\\d+)s)?)?");
+
+    /** The format {@code P0001-02-03T04:05:06}, with an empty group for the weeks. */
+    private static final Pattern ALTERNATIVE_ISO_FORMAT =
+            Pattern.compile("p(\\d{4})-(\\d\\d)-(\\d){0}(\\d\\d)t(\\d\\d):(\\d\\d):(\\d\\d)");
+
+    private static final List<String> UNIT_NAMES = List.of("y", "mo", "w", "d", "h", "m", "s", "ms", "us", "ns");
 
     private static final List<DurationValue> UNITS = List.of(
             new DurationValue(12, 0, 0),
@@ -34,7 +40,8 @@ final class DurationLiterals {
     static DurationValue parseDuration(String text) {
         int sign = text.startsWith("-") ? -1 : 1;
         String magnitude = text.substring(sign < 0 ? 1 : 0).toLowerCase(Locale.ROOT);
-        Matcher matcher = (magnitude.startsWith("p") ? ISO_FORMAT : UNIT_FORMAT).matcher(magnitude);
+        Pattern isoFormat = magnitude.contains(":") ? ALTERNATIVE_ISO_FORMAT : ISO_FORMAT;
+        Matcher matcher = (magnitude.startsWith("p") ? isoFormat : UNIT_FORMAT).matcher(magnitude);
         if (!matcher.matches()) {
             throw new InvalidValueException("expected units from y, mo, w, d, h, m, s, ms, us, ns, in that order");
         }
@@ -50,5 +57,27 @@ final class DurationLiterals {
             nanos = Math.addExact(nanos, Math.multiplyExact(count, unit.nanos()));
         }
         return new DurationValue(Math.toIntExact(months), Math.toIntExact(days), nanos);
+    }
+
+    /** Uses every unit but weeks. */
+    static String formatDuration(DurationValue duration) {
+        long months = duration.months();
+        long nanos = duration.nanos();
+        StringBuilder text = new StringBuilder(months < 0 || duration.days() < 0 || nanos < 0 ? "-" : "");
+        for (int index = 0; index < UNITS.size(); index++) {
+            DurationValue unit = UNITS.get(index);
+            long count = unit.days() == 1 ? duration.days() : 0;
+            if (unit.months() > 0) {
+                count = months / unit.months();
+                months %= unit.months();
+            } else if (unit.nanos() > 0) {
+                count = nanos / unit.nanos();
+                nanos %= unit.nanos();
+            }
+            if (count != 0) {
+                text.append(Math.abs(count)).append(UNIT_NAMES.get(index));
+            }
+        }
+        return text.isEmpty() ? "0s" : text.toString();
     }
 }

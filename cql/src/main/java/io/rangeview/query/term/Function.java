@@ -1,21 +1,45 @@
 package io.rangeview.query.term;
 
 import io.rangeview.query.api.QueryException;
+import io.rangeview.query.api.QueryLimits;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.InvalidValueException;
+import java.time.DateTimeException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** One overload of a native function. */
-public record Function(String name, List<CqlType> parameterTypes, CqlType resultType, Body body) {
-    /** Computes a valid result from non-null arguments, or throws {@link InvalidValueException}. */
+/**
+ * One overload of a native function, or an operator.
+ *
+ * @param resultForNull the result if any argument is null
+ */
+public record Function(
+        String name, List<CqlType> parameterTypes, CqlType resultType, byte @Nullable [] resultForNull, Body body) {
+    /**
+     * Computes a valid result or null from non-null arguments. It may throw {@link InvalidValueException} or {@link
+     * ArithmeticException}.
+     */
     public interface Body {
-        byte[] computeResult(List<byte[]> arguments, ValueGenerator generator);
+        byte @Nullable [] computeResult(List<byte[]> arguments, ValueGenerator generator);
     }
 
-    byte[] applyTo(List<byte[]> arguments, ValueGenerator generator) {
+    /** Creates a function whose result is null if any argument is. */
+    public Function(String name, List<CqlType> parameterTypes, CqlType resultType, Body body) {
+        this(name, parameterTypes, resultType, null, body);
+    }
+
+    /** Returns a call of a function that takes the types of {@code arguments}. */
+    static Term createCall(String name, List<Term> arguments, CqlType resultType, Body body) {
+        List<CqlType> parameterTypes = arguments.stream().map(Term::type).toList();
+        return new Term.Call(new Function(name, parameterTypes, resultType, body), arguments);
+    }
+
+    byte @Nullable [] applyTo(List<byte[]> arguments, ValueGenerator generator) {
         try {
-            return body.computeResult(arguments, generator);
-        } catch (InvalidValueException exception) {
+            byte[] result = body.computeResult(arguments, generator);
+            QueryLimits.checkValueSize(result == null ? 0 : result.length);
+            return result;
+        } catch (InvalidValueException | ArithmeticException | DateTimeException exception) {
             throw QueryException.createInvalid("invalid argument of " + name + ": " + exception.getMessage());
         }
     }

@@ -31,14 +31,42 @@ public final class Literals {
             throw createError(type, subject, "got a literal of kind " + kindName);
         }
         try {
-            byte[] value = parseValue(scalarType, literal.text());
+            return parseValue(scalarType, literal.text());
+        } catch (InvalidValueException exception) {
+            throw createError(type, subject, String.valueOf(exception.getMessage()));
+        }
+    }
+
+    /** Returns the valid value that {@code text}, without quotes, stands for. Throws {@link InvalidValueException}. */
+    static byte[] parseValue(ScalarType type, String text) {
+        try {
+            byte[] value = convertText(type, text);
             type.validate(value);
             return value;
-        } catch (InvalidValueException | DateTimeException exception) {
-            throw createError(type, subject, String.valueOf(exception.getMessage()));
+        } catch (DateTimeException exception) {
+            throw new InvalidValueException(String.valueOf(exception.getMessage()));
         } catch (IllegalArgumentException | ArithmeticException exception) {
-            throw createError(type, subject, "'" + literal.text() + "' is malformed or out of range");
+            throw createFormatError(text);
         }
+    }
+
+    /** Returns the type of {@code literal} where nothing else determines one. */
+    static ScalarType getUsualType(Literal literal) {
+        return switch (literal.kind()) {
+            case STRING, NULL -> ScalarType.TEXT;
+            case INTEGER -> {
+                int bitCount = new BigInteger(parseValue(ScalarType.VARINT, literal.text())).bitLength();
+                if (bitCount < Integer.SIZE) {
+                    yield ScalarType.INT;
+                }
+                yield bitCount < Long.SIZE ? ScalarType.BIGINT : ScalarType.VARINT;
+            }
+            case FLOAT -> ScalarType.DOUBLE;
+            case BOOLEAN -> ScalarType.BOOLEAN;
+            case UUID -> ScalarType.UUID;
+            case HEX -> ScalarType.BLOB;
+            case DURATION -> ScalarType.DURATION;
+        };
     }
 
     static boolean canHaveType(LiteralKind kind, CqlType type) {
@@ -57,14 +85,14 @@ public final class Literals {
         };
     }
 
-    private static byte[] parseValue(ScalarType type, String text) {
+    private static byte[] convertText(ScalarType type, String text) {
         if (type != ScalarType.ASCII && type != ScalarType.TEXT && type != ScalarType.BLOB) {
             QueryLimits.checkLimit("the length of a literal", text.length(), QueryLimits.MAX_NUMBER_LENGTH);
         }
         return switch (type) {
             case ASCII, TEXT -> Values.encodeText(text);
-            case BLOB -> HexFormat.of().parseHex(text, "0x".length(), text.length());
-            case BOOLEAN -> Values.encodeBoolean(text.equals("true"));
+            case BLOB -> parseBlob(text);
+            case BOOLEAN -> parseBoolean(text);
             case TINYINT -> Values.encodeInteger(Byte.parseByte(text), Byte.BYTES);
             case SMALLINT -> Values.encodeInteger(Short.parseShort(text), Short.BYTES);
             case INT -> Values.encodeInt(Integer.parseInt(text));
@@ -73,13 +101,41 @@ public final class Literals {
             case DECIMAL -> Values.encodeDecimal(new BigDecimal(text));
             case FLOAT -> Values.encodeFloat(Float.parseFloat(restoreCase(text)));
             case DOUBLE -> Values.encodeDouble(Double.parseDouble(restoreCase(text)));
-            case TIMEUUID, UUID -> Values.encodeUuid(UUID.fromString(text));
+            case TIMEUUID, UUID -> Values.encodeUuid(parseUuid(text));
             case INET -> InetAddress.ofLiteral(text).getAddress();
             case TIMESTAMP -> TemporalLiterals.parseTimestamp(text);
             case DATE -> TemporalLiterals.parseDate(text);
             case TIME -> TemporalLiterals.parseTime(text);
             case DURATION -> DurationLiterals.parseDuration(text).encodeValue();
         };
+    }
+
+    private static byte[] parseBlob(String text) {
+        if (!text.startsWith("0x")) {
+            throw new InvalidValueException("a blob must start with 0x");
+        }
+        return HexFormat.of().parseHex(text, "0x".length(), text.length());
+    }
+
+    private static byte[] parseBoolean(String text) {
+        boolean isTrue = text.equalsIgnoreCase("true");
+        if (!isTrue && !text.equalsIgnoreCase("false")) {
+            throw createFormatError(text);
+        }
+        return Values.encodeBoolean(isTrue);
+    }
+
+    /** {@link UUID#fromString} also accepts groups of other lengths. */
+    private static UUID parseUuid(String text) {
+        UUID uuid = UUID.fromString(text);
+        if (!uuid.toString().equalsIgnoreCase(text)) {
+            throw createFormatError(text);
+        }
+        return uuid;
+    }
+
+    private static InvalidValueException createFormatError(String text) {
+        return new InvalidValueException("'" + text + "' is malformed or out of range");
     }
 
     private static String restoreCase(String floatText) {

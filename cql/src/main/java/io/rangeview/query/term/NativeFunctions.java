@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 
-/** The scalar functions. Names match without underscores, so {@code to_date} and {@code toDate} are one function. */
+/** The scalar functions that have fixed parameter types, by their names in lower case and without underscores. */
 final class NativeFunctions {
     private static final long MILLIS_PER_DAY = TimeUnit.DAYS.toMillis(1);
     private static final Map<String, List<Function>> FUNCTIONS_BY_NAME = Map.copyOf(
@@ -35,7 +35,7 @@ final class NativeFunctions {
                     table.partitionKey().stream().map(Column::type).toList();
             return List.of(new Function(name, types, BIGINT, (arguments, _) -> computeToken(arguments)));
         }
-        return FUNCTIONS_BY_NAME.getOrDefault(name.replace("_", ""), List.of());
+        return FUNCTIONS_BY_NAME.getOrDefault(name, List.of());
     }
 
     private static byte[] computeToken(List<byte[]> partitionKey) {
@@ -43,7 +43,7 @@ final class NativeFunctions {
     }
 
     private static List<Function> createFunctions() {
-        List<Function> functions = new ArrayList<>();
+        List<Function> functions = new ArrayList<>(MathFunctions.createFunctions());
         Function.Body generateTimeuuid = (_, generator) -> Values.encodeUuid(generator.generateTimeuuid());
         Function.Body generateUuid = (_, generator) -> Values.encodeUuid(generator.generateRandomUuid());
         functions.add(new Function("now", List.of(), TIMEUUID, generateTimeuuid));
@@ -94,7 +94,7 @@ final class NativeFunctions {
                 new Function("blobas" + typeName, List.of(BLOB), type, validateBlob));
     }
 
-    private static long decodeEpochMillis(ScalarType type, byte[] value) {
+    static long decodeEpochMillis(ScalarType type, byte[] value) {
         return switch (type) {
             case TIMEUUID -> Timeuuids.getEpochMillis(Values.decodeUuid(value));
             case DATE -> TemporalLiterals.decodeEpochDay(value) * MILLIS_PER_DAY;
@@ -102,7 +102,7 @@ final class NativeFunctions {
         };
     }
 
-    private static byte[] encodeDate(long epochMillis) {
+    static byte[] encodeDate(long epochMillis) {
         return TemporalLiterals.encodeEpochDay(Math.floorDiv(epochMillis, MILLIS_PER_DAY));
     }
 

@@ -4,6 +4,7 @@ import io.rangeview.query.api.ColumnSpecification;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.schema.InvalidValueException;
+import io.rangeview.schema.ScalarType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param row the values of the row that was read; empty outside the selectors of a {@code SELECT}
  */
 public record Scope(List<byte @Nullable []> variables, List<byte @Nullable []> row, ValueGenerator generator) {
-    /** Matches the values of {@code options} to {@code variables} and validates them. */
+    /** Matches the values of {@code options} to {@code variables} and validates and normalizes them. */
     public static Scope bindValues(
             List<ColumnSpecification> variables, QueryOptions options, ValueGenerator generator) {
         List<String> valueNames = options.valueNames();
@@ -27,13 +28,20 @@ public record Scope(List<byte @Nullable []> variables, List<byte @Nullable []> r
             throw QueryException.createInvalid(
                     "the statement has " + variables.size() + " bind markers, got " + values.size() + " values");
         }
+        List<byte @Nullable []> normalizedValues = null;
         for (int index = 0; index < values.size(); index++) {
             byte[] value = values.get(index);
-            if (value != null && !QueryOptions.isUnset(value)) {
-                validateValue(variables.get(index), value);
+            if (value == null || QueryOptions.isUnset(value)) {
+                continue;
+            }
+            ColumnSpecification variable = variables.get(index);
+            validateValue(variable, value);
+            if (!(variable.type() instanceof ScalarType)) {
+                normalizedValues = normalizedValues == null ? new ArrayList<>(values) : normalizedValues;
+                normalizedValues.set(index, variable.type().normalize(value));
             }
         }
-        return new Scope(values, List.of(), generator);
+        return new Scope(normalizedValues == null ? values : normalizedValues, List.of(), generator);
     }
 
     public Scope withRow(List<byte @Nullable []> newRow) {

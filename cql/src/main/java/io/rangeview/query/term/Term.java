@@ -1,13 +1,16 @@
 package io.rangeview.query.term;
 
 import io.rangeview.query.api.QueryException;
+import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.api.QueryOptions;
+import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.CqlType;
+import io.rangeview.schema.Values;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A compiled expression. It is immutable, and each value that it yields is valid for its type. */
+/** A compiled expression. It is immutable, and each value that it yields is valid and normalized for its type. */
 public sealed interface Term {
     CqlType type();
 
@@ -46,7 +49,52 @@ public sealed interface Term {
         }
     }
 
-    /** Yields null if any argument is null. */
+    /** A collection, tuple or user type value that is built from {@code parts}: its elements or fields. */
+    record Compound(CqlType type, List<Term> parts) implements Term {
+        /** Returns a constant if all {@code parts} are constants. */
+        static Term createTerm(CqlType type, List<Term> parts) {
+            List<byte @Nullable []> values = new ArrayList<>(parts.size());
+            for (Term part : parts) {
+                if (!(part instanceof Constant constant)) {
+                    return new Compound(type, parts);
+                }
+                values.add(constant.value());
+            }
+            return new Constant(type, encodeParts(type, values));
+        }
+
+        @Override
+        public byte[] evaluate(Scope scope) {
+            List<byte @Nullable []> values = new ArrayList<>(parts.size());
+            long byteCount = 0;
+            for (Term part : parts) {
+                byte[] value = part.evaluate(scope);
+                if (QueryOptions.isUnset(value)) {
+                    throw QueryException.createInvalid("invalid unset value inside a " + type.getCqlName());
+                }
+                values.add(value);
+                byteCount += Integer.BYTES + (value == null ? 0 : value.length);
+                QueryLimits.checkValueSize(byteCount);
+            }
+            return encodeParts(type, values);
+        }
+
+        private static byte[] encodeParts(CqlType type, List<byte @Nullable []> values) {
+            if (!(type instanceof CollectionType collection)) {
+                return Values.encodeFields(values);
+            }
+            List<byte[]> elements = new ArrayList<>(values.size());
+            for (byte[] value : values) {
+                if (value == null) {
+                    throw QueryException.createInvalid("invalid null value inside a " + type.getCqlName());
+                }
+                elements.add(value);
+            }
+            return collection.sortAndEncode(elements);
+        }
+    }
+
+    /** Yields {@link Function#resultForNull} if any argument is null. */
     record Call(Function function, List<Term> arguments) implements Term {
         @Override
         public CqlType type() {
@@ -59,7 +107,7 @@ public sealed interface Term {
             for (Term argument : arguments) {
                 byte[] value = argument.evaluate(scope);
                 if (value == null) {
-                    return null;
+                    return function.resultForNull();
                 }
                 if (QueryOptions.isUnset(value)) {
                     throw QueryException.createInvalid("invalid unset value for an argument of " + function.name());

@@ -1,18 +1,19 @@
 package io.rangeview.query.term;
 
 import static io.rangeview.query.api.QueryException.createInvalid;
-import static io.rangeview.query.api.QueryException.createUnsupported;
 
 import io.rangeview.query.api.ColumnSpecification;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.parse.CqlFormatter;
 import io.rangeview.query.parse.Expression;
 import io.rangeview.query.parse.Expression.FunctionCall;
+import io.rangeview.query.parse.TypeName;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Table;
-import java.util.ArrayList;
+import io.rangeview.schema.TupleType;
+import io.rangeview.table.ReadRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,8 +23,13 @@ import org.jspecify.annotations.Nullable;
 public final class TermCompiler {
     /** Provides the values of a row to the selectors of a {@code SELECT}. */
     public interface RowSource {
-        /** Returns a term for the value of {@code column}, or with {@code isWriteTime} for its timestamp. */
-        Term getRowValue(Column column, boolean isWriteTime);
+        /** Returns a term for the value of {@code column}, or for its timestamp or TTL. */
+        Term getRowValue(Column column, ReadRequest.Selector.Kind kind);
+
+        /** Returns a term for the result of {@code call} if that is an aggregate, otherwise null. */
+        default @Nullable Term compileAggregate(FunctionCall call, String subject) {
+            return null;
+        }
     }
 
     private final Table table;
@@ -45,6 +51,11 @@ public final class TermCompiler {
         return new TermCompiler(table, variables, newRowSource);
     }
 
+    /** Returns a compiler for another statement of a batch, which shares this one's variables. */
+    public TermCompiler withTable(Table newTable) {
+        return new TermCompiler(newTable, variables, null);
+    }
+
     public Table getTable() {
         return table;
     }
@@ -57,7 +68,8 @@ public final class TermCompiler {
     public Column getColumn(String name) {
         Column column = table.findColumn(name);
         if (column == null) {
-            throw createInvalid("undefined column name " + name + " in table " + table.getQualifiedName());
+            throw QueryException.createUndefined(
+                    "undefined column name " + name + " in table " + table.getQualifiedName());
         }
         return column;
     }
@@ -77,92 +89,72 @@ public final class TermCompiler {
             }
             // The lexer reads an ISO 8601 duration such as P1D as a name.
             case Expression.ColumnName(String name)
-            when type == ScalarType.DURATION && rowSource == null ->
+            when type == ScalarType.DURATION && (rowSource == null || table.findColumn(name) == null) ->
                 compileTerm(new Expression.Literal(Expression.LiteralKind.DURATION, name), type, subject);
-            default -> checkType(compileTypedTerm(expression, subject), type, subject);
+            case Expression.Tuple(List<Expression> elements)
+            when elements.size() == 1 && !(type instanceof TupleType) ->
+                compileTerm(elements.getFirst(), type, subject);
+            case Expression.Tuple _, Expression.ListLiteral _, Expression.SetLiteral _, Expression.MapLiteral _ ->
+                new CompoundLiterals(this, subject).compileLiteral(expression, type);
+            default -> checkType(compileOperation(expression, type, subject), type, subject);
         };
     }
 
     /** Compiles an expression that determines its own type. */
     public Term compileTypedTerm(Expression expression, String subject) {
+        return compileOperation(expression, null, subject);
+    }
+
+    /** As {@link #compileTypedTerm}, except that a literal takes the usual type of its kind. */
+    Term compileOperand(Expression expression, String subject) {
+        return expression instanceof Expression.Literal literal && literal.kind() != Expression.LiteralKind.NULL
+                ? compileTerm(literal, Literals.getUsualType(literal), subject)
+                : compileTypedTerm(expression, subject);
+    }
+
+    Term compileRowValue(String columnName, ReadRequest.Selector.Kind kind, String subject) {
+        if (rowSource == null) {
+            throw createInvalid("expected a value for " + subject + ", got the column name " + columnName);
+        }
+        return rowSource.getRowValue(getColumn(columnName), kind);
+    }
+
+    /** {@code expectedType} only helps to choose the types of literals and markers. The result may have another. */
+    private Term compileOperation(Expression expression, @Nullable CqlType expectedType, String subject) {
         return switch (expression) {
-            case Expression.ColumnName column -> compileRowValue(column.name(), false, subject);
-            case Expression.FunctionCall call -> compileCall(call, subject);
+            case Expression.ColumnName column ->
+                compileRowValue(column.name(), ReadRequest.Selector.Kind.VALUE, subject);
+            case FunctionCall call -> {
+                Term aggregate = rowSource == null ? null : rowSource.compileAggregate(call, subject);
+                yield aggregate != null ? aggregate : new CallCompiler(this, call).compileCall(expectedType, subject);
+            }
             case Expression.TypeHint hint -> {
-                ScalarType type = ScalarType.findByName(hint.typeName());
-                if (type == null) {
-                    throw createInvalid("unknown type " + hint.typeName() + " for " + subject);
-                }
+                CqlType type = resolveType(hint.type());
                 yield compileTerm(hint.value(), type, subject);
             }
-            case Expression.Tuple _ -> throw createUnsupported("tuple values, for " + subject);
+            case Expression.Cast cast ->
+                Casts.compileCast(compileOperand(cast.value(), subject), resolveType(cast.type()));
+            case Expression.Arithmetic arithmetic ->
+                new OperatorCompiler(this, expectedType, subject).compileArithmetic(arithmetic);
+            case Expression.Negation negation ->
+                new OperatorCompiler(this, expectedType, subject).compileNegation(negation.value());
+            case Expression.Element element -> ValuePart.compileSelection(element, element.collection(), this, subject);
+            case Expression.Field field -> ValuePart.compileSelection(field, field.value(), this, subject);
+            case Expression.ElementSlice slice -> CollectionFunctions.compileSlice(slice, this, subject);
+            case Expression.Tuple(List<Expression> elements)
+            when elements.size() == 1 -> compileTypedTerm(elements.getFirst(), subject);
+            case Expression.Tuple _, Expression.ListLiteral _, Expression.SetLiteral _, Expression.MapLiteral _ ->
+                new CompoundLiterals(this, subject).compileUntypedLiteral(expression);
             case Expression.Wildcard _ -> throw createInvalid("only count takes the argument *");
             case Expression.Literal _, Expression.Marker _ -> throw createAmbiguityError(expression);
         };
     }
 
-    private Term compileRowValue(String columnName, boolean isWriteTime, String subject) {
-        if (rowSource == null) {
-            throw createInvalid("expected a value for " + subject + ", got the column name " + columnName);
-        }
-        return rowSource.getRowValue(getColumn(columnName), isWriteTime);
+    private CqlType resolveType(TypeName name) {
+        return TypeResolver.ofTable(table).resolveValueType(name);
     }
 
-    private Term compileCall(FunctionCall call, String subject) {
-        List<Expression> arguments = call.arguments();
-        if (call.name().equals("writetime")) {
-            if (arguments.size() != 1 || !(arguments.getFirst() instanceof Expression.ColumnName column)) {
-                throw createInvalid("WRITETIME takes one column name");
-            }
-            return compileRowValue(column.name(), true, subject);
-        }
-        List<Function> overloads = NativeFunctions.findOverloads(call.name(), table);
-        if (overloads.isEmpty()) {
-            throw describeUnknownFunction(call.name());
-        }
-        int parameterCount = overloads.getFirst().parameterTypes().size();
-        if (arguments.size() != parameterCount) {
-            throw createInvalid(call.name() + " takes " + parameterCount + " arguments, got " + arguments.size());
-        }
-        if (overloads.size() > 1) {
-            return compileOverloadedCall(call, overloads);
-        }
-        Function function = overloads.getFirst();
-        List<Term> terms = new ArrayList<>(parameterCount);
-        for (int index = 0; index < parameterCount; index++) {
-            CqlType type = function.parameterTypes().get(index);
-            terms.add(compileTerm(arguments.get(index), type, getArgumentName(call, index)));
-        }
-        return new Term.Call(function, terms);
-    }
-
-    /** Every overloaded function has one parameter. A literal takes the first overload that accepts its kind. */
-    private Term compileOverloadedCall(FunctionCall call, List<Function> overloads) {
-        Expression argument = call.arguments().getFirst();
-        String subject = getArgumentName(call, 0);
-        if (argument instanceof Expression.Literal literal) {
-            for (Function function : overloads) {
-                CqlType type = function.parameterTypes().getFirst();
-                if (Literals.canHaveType(literal.kind(), type)) {
-                    return new Term.Call(function, List.of(compileTerm(literal, type, subject)));
-                }
-            }
-        } else {
-            Term term = compileTypedTerm(argument, subject);
-            for (Function function : overloads) {
-                if (function.parameterTypes().getFirst().equals(term.type())) {
-                    return new Term.Call(function, List.of(term));
-                }
-            }
-        }
-        throw createInvalid(call.name() + " has no overload for " + CqlFormatter.formatExpression(argument));
-    }
-
-    private static String getArgumentName(FunctionCall call, int index) {
-        return "arg" + index + "(system." + call.name() + ")";
-    }
-
-    private static Term checkType(Term term, CqlType expectedType, String subject) {
+    static Term checkType(Term term, CqlType expectedType, String subject) {
         if (!isAssignable(term.type(), expectedType)) {
             throw createInvalid("expected type " + expectedType.getCqlName() + " for " + subject + ", got "
                     + term.type().getCqlName());
@@ -172,25 +164,15 @@ public final class TermCompiler {
 
     /** Returns whether every value of {@code actualType} is, unchanged, the same value of {@code expectedType}. */
     private static boolean isAssignable(CqlType actualType, CqlType expectedType) {
-        return actualType.equals(expectedType)
+        return actualType.toFrozen().equals(expectedType.toFrozen())
                 || (actualType == ScalarType.ASCII && expectedType == ScalarType.TEXT)
                 || (actualType == ScalarType.TIMEUUID && expectedType == ScalarType.UUID)
                 || (actualType == ScalarType.TIMESTAMP && expectedType == ScalarType.BIGINT)
                 || (actualType == ScalarType.BIGINT && expectedType == ScalarType.TIMESTAMP);
     }
 
-    private static QueryException createAmbiguityError(Expression expression) {
+    static QueryException createAmbiguityError(Expression expression) {
         String text = CqlFormatter.formatExpression(expression);
         return createInvalid("the type is ambiguous; add a type hint such as (timestamp) before " + text);
-    }
-
-    private static QueryException describeUnknownFunction(String name) {
-        return switch (name.replace("_", "")) {
-            case "ttl" -> createUnsupported("the TTL function");
-            case "tojson", "fromjson" -> createUnsupported("JSON functions");
-            case "min", "max", "sum", "avg" -> createUnsupported("the aggregate " + name + "; only count is supported");
-            case "count" -> createInvalid("count must be a whole selector of a SELECT");
-            default -> createInvalid("unknown or unsupported function " + name);
-        };
     }
 }

@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Sends the writes of one statement, a window at a time.
+ * Sends the writes of one statement or unlogged batch, a window at a time.
  *
  * <p>Drivers retry a refused statement on the assumption that it changed nothing. So once any of its writes may have
  * been applied, a failure is reported as a write timeout, whatever its cause.
@@ -38,12 +38,14 @@ final class WriteDispatcher {
                 .map(database::write)
                 .toList();
         return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
-                .exceptionallyCompose(
-                        _ -> CompletableFuture.failedFuture(combineFailures(futures, startIndex, writes.size())))
+                .exceptionallyCompose(_ -> CompletableFuture.failedFuture(combineFailures(futures, startIndex, writes)))
                 .thenCompose(_ -> sendWindow(database, writes, endIndex));
     }
 
-    private static Throwable combineFailures(List<CompletableFuture<Void>> futures, int earlierCount, int totalCount) {
+    private static Throwable combineFailures(
+            List<CompletableFuture<Void>> futures, int earlierCount, List<PartitionWrite> writes) {
+        boolean isOneTable = writes.stream()
+                .allMatch(write -> write.tableId() == writes.getFirst().tableId());
         int appliedCount = earlierCount;
         boolean areAllRefusals = true;
         Throwable lastFailure = null;
@@ -53,7 +55,7 @@ final class WriteDispatcher {
                 continue;
             }
             lastFailure = future.exceptionNow();
-            if (Failures.isStaleSchema(lastFailure)) {
+            if (isOneTable && Failures.isStaleSchema(lastFailure)) {
                 // The other writes went to a table that no longer exists, so the statement can start again.
                 return lastFailure;
             }
@@ -66,7 +68,7 @@ final class WriteDispatcher {
         }
         return new QueryException(
                 QueryException.Kind.WRITE_TIMEOUT,
-                "the write is confirmed in " + appliedCount + " of " + totalCount + " partitions: "
+                "the write is confirmed in " + appliedCount + " of " + writes.size() + " partitions: "
                         + failure.getMessage());
     }
 }

@@ -4,135 +4,162 @@ import static io.rangeview.query.api.QueryException.createInvalid;
 
 import io.rangeview.query.parse.Expression;
 import io.rangeview.query.parse.Relation;
-import io.rangeview.query.parse.Statement;
-import io.rangeview.query.parse.Statement.ColumnValue;
-import io.rangeview.query.plan.Plan;
+import io.rangeview.query.parse.WriteStatement;
 import io.rangeview.query.plan.SchemaLookup;
 import io.rangeview.query.restriction.KeyRestrictions;
 import io.rangeview.query.restriction.RestrictionCompiler;
-import io.rangeview.query.term.Term;
 import io.rangeview.query.term.TermCompiler;
-import io.rangeview.query.write.WritePlan.CellUpdate;
-import io.rangeview.query.write.WritePlan.OperationKind;
+import io.rangeview.query.write.CompiledWrite.OperationKind;
 import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.Operator;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Checks an {@code INSERT}, {@code UPDATE} or {@code DELETE} against a schema. */
 public final class WritePlanner {
-    private static final Expression NULL_LITERAL = new Expression.Literal(Expression.LiteralKind.NULL, "null");
-
-    private final Schema schema;
-    private final Statement.Write statement;
+    private final WriteStatement statement;
     private final Table table;
     private final TermCompiler compiler;
+    private final CellUpdateCompiler updateCompiler;
 
-    private WritePlanner(Statement.Write statement, Schema schema) {
-        this.schema = schema;
+    private WritePlanner(WriteStatement statement, Schema schema, TermCompiler compiler) {
         this.statement = statement;
-        this.table = SchemaLookup.getTable(schema, statement.table());
-        this.compiler = new TermCompiler(table);
+        this.table = compiler.getTable();
+        this.compiler = compiler;
+        this.updateCompiler = new CellUpdateCompiler(compiler, schema.getViewsOf(table.id()));
     }
 
-    public static Plan planWrite(Statement.Write statement, Schema schema) {
-        WritePlanner planner = new WritePlanner(statement, schema);
-        if (planner.table.isView()) {
+    public static WritePlan planWrite(WriteStatement statement, Schema schema) {
+        TermCompiler compiler = new TermCompiler(SchemaLookup.getTable(schema, statement.table()));
+        return new WritePlan(compileWrite(statement, schema, compiler), compiler.getVariables());
+    }
+
+    /** {@code compiler} is for the table of {@code statement}. */
+    static CompiledWrite compileWrite(WriteStatement statement, Schema schema, TermCompiler compiler) {
+        if (compiler.getTable().isView()) {
             throw createInvalid("cannot modify materialized view " + statement.table() + "; modify its base table");
         }
+        WritePlanner planner = new WritePlanner(statement, schema, compiler);
         return switch (statement) {
-            case Statement.Insert insert -> planner.planInsert(insert);
-            case Statement.Update update ->
-                planner.createPlan(OperationKind.UPDATE, update.assignments(), update.relations());
-            case Statement.Delete delete -> planner.planDelete(delete);
+            case WriteStatement.Insert insert -> planner.compileInsert(insert.columnNames(), insert.values(), null);
+            case WriteStatement.InsertJson insert -> compileInsertJson(insert, schema, compiler);
+            case WriteStatement.Update update ->
+                planner.createWrite(
+                        OperationKind.UPDATE,
+                        planner.updateCompiler.compileAssignments(update.assignments()),
+                        update.relations(),
+                        null);
+            case WriteStatement.Delete delete -> {
+                OperationKind kind = delete.targets().isEmpty() ? OperationKind.DELETE_ROWS : OperationKind.UPDATE;
+                yield planner.createWrite(
+                        kind, planner.updateCompiler.compileDeletions(delete.targets()), delete.relations(), null);
+            }
         };
     }
 
-    private Plan planInsert(Statement.Insert insert) {
-        List<ColumnValue> assignments = new ArrayList<>();
+    /** Compiles an insertion of every column, whose values are those of the decoded row. */
+    private static CompiledWrite compileInsertJson(
+            WriteStatement.InsertJson insert, Schema schema, TermCompiler compiler) {
+        List<Column> columns = compiler.getTable().getColumns();
+        JsonRow json = new JsonRow(
+                compiler.compileTerm(insert.json(), ScalarType.TEXT, "[json]"), columns, insert.isDefaultUnset());
+        List<String> names = columns.stream().map(Column::name).toList();
+        List<Expression> values =
+                names.stream().<Expression>map(Expression.ColumnName::new).toList();
+        return new WritePlanner(insert, schema, compiler.withRowSource(json)).compileInsert(names, values, json);
+    }
+
+    private CompiledWrite compileInsert(List<String> names, List<Expression> values, @Nullable JsonRow json) {
+        List<CellUpdate> updates = new ArrayList<>(names.size());
         List<Relation> relations = new ArrayList<>();
-        for (ColumnValue value : insert.values()) {
-            if (compiler.getColumn(value.columnName()).isPrimaryKey()) {
+        BitSet columnIds = new BitSet();
+        for (int index = 0; index < names.size(); index++) {
+            Column column = compiler.getColumn(names.get(index));
+            if (columnIds.get(column.id())) {
+                throw createInvalid("column " + column.name() + " is given more than once");
+            }
+            columnIds.set(column.id());
+            if (column.isPrimaryKey()) {
                 relations.add(
-                        new Relation(Relation.Kind.COLUMN, List.of(value.columnName()), Operator.EQUAL, value.value()));
+                        new Relation(Relation.Kind.COLUMN, List.of(column.name()), Operator.EQUAL, values.get(index)));
             } else {
-                assignments.add(value);
+                updates.add(updateCompiler.compileValue(column, values.get(index)));
             }
         }
-        Set<String> names = collectDistinctNames(insert.values());
-        for (Column column : table.getPrimaryKey()) {
-            if (!names.contains(column.name())) {
+        boolean isStaticOnly = isStaticOnly(updates, null) && !restrictsClustering(relations);
+        for (Column column : isStaticOnly ? table.partitionKey() : table.getPrimaryKey()) {
+            if (!columnIds.get(column.id())) {
                 throw createInvalid("INSERT has no value for primary key column " + column.name());
             }
         }
-        return createPlan(OperationKind.INSERT, assignments, relations);
+        return createWrite(OperationKind.INSERT, updates, relations, json);
     }
 
-    private Plan planDelete(Statement.Delete delete) {
-        List<ColumnValue> assignments = new ArrayList<>();
-        for (String name : delete.columnNames()) {
-            assignments.add(new ColumnValue(name, NULL_LITERAL));
-        }
-        OperationKind kind = assignments.isEmpty() ? OperationKind.DELETE_ROWS : OperationKind.UPDATE;
-        return createPlan(kind, assignments, delete.relations());
-    }
-
-    private Plan createPlan(OperationKind kind, List<ColumnValue> assignments, List<Relation> relations) {
-        collectDistinctNames(assignments);
-        List<CellUpdate> updates = new ArrayList<>(assignments.size());
-        for (ColumnValue assignment : assignments) {
-            updates.add(compileUpdate(assignment));
-        }
+    private CompiledWrite createWrite(
+            OperationKind kind, List<CellUpdate> updates, List<Relation> relations, @Nullable JsonRow json) {
         KeyRestrictions restrictions = RestrictionCompiler.compileForWrite(relations, compiler);
+        WriteStatement.Condition syntax = statement.condition();
+        ConditionClause condition = syntax == null ? null : ConditionClause.compileClause(syntax, compiler);
+        boolean isStaticOnly = isStaticOnly(updates, condition);
+        if (isStaticOnly && kind != OperationKind.INSERT && restrictsClustering(relations)) {
+            throw createInvalid("a statement on only static columns cannot restrict clustering columns");
+        }
         int prefixLength = restrictions.getClusteringPrefixLength();
-        boolean isRange = prefixLength < table.clusteringKey().size();
-        if (isRange && kind != OperationKind.DELETE_ROWS) {
+        boolean isRange = prefixLength < table.clusteringKey().size() && !isStaticOnly;
+        if (isRange && (kind != OperationKind.DELETE_ROWS || condition != null)) {
             String name = table.clusteringKey().get(prefixLength).name();
-            throw createInvalid("clustering column " + name + " must be restricted by = or IN to set or delete cells");
+            throw createInvalid(
+                    "clustering column " + name + " must be restricted by = or IN to set, delete or test cells");
         }
-        Expression timestamp = statement.timestamp();
-        Term timestampTerm =
-                timestamp == null ? null : compiler.compileTerm(timestamp, ScalarType.BIGINT, "[timestamp]");
-        return new WritePlan(
+        if (condition != null) {
+            checkConditionalWrite(relations);
+        }
+        return new CompiledWrite(
                 table,
-                isRange ? OperationKind.DELETE_RANGES : kind,
-                updates,
+                isRange && (restrictsClustering(relations) || !table.hasStaticColumns())
+                        ? OperationKind.DELETE_RANGES
+                        : kind,
+                CellUpdates.selectUpdates(updates, true),
+                CellUpdates.selectUpdates(updates, false),
                 restrictions,
-                timestampTerm,
-                compiler.getVariables());
+                condition,
+                UsingClause.compileClause(statement.using(), compiler),
+                json);
     }
 
-    private CellUpdate compileUpdate(ColumnValue assignment) {
-        Column column = compiler.getColumn(assignment.columnName());
-        if (column.isPrimaryKey()) {
-            throw createInvalid("primary key column " + column.name() + " cannot be set or deleted");
+    private void checkConditionalWrite(List<Relation> relations) {
+        if (statement.using().timestamp() != null) {
+            throw createInvalid("a write with an IF condition cannot have USING TIMESTAMP");
         }
-        Term value = compiler.compileTerm(assignment.value(), column.type(), column.name());
-        return new CellUpdate(column, value, isInViewKey(column));
-    }
-
-    private boolean isInViewKey(Column column) {
-        for (Table view : schema.getViewsOf(table.id())) {
-            Column viewColumn = view.findColumn(column.id());
-            if (viewColumn != null && viewColumn.isPrimaryKey()) {
-                return true;
+        for (Relation relation : relations) {
+            boolean isSingleValued = relation.operand() instanceof Expression.Tuple list
+                    && list.elements().size() == 1;
+            if (relation.operator() == Operator.IN && !isSingleValued) {
+                throw createInvalid("a write with an IF condition cannot restrict "
+                        + relation.columnNames().getFirst() + " by IN");
             }
         }
-        return false;
     }
 
-    private static Set<String> collectDistinctNames(List<ColumnValue> values) {
-        Set<String> names = new HashSet<>();
-        for (ColumnValue value : values) {
-            if (!names.add(value.columnName())) {
-                throw createInvalid("column " + value.columnName() + " is given more than once");
-            }
+    /** Returns whether the statement writes or tests a static column, and no regular one. */
+    private boolean isStaticOnly(List<CellUpdate> updates, @Nullable ConditionClause condition) {
+        if (!table.hasStaticColumns()) {
+            return false;
         }
-        return names;
+        List<Column> columns = new ArrayList<>(condition == null ? List.of() : condition.getColumns());
+        updates.forEach(update -> columns.add(update.column()));
+        return !columns.isEmpty() && columns.stream().allMatch(Column::isStatic);
+    }
+
+    private boolean restrictsClustering(List<Relation> relations) {
+        return relations.stream()
+                .anyMatch(relation ->
+                        compiler.getColumn(relation.columnNames().getFirst()).kind() == ColumnKind.CLUSTERING);
     }
 }

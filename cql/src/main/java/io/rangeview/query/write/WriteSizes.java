@@ -1,5 +1,8 @@
 package io.rangeview.query.write;
 
+import io.rangeview.query.api.QueryLimits;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.table.Condition;
 import io.rangeview.table.ElementUpdate;
 import io.rangeview.table.PartitionWrite;
 import io.rangeview.table.RowOperation;
@@ -8,52 +11,65 @@ import org.jspecify.annotations.Nullable;
 
 /** Bounds the encoded size of a write without encoding it. */
 final class WriteSizes {
-    /** Covers the table id, schema version, two counts, the timestamp and the flag. */
-    private static final int MAX_HEADER_BYTES = 48;
+    /** Covers the table id, schema version, the counts, the timestamp and the flags. */
+    private static final int MAX_HEADER_BYTES = 56;
 
-    /** Covers a tag, a flag, three counts or lengths, and a TTL. */
-    private static final int MAX_OPERATION_HEADER_BYTES = 22;
+    /** Covers the tags, flags, counts and column id, a TTL and a timestamp. */
+    private static final int MAX_OPERATION_HEADER_BYTES = 28;
 
     private static final int MAX_VAR_INT_BYTES = 5;
 
     private WriteSizes() {}
 
-    static long getMaxEncodedBytes(PartitionWrite write) {
-        long byteCount = MAX_HEADER_BYTES + getMaxKeyBytes(write.partitionKey());
-        for (RowOperation operation : write.operations()) {
-            byteCount += MAX_OPERATION_HEADER_BYTES + getMaxContentBytes(operation);
+    /** Returns {@code byteCount} plus the size of {@code mutation}, or refuses the statement if that is too large. */
+    static long addMutation(long byteCount, CompiledWrite.Mutation mutation) {
+        long newByteCount = byteCount + MAX_HEADER_BYTES + getMaxBytes(mutation.partitionKey());
+        for (RowOperation operation : mutation.operations()) {
+            newByteCount = checkSize(newByteCount + MAX_OPERATION_HEADER_BYTES + getMaxContentBytes(operation));
         }
+        for (Condition condition : mutation.conditions()) {
+            newByteCount += MAX_OPERATION_HEADER_BYTES + getMaxBytes(condition.clustering());
+            if (condition instanceof Condition.ColumnMatches comparison) {
+                newByteCount += getMaxBytes(comparison.elementKey()) + getMaxBytes(comparison.operands());
+            }
+        }
+        long resultColumnBytes = mutation.conditions().isEmpty() ? 0 : MAX_VAR_INT_BYTES * QueryLimits.MAX_COLUMN_COUNT;
+        checkSize(newByteCount + resultColumnBytes);
+        return newByteCount;
+    }
+
+    private static long checkSize(long byteCount) {
+        QueryLimits.checkLimit("the size of the write in bytes", byteCount, PartitionWrite.MAX_BYTES);
         return byteCount;
     }
 
     private static long getMaxContentBytes(RowOperation operation) {
         return switch (operation) {
             case RowOperation.Upsert upsert -> {
-                long byteCount = getMaxKeyBytes(upsert.clustering());
+                long byteCount = getMaxBytes(upsert.clustering());
                 for (RowOperation.Assignment assignment : upsert.assignments()) {
-                    byteCount += 2 * MAX_VAR_INT_BYTES + getLength(assignment.value());
+                    byteCount += MAX_VAR_INT_BYTES + getMaxBytes(assignment.value());
                 }
                 for (ElementUpdate update : upsert.elementUpdates()) {
-                    byteCount += 4 * MAX_VAR_INT_BYTES + getLength(update.key()) + getLength(update.value());
+                    byteCount += MAX_VAR_INT_BYTES + getMaxBytes(update.key()) + getMaxBytes(update.value());
                 }
                 yield byteCount;
             }
-            case RowOperation.Timestamped timestamped -> 1 + Long.BYTES + getMaxContentBytes(timestamped.operation());
-            case RowOperation.DeleteRow deletion -> getMaxKeyBytes(deletion.clustering());
-            case RowOperation.DeleteRange deletion ->
-                (long) deletion.keys().start().length + deletion.keys().end().length;
+            case RowOperation.DeleteRow deletion -> getMaxBytes(deletion.clustering());
+            case RowOperation.DeleteRange(KeyRange keys) -> getMaxBytes(keys.start()) + getMaxBytes(keys.end());
+            case RowOperation.Timestamped timestamped -> getMaxContentBytes(timestamped.operation());
         };
     }
 
-    private static int getLength(byte @Nullable [] value) {
-        return value == null ? 0 : value.length;
-    }
-
-    private static long getMaxKeyBytes(List<byte[]> values) {
+    private static long getMaxBytes(List<? extends byte @Nullable []> values) {
         long byteCount = 0;
         for (byte[] value : values) {
-            byteCount += MAX_VAR_INT_BYTES + value.length;
+            byteCount += getMaxBytes(value);
         }
         return byteCount;
+    }
+
+    private static long getMaxBytes(byte @Nullable [] value) {
+        return MAX_VAR_INT_BYTES + (value == null ? 0L : value.length);
     }
 }

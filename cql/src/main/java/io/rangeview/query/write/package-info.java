@@ -1,4 +1,4 @@
-/** Plans and executes INSERT, UPDATE and DELETE. */
+/** Plans and executes INSERT, UPDATE, DELETE and batches. */
 @NullMarked
 package io.rangeview.query.write;
 

@@ -28,10 +28,18 @@ class LookaheadTest {
             "SELECT * FROM t WHERE",
             "SELECT * FROM t WHERE a CONTAINS key [ [",
             "GRANT a ON",
+            "SELECT (a) (",
+            "SELECT (a < a",
+            "SELECT a [ (a)",
+            "SELECT cast (a AS",
+            "SELECT * FROM t LIMIT (a)",
+            "BEGIN BATCH UPDATE t SET a = 1 WHERE a =",
+            "ALTER TABLE t ADD",
+            "DESCRIBE",
             "INSERT INTO t JSON");
 
     private static final List<String> TOKENS =
-            List.of("( ) ( ) a a json . , : - NaN -1 ? [ ] { } * + = key".split(" "));
+            List.of("( ) ( ) a a json . , : - NaN -1 ? [ ] { } * + = key .. < > contains".split(" "));
 
     @Test
     void decidesEveryAlternativeWithinFewTokens() {
@@ -45,7 +53,10 @@ class LookaheadTest {
     }
 
     private static long measureLookahead(String text) {
-        CqlParser parser = new CqlParser(new CommonTokenStream(new CqlLexer(new StatementCharStream(text))));
+        CommonTokenStream tokens = new CommonTokenStream(new CqlLexer(new StatementCharStream(text)));
+        tokens.fill();
+        KeywordResolver.resolveKeywords(tokens.getTokens());
+        CqlParser parser = new CqlParser(tokens);
         parser.removeErrorListeners();
         parser.setErrorHandler(new BailErrorStrategy());
         parser.getInterpreter().setPredictionMode(PredictionMode.SLL);

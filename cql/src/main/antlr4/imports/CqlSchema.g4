@@ -1,0 +1,47 @@
+// The statements that change the schema.
+parser grammar CqlSchema;
+
+schemaChange
+    : createKeyspace | alterKeyspace | dropKeyspace
+    | createTable | alterTable | createView | alterView | dropTable | truncate
+    | createType | alterType | dropType
+    ;
+
+createKeyspace : CREATE (KEYSPACE | SCHEMA) ifNotExists? identifier WITH properties ;
+alterKeyspace : ALTER (KEYSPACE | SCHEMA) ifExists? identifier WITH properties ;
+dropKeyspace : DROP (KEYSPACE | SCHEMA) ifExists? identifier ;
+
+createTable : CREATE TABLE ifNotExists? tableName '(' tableElement (',' tableElement?)* ')' tableOptions? ;
+alterTable : ALTER TABLE ifExists? tableName alteration ;
+createView
+    : CREATE MATERIALIZED VIEW ifNotExists? view=tableName
+      AS SELECT ('*' | selector (',' selector)*) FROM base=tableName where? primaryKey tableOptions?
+    ;
+alterView : ALTER MATERIALIZED VIEW ifExists? tableName WITH properties ;
+dropTable : DROP (TABLE | MATERIALIZED VIEW) ifExists? tableName ;
+truncate : TRUNCATE TABLE? tableName ;
+
+createType : CREATE TYPE ifNotExists? tableName '(' columnDefinition (',' columnDefinition?)* ')' ;
+alterType : ALTER TYPE ifExists? tableName alteration ;
+dropType : DROP TYPE ifExists? tableName ;
+
+alteration
+    : ADD ifNotExists? (columnDefinitions | '(' columnDefinitions ')')                      # addAlteration
+    | DROP ifExists? (identifiers | '(' identifiers ')') (USING TIMESTAMP INTEGER)?         # dropAlteration
+    | RENAME ifExists? renaming (AND renaming)*                                             # renameAlteration
+    | WITH properties                                                                       # optionsAlteration
+    | ALTER ifExists? identifier TYPE type                                                  # typeAlteration
+    ;
+renaming : oldName=identifier TO newName=identifier ;
+
+tableElement : columnDefinition (PRIMARY KEY)? | primaryKey ;
+columnDefinitions : columnDefinition (',' columnDefinition)* ;
+columnDefinition : identifier type STATIC? ;
+primaryKey : PRIMARY KEY '(' (single=identifier | '(' identifiers ')') (',' clustering+=identifier)* ')' ;
+tableOptions : WITH tableOption (AND tableOption)* ;
+tableOption : property | CLUSTERING ORDER BY '(' ordering (',' ordering)* ')' | COMPACT STORAGE ;
+properties : property (AND property)* ;
+property : name=identifier '=' (constant | word=identifier | '{' (mapEntry (',' mapEntry)*)? '}') ;
+mapEntry : key=constant ':' value=constant ;
+ifExists : IF EXISTS ;
+ifNotExists : IF NOT EXISTS ;

@@ -1,0 +1,65 @@
+package io.rangeview.query;
+
+import static io.rangeview.query.api.QueryException.createInvalid;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.query.api.BatchRequest;
+import io.rangeview.query.api.ClientState;
+import io.rangeview.query.api.QueryException;
+import io.rangeview.query.api.QueryLimits;
+import io.rangeview.query.api.QueryOptions;
+import io.rangeview.query.parse.WriteStatement;
+import io.rangeview.query.role.Authorizer;
+import io.rangeview.query.term.Scope;
+import io.rangeview.query.term.ValueGenerator;
+import io.rangeview.query.write.BatchPlan;
+import io.rangeview.query.write.WritePlan;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Finds, authorizes, plans and binds the statements of a {@code BATCH} message. Thread-safe. */
+record BatchBinder(StatementCache cache, Planner planner, Authorizer authorizer, ValueGenerator generator) {
+    List<BatchPlan.BoundWrite> bindWrites(BatchRequest batch, ClientState client, ClusterMetadata metadata) {
+        BatchPlan.checkStatementCount(batch.entries().size());
+        List<BatchPlan.BoundWrite> writes = new ArrayList<>(batch.entries().size());
+        long textLength = 0;
+        for (BatchRequest.Entry entry : batch.entries()) {
+            if (entry instanceof BatchRequest.TextEntry textEntry) {
+                textLength += textEntry.text().length();
+                QueryLimits.checkLimit(
+                        "the length of a batch's unprepared statements", textLength, QueryLimits.MAX_STATEMENT_LENGTH);
+            }
+            WritePlan plan = switch (entry) {
+                case BatchRequest.TextEntry(String text, var values) ->
+                    planWrite(cache.getUnprepared(text, client.keyspace(), !values.isEmpty()), client, metadata);
+                case BatchRequest.PreparedEntry prepared -> planPrepared(prepared.id(), client, metadata);
+            };
+            Scope scope =
+                    Scope.bindValues(plan.getVariables(), QueryOptions.DEFAULT.withValues(entry.values()), generator);
+            writes.add(new BatchPlan.BoundWrite(plan, scope));
+        }
+        return writes;
+    }
+
+    private WritePlan planPrepared(byte[] id, ClientState client, ClusterMetadata metadata) {
+        CachedStatement statement = cache.findPrepared(id);
+        if (statement == null) {
+            throw new QueryException.UnpreparedBatchEntry(id);
+        }
+        try {
+            return planWrite(statement, client, metadata);
+        } catch (QueryException exception) {
+            throw exception.getKind() == QueryException.Kind.UNPREPARED
+                    ? new QueryException.UnpreparedBatchEntry(id)
+                    : exception;
+        }
+    }
+
+    private WritePlan planWrite(CachedStatement statement, ClientState client, ClusterMetadata metadata) {
+        if (!(statement.getParsedStatement().statement() instanceof WriteStatement write)) {
+            throw createInvalid("a batch can hold only INSERT, UPDATE and DELETE");
+        }
+        authorizer.checkAccess(write, client, metadata);
+        return (WritePlan) statement.getPlan(metadata.schema(), planner);
+    }
+}

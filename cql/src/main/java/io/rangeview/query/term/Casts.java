@@ -1,0 +1,49 @@
+package io.rangeview.query.term;
+
+import static io.rangeview.query.api.QueryException.createInvalid;
+
+import io.rangeview.schema.CqlType;
+import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.Values;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** {@code CAST}: between numbers, between the types that hold a day, and from most scalar types to text. */
+final class Casts {
+    private Casts() {}
+
+    static Term compileCast(Term value, CqlType targetType) {
+        if (value.type().equals(targetType)) {
+            return value;
+        }
+        UnaryOperator<byte[]> conversion =
+                value.type() instanceof ScalarType source && targetType instanceof ScalarType target
+                        ? findConversion(source, target)
+                        : null;
+        if (conversion == null) {
+            throw createInvalid("type " + value.type().getCqlName() + " cannot be cast to " + targetType.getCqlName());
+        }
+        return Function.createCall(
+                "cast", List.of(value), targetType, (arguments, _) -> conversion.apply(arguments.getFirst()));
+    }
+
+    private static @Nullable UnaryOperator<byte[]> findConversion(ScalarType source, ScalarType target) {
+        if (Numbers.isNumeric(source) && Numbers.isNumeric(target)) {
+            return value -> Numbers.encodeNumber(target, Numbers.decodeNumber(source, value));
+        }
+        if (OperatorCompiler.isText(target)) {
+            boolean isConvertible =
+                    source != ScalarType.TEXT && source != ScalarType.BLOB && source != ScalarType.DURATION;
+            return isConvertible ? value -> Values.encodeText(ValueTexts.formatValue(source, value)) : null;
+        }
+        if (source != ScalarType.TIMEUUID && source != ScalarType.TIMESTAMP && source != ScalarType.DATE) {
+            return null;
+        }
+        return switch (target) {
+            case TIMESTAMP -> value -> Values.encodeBigint(NativeFunctions.decodeEpochMillis(source, value));
+            case DATE -> value -> NativeFunctions.encodeDate(NativeFunctions.decodeEpochMillis(source, value));
+            default -> null;
+        };
+    }
+}

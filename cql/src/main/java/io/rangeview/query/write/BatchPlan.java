@@ -1,0 +1,129 @@
+package io.rangeview.query.write;
+
+import static io.rangeview.query.api.QueryException.createInvalid;
+
+import io.rangeview.query.api.ColumnSpecification;
+import io.rangeview.query.api.QueryLimits;
+import io.rangeview.query.api.QueryResult;
+import io.rangeview.query.parse.BatchStatement;
+import io.rangeview.query.parse.WriteStatement;
+import io.rangeview.query.plan.Execution;
+import io.rangeview.query.plan.Plan;
+import io.rangeview.query.plan.SchemaLookup;
+import io.rangeview.query.term.Scope;
+import io.rangeview.query.term.TermCompiler;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import io.rangeview.table.PartitionWrite;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A batch. All its operations on one partition form one {@link PartitionWrite}, so they are atomic and isolated. Only a
+ * logged batch of several partitions uses the batch log.
+ */
+public final class BatchPlan implements Plan {
+    /** A statement of the protocol's {@code BATCH} message, which has its own variables. */
+    public record BoundWrite(WritePlan plan, Scope scope) {}
+
+    private final boolean isLogged;
+    private final UsingClause using;
+    private final List<CompiledWrite> writes;
+    private final List<ColumnSpecification> variables;
+    private final @Nullable ConditionalWriter conditionalWriter;
+
+    private BatchPlan(
+            boolean isLogged, UsingClause using, List<CompiledWrite> writes, List<ColumnSpecification> variables) {
+        this.isLogged = isLogged;
+        this.using = using;
+        this.writes = writes;
+        this.variables = variables;
+        boolean isConditional = writes.stream().anyMatch(write -> write.condition() != null);
+        boolean hasStatementTimestamp =
+                writes.stream().anyMatch(write -> write.using().timestamp() != null);
+        if (hasStatementTimestamp && using.timestamp() != null) {
+            throw createInvalid("USING TIMESTAMP can be on a batch or on its statements, but not on both");
+        }
+        if (isConditional && (hasStatementTimestamp || using.timestamp() != null)) {
+            throw createInvalid("a batch with an IF condition cannot have USING TIMESTAMP");
+        }
+        if (isConditional
+                && writes.stream()
+                        .anyMatch(write ->
+                                write.table().id() != writes.getFirst().table().id())) {
+            throw createInvalid("a batch with an IF condition must write to one table");
+        }
+        this.conditionalWriter = isConditional ? new ConditionalWriter(writes, true) : null;
+    }
+
+    public static Plan planBatch(BatchStatement batch, Schema schema) {
+        checkStatementCount(batch.statements().size());
+        if (batch.using().ttl() != null) {
+            throw createInvalid("a batch cannot have USING TTL; put it on the statements");
+        }
+        if (batch.statements().isEmpty()) {
+            return _ -> CompletableFuture.completedFuture(QueryResult.Empty.INSTANCE);
+        }
+        TermCompiler compiler = new TermCompiler(
+                SchemaLookup.getTable(schema, batch.statements().getFirst().table()));
+        UsingClause using = UsingClause.compileClause(batch.using(), compiler);
+        List<CompiledWrite> writes = new ArrayList<>();
+        for (WriteStatement statement : batch.statements()) {
+            Table table = SchemaLookup.getTable(schema, statement.table());
+            writes.add(WritePlanner.compileWrite(statement, schema, compiler.withTable(table)));
+        }
+        return new BatchPlan(batch.isLogged(), using, writes, compiler.getVariables());
+    }
+
+    /** Executes the protocol's {@code BATCH} message. */
+    public static CompletableFuture<QueryResult> executeBatch(
+            boolean isLogged, List<BoundWrite> boundWrites, Execution execution) {
+        List<CompiledWrite> writes =
+                boundWrites.stream().map(write -> write.plan().getWrite()).toList();
+        return new BatchPlan(isLogged, UsingClause.NONE, writes, List.of())
+                .sendWrites(execution, index -> boundWrites.get(index).scope());
+    }
+
+    public static void checkStatementCount(int statementCount) {
+        QueryLimits.checkLimit(
+                "the number of statements in a batch", statementCount, QueryLimits.MAX_BATCH_STATEMENT_COUNT);
+    }
+
+    @Override
+    public List<ColumnSpecification> getVariables() {
+        return variables;
+    }
+
+    @Override
+    public List<Integer> getPartitionKeyIndexes() {
+        return writes.getFirst().restrictions().getPartitionKeyIndexes();
+    }
+
+    @Override
+    public CompletableFuture<QueryResult> executeStatement(Execution execution) {
+        return sendWrites(execution, _ -> execution.scope());
+    }
+
+    private CompletableFuture<QueryResult> sendWrites(Execution execution, IntFunction<Scope> scopes) {
+        BatchMutations mutations = new BatchMutations();
+        for (int index = 0; index < writes.size(); index++) {
+            mutations.addStatement(writes.get(index), scopes.apply(index));
+        }
+        List<PartitionWrite> partitionWrites = mutations.createWrites(
+                execution.schemaVersion(), using.evaluateTimestamp(execution), conditionalWriter != null);
+        if (conditionalWriter != null) {
+            if (partitionWrites.size() > 1) {
+                throw createInvalid(
+                        "a batch with an IF condition must write to one partition, got " + partitionWrites.size());
+            }
+            return conditionalWriter.sendWrite(
+                    execution.database(), partitionWrites.getFirst(), mutations.getConditions());
+        }
+        return isLogged && partitionWrites.size() > 1
+                ? execution.database().writeBatch(partitionWrites).thenApply(_ -> QueryResult.Empty.INSTANCE)
+                : WriteDispatcher.sendWrites(execution.database(), partitionWrites);
+    }
+}

@@ -1,0 +1,101 @@
+package io.rangeview.query.write;
+
+import static io.rangeview.query.api.QueryException.createInvalid;
+
+import io.rangeview.query.restriction.KeyRestrictions;
+import io.rangeview.query.term.Scope;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.Table;
+import io.rangeview.table.Condition;
+import io.rangeview.table.RowOperation;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An {@code INSERT}, {@code UPDATE} or {@code DELETE} that yields row operations once values are bound.
+ *
+ * @param json null unless the statement is {@code INSERT JSON}
+ */
+record CompiledWrite(
+        Table table,
+        OperationKind kind,
+        CellUpdates staticUpdates,
+        CellUpdates rowUpdates,
+        KeyRestrictions restrictions,
+        @Nullable ConditionClause condition,
+        UsingClause using,
+        @Nullable JsonRow json) {
+
+    private static final List<List<byte[]>> STATIC_CLUSTERING = List.of(List.of());
+
+    enum OperationKind {
+        INSERT,
+        /** Also the deletion of cells. */
+        UPDATE,
+        /** Without clustering values, the deletion of partitions. */
+        DELETE_ROWS,
+        DELETE_RANGES
+    }
+
+    /**
+     * What one execution does to one partition.
+     *
+     * @param operations may be empty
+     */
+    record Mutation(List<byte[]> partitionKey, List<RowOperation> operations, List<Condition> conditions) {}
+
+    List<Mutation> evaluateMutations(Scope boundScope) {
+        Scope scope = json == null ? boundScope : json.decodeRow(boundScope);
+        List<List<byte[]>> partitionKeys = restrictions.evaluatePartitionKeys(scope);
+        partitionKeys.forEach(this::checkPartitionKey);
+        if (kind == OperationKind.DELETE_RANGES) {
+            return createRangeDeletions(scope, partitionKeys);
+        }
+        List<List<byte[]>> clusterings = restrictions.evaluateClusteringPrefixes(scope, partitionKeys.size());
+        List<RowOperation> operations = createRowOperations(scope, clusterings);
+        List<Condition> conditions =
+                condition == null ? List.of() : condition.evaluateConditions(scope, clusterings.getFirst());
+        List<Mutation> mutations = new ArrayList<>(partitionKeys.size());
+        for (List<byte[]> key : partitionKeys) {
+            mutations.add(new Mutation(key, operations, conditions));
+        }
+        return mutations;
+    }
+
+    private void checkPartitionKey(List<byte[]> key) {
+        if (key.size() == 1 && key.getFirst().length == 0) {
+            throw createInvalid("the value of partition key "
+                    + table.partitionKey().getFirst().name() + " must not be empty");
+        }
+    }
+
+    private List<RowOperation> createRowOperations(Scope scope, List<List<byte[]>> clusterings) {
+        List<RowOperation> operations = new ArrayList<>(clusterings.size());
+        if (kind == OperationKind.DELETE_ROWS) {
+            clusterings.forEach(clustering -> operations.add(new RowOperation.DeleteRow(clustering)));
+            return operations;
+        }
+        int ttlSeconds = using.evaluateTtlSeconds(scope, table);
+        if (!staticUpdates.updates().isEmpty()) {
+            staticUpdates.appendUpserts(
+                    scope, clusterings.isEmpty() ? List.of() : STATIC_CLUSTERING, false, ttlSeconds, operations);
+            if (restrictions.getClusteringPrefixLength() == 0) {
+                return operations;
+            }
+        }
+        rowUpdates.appendUpserts(scope, clusterings, kind == OperationKind.INSERT, ttlSeconds, operations);
+        return operations;
+    }
+
+    private List<Mutation> createRangeDeletions(Scope scope, List<List<byte[]>> partitionKeys) {
+        List<Mutation> mutations = new ArrayList<>(partitionKeys.size());
+        for (List<KeyRange> ranges : restrictions.evaluateRowRanges(scope, partitionKeys)) {
+            List<RowOperation> operations = ranges.stream()
+                    .<RowOperation>map(RowOperation.DeleteRange::new)
+                    .toList();
+            mutations.add(new Mutation(partitionKeys.get(mutations.size()), operations, List.of()));
+        }
+        return mutations;
+    }
+}

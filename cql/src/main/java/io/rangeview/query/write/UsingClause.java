@@ -1,0 +1,68 @@
+package io.rangeview.query.write;
+
+import static io.rangeview.query.api.QueryException.createInvalid;
+
+import io.rangeview.query.api.QueryOptions;
+import io.rangeview.query.parse.Expression;
+import io.rangeview.query.parse.WriteStatement;
+import io.rangeview.query.plan.Execution;
+import io.rangeview.query.term.Scope;
+import io.rangeview.query.term.Term;
+import io.rangeview.query.term.TermCompiler;
+import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
+import io.rangeview.table.RowOperation;
+import io.rangeview.table.WriteTimestamp;
+import org.jspecify.annotations.Nullable;
+
+/** A compiled {@code USING} clause. An unset value counts as an absent option. */
+record UsingClause(@Nullable Term timestamp, @Nullable Term ttl) {
+    static final UsingClause NONE = new UsingClause(null, null);
+
+    static UsingClause compileClause(WriteStatement.Using using, TermCompiler compiler) {
+        Expression timestamp = using.timestamp();
+        Expression ttl = using.ttl();
+        return new UsingClause(
+                timestamp == null ? null : compiler.compileTerm(timestamp, ScalarType.BIGINT, "[timestamp]"),
+                ttl == null ? null : compiler.compileTerm(ttl, ScalarType.INT, "[ttl]"));
+    }
+
+    /** Returns the operand of {@code TIMESTAMP}, or {@link QueryOptions#NO_TIMESTAMP}. */
+    long evaluateTimestampMicros(Scope scope) {
+        byte[] value = timestamp == null ? QueryOptions.UNSET : timestamp.evaluate(scope);
+        if (QueryOptions.isUnset(value)) {
+            return QueryOptions.NO_TIMESTAMP;
+        }
+        if (value == null || Values.decodeInteger(value) == QueryOptions.NO_TIMESTAMP) {
+            throw createInvalid("USING TIMESTAMP must not be null or " + QueryOptions.NO_TIMESTAMP);
+        }
+        return Values.decodeInteger(value);
+    }
+
+    /** Returns the operand of {@code TIMESTAMP}, otherwise the driver's timestamp, if any. */
+    WriteTimestamp evaluateTimestamp(Execution execution) {
+        long explicitMicros = evaluateTimestampMicros(execution.scope());
+        if (explicitMicros != QueryOptions.NO_TIMESTAMP) {
+            return WriteTimestamp.ofExplicit(explicitMicros);
+        }
+        long driverMicros = execution.options().timestampMicros();
+        return driverMicros == QueryOptions.NO_TIMESTAMP
+                ? WriteTimestamp.NONE
+                : WriteTimestamp.ofDriver(driverMicros, execution.client().writerId());
+    }
+
+    /** Returns 0 for no expiry, which a null operand also means. */
+    int evaluateTtlSeconds(Scope scope, Table table) {
+        byte[] value = ttl == null ? QueryOptions.UNSET : ttl.evaluate(scope);
+        if (QueryOptions.isUnset(value)) {
+            return table.defaultTtlSeconds();
+        }
+        int ttlSeconds = value == null ? 0 : (int) Values.decodeInteger(value);
+        if (ttlSeconds < 0 || ttlSeconds > RowOperation.MAX_TTL_SECONDS) {
+            throw createInvalid(
+                    "USING TTL must be from 0 to " + RowOperation.MAX_TTL_SECONDS + " seconds, got " + ttlSeconds);
+        }
+        return ttlSeconds;
+    }
+}
