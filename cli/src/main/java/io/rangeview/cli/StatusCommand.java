@@ -9,9 +9,11 @@ import io.rangeview.cli.client.ClusterClient;
 import io.rangeview.cli.client.JobReports;
 import io.rangeview.cli.console.Quantities;
 import io.rangeview.cli.console.TextTable;
+import io.rangeview.node.PartitionReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +25,13 @@ import picocli.CommandLine.Option;
 @Command(
         name = "status",
         description = {
-            "Show nodes, replicas, view lag and jobs.",
+            "Show nodes, replicas, view lag, jobs, and the busiest and largest partitions.",
             "A cluster is healthy when every range has all its replicas on live nodes, and every view replica is"
                     + " complete and fresh."
         })
 final class StatusCommand extends BaseCommand {
     private static final int MAX_PRINTED_PROBLEMS = 10;
+    private static final int MAX_PRINTED_PARTITIONS = 10;
 
     @Option(names = "--json", description = "Print the status as JSON.")
     boolean isJson;
@@ -90,6 +93,32 @@ final class StatusCommand extends BaseCommand {
             getOutput().println();
             JobReports.printJobs(unfinishedJobs, getOutput());
         }
+        printPartitions(status.partitions());
+    }
+
+    private void printPartitions(PartitionReport partitions) {
+        if (!partitions.busiest().isEmpty()) {
+            var table = new TextTable("busiest partition", "of", "access", "per second");
+            partitions.busiest().stream()
+                    .limit(MAX_PRINTED_PARTITIONS)
+                    .forEach(partition -> table.addRow(
+                            partition.key(),
+                            partition.table(),
+                            partition.access().name().toLowerCase(Locale.ROOT).replace('_', ' '),
+                            String.format(Locale.ROOT, "%.1f", partition.ratePerSecond())));
+            printSection(table);
+        }
+        if (!partitions.largest().isEmpty()) {
+            var table = new TextTable("largest partition at the last repair", "of", "rows", "size");
+            partitions.largest().stream()
+                    .limit(MAX_PRINTED_PARTITIONS)
+                    .forEach(partition -> table.addRow(
+                            partition.key(),
+                            partition.table(),
+                            partition.rowCount(),
+                            Quantities.formatBytes(partition.byteCount())));
+            printSection(table);
+        }
     }
 
     private void printProblems(List<String> problems) {
@@ -117,7 +146,7 @@ final class StatusCommand extends BaseCommand {
     }
 
     private static TextTable createNodeTable(List<NodeSummary> nodes) {
-        var table = new TextTable("node", "rack", "live", "state", "replicas", "leaders", "disk", "metadata");
+        var table = new TextTable("node", "rack", "live", "state", "replicas", "leaders", "disk", "free", "metadata");
         for (NodeSummary node : nodes) {
             table.addRow(
                     node.address(),
@@ -127,6 +156,7 @@ final class StatusCommand extends BaseCommand {
                     node.replicaCount(),
                     node.leaderCount(),
                     node.live() ? Quantities.formatBytes(node.diskBytes()) : "",
+                    node.live() ? Quantities.formatBytes(node.freeDiskBytes()) : "",
                     node.metadataLeader() ? "leader" : "");
         }
         return table;
@@ -146,10 +176,11 @@ final class StatusCommand extends BaseCommand {
     }
 
     private static TextTable createViewTable(List<ViewSummary> views) {
-        var table = new TextTable("view", "replicas", "complete", "fresh", "lag bound");
+        var table = new TextTable("view", "state", "replicas", "complete", "fresh", "lag bound");
         for (ViewSummary view : views) {
             table.addRow(
                     view.name(),
+                    view.state(),
                     view.replicaCount(),
                     view.completeReplicaCount(),
                     view.freshReplicaCount(),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.ClusterStatus.RangeSummary;
 import io.rangeview.cli.RecoverRangeCommand.Recovery;
+import io.rangeview.node.PartitionReport;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +19,8 @@ class RecoverRangeCommandTest {
                 new RangeSummary(0, REPLICAS, List.of("a", "b"), List.of(), 2, "a", ""),
                 new RangeSummary(1, REPLICAS, List.of("b"), List.of(), 0, "", ""),
                 new RangeSummary(2, REPLICAS, List.of("c"), List.of("c"), 0, "", ""));
-        var status = new ClusterStatus(false, List.of(), "test", "id", 1, List.of(), ranges, List.of(), List.of());
+        var status = new ClusterStatus(
+                false, List.of(), "test", "id", 1, List.of(), ranges, List.of(), List.of(), PartitionReport.EMPTY);
 
         assertThat(RecoverRangeCommand.planRecoveries(status, new RangeInterval(0, 2)))
                 .containsExactly(
@@ -28,7 +30,8 @@ class RecoverRangeCommandTest {
     @Test
     void keepsNamedReplicaDespiteLiveMajorityIfItIsLive() {
         List<RangeSummary> ranges = List.of(new RangeSummary(0, REPLICAS, List.of("a", "b"), List.of(), 2, "a", ""));
-        var status = new ClusterStatus(false, List.of(), "test", "id", 1, List.of(), ranges, List.of(), List.of());
+        var status = new ClusterStatus(
+                false, List.of(), "test", "id", 1, List.of(), ranges, List.of(), List.of(), PartitionReport.EMPTY);
         var interval = new RangeInterval(0, 0);
 
         assertThat(RecoverRangeCommand.planForcedRecoveries(status, interval, "b"))

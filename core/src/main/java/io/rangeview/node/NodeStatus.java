@@ -1,13 +1,20 @@
 package io.rangeview.node;
 
+import io.rangeview.table.Counters;
+import io.rangeview.table.statistics.Access;
+import io.rangeview.table.statistics.LatencyHistogram;
+import io.rangeview.view.subscriber.SegmentCensus;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one node's replicas, as JSON for the admin API. Counts start at zero with each start of the node.
  *
  * @param replicas this node's base replicas, by ascending range
  * @param views by ascending view id
+ * @param latencies of the successful requests that this node coordinated
  */
 public record NodeStatus(
         long nodeId,
@@ -15,8 +22,10 @@ public record NodeStatus(
         List<Replica> replicas,
         List<View> views,
         Map<String, Long> counters,
-        long diskBytes) {
-
+        Map<Access, LatencyHistogram> latencies,
+        PartitionReport partitions,
+        long diskBytes,
+        long freeDiskBytes) {
     /**
      * One base replica.
      *
@@ -35,6 +44,7 @@ public record NodeStatus(
      * @param taskCount the number of base ranges
      * @param finishedTaskCount base ranges whose segments are all complete and flushed
      * @param omittedRows the primary keys of base rows whose view key is too long, as far as this node's scans found them
+     * @param refusedReadCount the reads that this node coordinated and no replica served
      */
     public record View(
             int viewId,
@@ -43,5 +53,27 @@ public record NodeStatus(
             long oldestProofAgeMillis,
             int taskCount,
             int finishedTaskCount,
-            List<String> omittedRows) {}
+            List<String> omittedRows,
+            List<SegmentCensus.Block> unreadableSegments,
+            long refusedReadCount) {}
+
+    public @Nullable View findView(int viewId) {
+        return views.stream()
+                .filter(view -> view.viewId() == viewId)
+                .findFirst()
+                .orElse(null);
+    }
+
+    public long getCounter(Counters.Counter counter) {
+        return counters.getOrDefault(counter.name().toLowerCase(Locale.ROOT), 0L);
+    }
+
+    public LatencyHistogram getLatencies(Access access) {
+        return latencies.getOrDefault(access, LatencyHistogram.EMPTY);
+    }
+
+    public NodeStatus withFreeDiskBytes(long byteCount) {
+        return new NodeStatus(
+                nodeId, metadataVersion, replicas, views, counters, latencies, partitions, diskBytes, byteCount);
+    }
 }

@@ -6,15 +6,23 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.runtime.Clock;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.table.Counters;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.RangeMember;
+import io.rangeview.table.replica.ShardContext;
+import io.rangeview.table.statistics.Access;
+import io.rangeview.table.statistics.LatencyHistogram;
+import io.rangeview.table.statistics.PartitionSize;
+import io.rangeview.table.statistics.ShardStatistics;
 import io.rangeview.view.gate.GateStatus;
 import io.rangeview.view.gate.ViewGate;
+import io.rangeview.view.subscriber.SegmentCensus;
 import io.rangeview.view.subscriber.ViewHost;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,38 +33,63 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
     /** One shard's part of the status. */
     record ShardStatus(
             List<NodeStatus.Replica> replicas,
-            Map<Integer, ViewHost.TaskCounts> taskCountsByViewId,
-            Map<Integer, List<String>> omittedRowsByViewId) {}
+            Map<Integer, ShardView> viewsById,
+            Map<Access, LatencyHistogram> latencies,
+            PartitionReport partitions) {}
+
+    /** One shard's part of a view's status. */
+    record ShardView(
+            ViewHost.TaskCounts tasks, List<String> omittedRows, SegmentCensus segments, long refusedReadCount) {}
 
     /** Call this on the shard's loop. */
     ShardStatus describeShard(Shard shard) {
+        ShardStatistics statistics = shard.getContext().getStatistics();
         List<NodeStatus.Replica> replicas = new ArrayList<>();
         for (RangeMember member : shard.getReplicas().listMembers()) {
             replicas.add(describeReplica(member));
         }
-        Map<Integer, ViewHost.TaskCounts> taskCounts = new TreeMap<>();
-        Map<Integer, List<String>> omittedRows = new TreeMap<>();
+        Map<Integer, ShardView> viewsById = new TreeMap<>();
         for (Table view : metadata.schema().getViews()) {
-            taskCounts.put(view.id(), shard.getViews().countTasks(view.id(), _ -> true));
-            omittedRows.put(view.id(), shard.getFeedSource().getOmittedRows().listPrimaryKeys(view.id()));
+            viewsById.put(
+                    view.id(),
+                    new ShardView(
+                            shard.getViews().countTasks(view.id(), _ -> true),
+                            shard.getFeedSource().getOmittedRows().listPrimaryKeys(view.id()),
+                            shard.getViews().countUnreadableSegments(view.id(), getMaxAgeNanos(view)),
+                            statistics.getRefusedReadCount(view.id())));
         }
-        return new ShardStatus(replicas, taskCounts, omittedRows);
+        return new ShardStatus(replicas, viewsById, statistics.getLatencies(), describePartitions(shard.getContext()));
     }
 
+    /** The result has no free disk space, because measuring that blocks. */
     NodeStatus buildStatus(List<ShardStatus> shardStatuses) {
         List<NodeStatus.Replica> replicas = new ArrayList<>();
-        shardStatuses.forEach(status -> replicas.addAll(status.replicas()));
+        Map<Access, LatencyHistogram> latencies = new EnumMap<>(Access.class);
+        List<PartitionReport.Busy> busyPartitions = new ArrayList<>();
+        List<PartitionReport.Large> largePartitions = new ArrayList<>();
+        for (ShardStatus status : shardStatuses) {
+            replicas.addAll(status.replicas());
+            status.latencies()
+                    .forEach((access, histogram) -> latencies.merge(access, histogram, LatencyHistogram::add));
+            busyPartitions.addAll(status.partitions().busiest());
+            largePartitions.addAll(status.partitions().largest());
+        }
         replicas.sort(Comparator.comparingInt(NodeStatus.Replica::range));
-
         List<NodeStatus.View> views = new ArrayList<>();
         for (Table view : metadata.schema().getViews()) {
             views.add(describeView(view, shardStatuses));
         }
         views.sort(Comparator.comparingInt(NodeStatus.View::viewId));
-
-        long diskBytes =
-                environment.baseStore().getDiskBytes() + environment.viewStore().getDiskBytes();
-        return new NodeStatus(getRuntime().nodeId(), metadata.version(), replicas, views, counters.toMap(), diskBytes);
+        return new NodeStatus(
+                getRuntime().nodeId(),
+                metadata.version(),
+                replicas,
+                views,
+                counters.toMap(),
+                latencies,
+                PartitionReport.rankPartitions(busyPartitions, largePartitions),
+                environment.baseStore().getDiskBytes() + environment.viewStore().getDiskBytes(),
+                0);
     }
 
     private static NodeStatus.Replica describeReplica(RangeMember member) {
@@ -71,14 +104,50 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                 group.getCommitIndex());
     }
 
+    private static PartitionReport describePartitions(ShardContext context) {
+        Schema schema = context.getMetadata().schema();
+        List<PartitionReport.Busy> busyPartitions = new ArrayList<>();
+        for (Access access : Access.values()) {
+            context.getStatistics().getSampler(access).estimateRates().forEach((partition, ratePerSecond) -> {
+                Table table = schema.findTable(partition.tableId());
+                if (table != null) {
+                    busyPartitions.add(new PartitionReport.Busy(
+                            table.getQualifiedName(),
+                            partition.formatKey(table),
+                            partition.token(),
+                            access,
+                            ratePerSecond));
+                }
+            });
+        }
+        List<PartitionReport.Large> largePartitions = new ArrayList<>();
+        for (PartitionSize size : context.getStatistics()
+                .getLargestPartitions()
+                .listPartitions(context.getMetadata(), context.getNodeId())) {
+            Table table = requireNonNull(schema.findTable(size.partition().tableId()));
+            largePartitions.add(new PartitionReport.Large(
+                    table.getQualifiedName(),
+                    size.partition().formatKey(table),
+                    size.partition().token(),
+                    size.rowCount(),
+                    size.byteCount()));
+        }
+        return new PartitionReport(busyPartitions, largePartitions);
+    }
+
     private NodeStatus.View describeView(Table view, List<ShardStatus> shardStatuses) {
-        ViewHost.TaskCounts tasks = sumTaskCounts(view.id(), shardStatuses);
+        ViewHost.TaskCounts tasks = ViewHost.TaskCounts.ZERO;
         List<String> omittedRows = new ArrayList<>();
-        shardStatuses.forEach(status ->
-                omittedRows.addAll(requireNonNull(status.omittedRowsByViewId().get(view.id()))));
+        SegmentCensus segments = new SegmentCensus(metadata.identity().rangeCount());
+        long refusedReadCount = 0;
+        for (ShardStatus status : shardStatuses) {
+            ShardView shardView = requireNonNull(status.viewsById().get(view.id()));
+            tasks = tasks.add(shardView.tasks());
+            omittedRows.addAll(shardView.omittedRows());
+            segments.addAll(shardView.segments());
+            refusedReadCount += shardView.refusedReadCount();
+        }
         Clock clock = getRuntime().clock();
-        long maxAgeNanos =
-                TimeUnit.MILLISECONDS.toNanos(requireNonNull(view.view()).maxStalenessMillis());
         List<Integer> readableRanges = new ArrayList<>();
         int heldRangeCount = 0;
         long oldestAgeNanos = 0;
@@ -87,7 +156,7 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                 GateStatus status = gate.getStatus(view.id(), range);
                 heldRangeCount++;
                 oldestAgeNanos = Math.max(oldestAgeNanos, status.computeProofAgeNanos(clock));
-                if (status.isFresh(clock, maxAgeNanos)) {
+                if (status.isFresh(clock, getMaxAgeNanos(view))) {
                     readableRanges.add(range);
                 }
             }
@@ -99,15 +168,13 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                 TimeUnit.NANOSECONDS.toMillis(oldestAgeNanos),
                 tasks.taskCount(),
                 tasks.finishedTaskCount(),
-                omittedRows);
+                omittedRows,
+                segments.listBlocks(),
+                refusedReadCount);
     }
 
-    private static ViewHost.TaskCounts sumTaskCounts(int viewId, List<ShardStatus> shardStatuses) {
-        ViewHost.TaskCounts sum = ViewHost.TaskCounts.ZERO;
-        for (ShardStatus status : shardStatuses) {
-            sum = sum.add(requireNonNull(status.taskCountsByViewId().get(viewId)));
-        }
-        return sum;
+    private static long getMaxAgeNanos(Table view) {
+        return TimeUnit.MILLISECONDS.toNanos(requireNonNull(view.view()).maxStalenessMillis());
     }
 
     private ShardRuntime getRuntime() {

@@ -1,5 +1,6 @@
 package io.rangeview.admin;
 
+import io.rangeview.node.PartitionReport;
 import java.util.List;
 
 /**
@@ -17,11 +18,13 @@ public record ClusterStatus(
         List<NodeSummary> nodes,
         List<RangeSummary> ranges,
         List<ViewSummary> views,
-        List<JobStatus> jobs) {
+        List<JobStatus> jobs,
+        PartitionReport partitions) {
 
     /**
      * One member of the cluster.
      *
+     * @param address the IP address, followed by the internode port unless that is 7000. It names the node everywhere
      * @param state {@code ACTIVE}, or {@code LEAVING} while its share is being moved away
      * @param live whether it answered this status request
      * @param replicaCount the ranges that the metadata assigns to it
@@ -30,6 +33,7 @@ public record ClusterStatus(
     public record NodeSummary(
             long id,
             String address,
+            int adminPort,
             String rack,
             String machine,
             String state,
@@ -37,7 +41,8 @@ public record ClusterStatus(
             boolean metadataLeader,
             int replicaCount,
             int leaderCount,
-            long diskBytes) {}
+            long diskBytes,
+            long freeDiskBytes) {}
 
     /**
      * One range.
@@ -68,6 +73,7 @@ public record ClusterStatus(
      */
     public record ViewSummary(
             String name,
+            ViewState state,
             int replicaCount,
             int completeReplicaCount,
             int freshReplicaCount,

@@ -36,4 +36,13 @@ public record JobStatus(
     public boolean hasEnded() {
         return state.equals("DONE") || state.equals("FAILED") || state.equals("CANCELLED");
     }
+
+    /** Returns the progress from 0 to 1. It weighs all phases equally. */
+    public double computeCompletedFraction() {
+        if (state.equals("DONE")) {
+            return 1;
+        }
+        double phaseFraction = totalUnitCount == 0 ? 0 : (double) completedUnitCount / totalUnitCount;
+        return Math.min(1, (phase + phaseFraction) / phaseCount);
+    }
 }

@@ -1,11 +1,13 @@
 package io.rangeview.server;
 
+import io.rangeview.admin.CqlStatistics;
 import io.rangeview.admin.NodeDescription;
 import io.rangeview.admin.service.AdministeredNode;
 import io.rangeview.admin.service.StatusExchange;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.node.Node;
 import io.rangeview.node.NodeStatus;
+import io.rangeview.protocol.CqlServer;
 import io.rangeview.server.directory.NodeIdentity;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.transport.netty.InternodeServer;
@@ -13,31 +15,37 @@ import io.rangeview.transport.netty.TrafficFilter;
 import java.net.InetAddress;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Presents the parts of a running node to the admin API. */
 final class AdministeredNodeAdapter implements AdministeredNode {
     private final NodeIdentity identity;
     private final InetAddress address;
     private final Node node;
+    private final Supplier<CompletableFuture<NodeStatus>> localStatusSupplier;
     private final StatusExchange statusExchange;
     private final InternodeServer internodeServer;
-    private volatile boolean isServing;
+    private volatile @Nullable CqlServer cqlServer;
 
     AdministeredNodeAdapter(
             NodeIdentity identity,
             InetAddress address,
             Node node,
+            Supplier<CompletableFuture<NodeStatus>> localStatusSupplier,
             StatusExchange statusExchange,
             InternodeServer internodeServer) {
         this.identity = identity;
         this.address = address;
         this.node = node;
+        this.localStatusSupplier = localStatusSupplier;
         this.statusExchange = statusExchange;
         this.internodeServer = internodeServer;
     }
 
-    void setServing(boolean newIsServing) {
-        isServing = newIsServing;
+    /** {@code server} is null while the node does not serve CQL. */
+    void setCqlServer(@Nullable CqlServer server) {
+        cqlServer = server;
     }
 
     @Override
@@ -47,7 +55,7 @@ final class AdministeredNodeAdapter implements AdministeredNode {
                 identity.clusterId().toString(),
                 address.getHostAddress(),
                 ProcessHandle.current().pid(),
-                isServing);
+                cqlServer != null);
     }
 
     @Override
@@ -57,12 +65,26 @@ final class AdministeredNodeAdapter implements AdministeredNode {
 
     @Override
     public CompletableFuture<NodeStatus> getLocalStatus() {
-        return node.getLocalStatus();
+        return localStatusSupplier.get();
     }
 
     @Override
     public CompletableFuture<Map<Long, NodeStatus>> collectStatuses() {
         return statusExchange.collectStatuses();
+    }
+
+    @Override
+    public boolean isReachable(long nodeId) {
+        return node.getDatabase().isReachable(nodeId);
+    }
+
+    @Override
+    public CqlStatistics getCqlStatistics() {
+        CqlServer server = cqlServer;
+        return server == null
+                ? CqlStatistics.CLOSED
+                : new CqlStatistics(
+                        server.getConnectionCount(), server.getInFlightRequestCount(), server.getErrorCounts());
     }
 
     @Override

@@ -23,11 +23,17 @@ final class NodeEnvironmentFactory {
     private final NodeConfiguration configuration;
     private final ClusterIdentity clusterIdentity;
     private final DataDirectory directory;
+    private final DiskMeter diskMeter;
 
-    NodeEnvironmentFactory(NodeConfiguration configuration, ClusterIdentity clusterIdentity, DataDirectory directory) {
+    NodeEnvironmentFactory(
+            NodeConfiguration configuration,
+            ClusterIdentity clusterIdentity,
+            DataDirectory directory,
+            DiskMeter diskMeter) {
         this.configuration = configuration;
         this.clusterIdentity = clusterIdentity;
         this.directory = directory;
+        this.diskMeter = diskMeter;
     }
 
     /** Blocks until {@code storage} is open. */
@@ -73,6 +79,6 @@ final class NodeEnvironmentFactory {
     private DiskUsage measureDiskUsage(RocksStores stores) {
         long usedBytes =
                 stores.getBaseStore().getDiskBytes() + stores.getViewStore().getDiskBytes();
-        return new DiskUsage(directory.getPath().toFile().getUsableSpace(), usedBytes);
+        return new DiskUsage(diskMeter.measureFreeBytes(), usedBytes);
     }
 }

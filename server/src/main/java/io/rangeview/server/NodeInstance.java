@@ -7,9 +7,12 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.RemovedNode;
 import io.rangeview.node.Node;
 import io.rangeview.node.NodeEnvironment;
+import io.rangeview.node.NodeStatus;
 import io.rangeview.protocol.CqlLimits;
 import io.rangeview.protocol.CqlServer;
 import io.rangeview.protocol.CqlServerOptions;
+import io.rangeview.query.system.ViewStatusSource;
+import io.rangeview.query.system.ViewStatusTable;
 import io.rangeview.runtime.netty.FailStop;
 import io.rangeview.runtime.netty.NettyEventLoop;
 import io.rangeview.runtime.netty.NettyRuntime;
@@ -26,8 +29,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +50,7 @@ final class NodeInstance {
     private final NodeConfiguration configuration;
     private final ClusterIdentity clusterIdentity;
     private final DataDirectory directory;
+    private final DiskMeter diskMeter;
     private final CompletableFuture<StopReason> stopSignal = new CompletableFuture<>();
     private final CompletableFuture<Void> memberSignal = new CompletableFuture<>();
     private final FailStop failStop = new FailStop(this::handleFailure);
@@ -55,6 +61,7 @@ final class NodeInstance {
         this.configuration = configuration;
         this.clusterIdentity = clusterIdentity;
         this.directory = directory;
+        this.diskMeter = new DiskMeter(directory.getPath());
     }
 
     StopReason runUntilStopped() {
@@ -104,7 +111,7 @@ final class NodeInstance {
         openResources.push(() -> shutDownRuntime(runtime));
         InternodeServer internodeServer = bindInternodeServer(runtime, security);
 
-        NodeEnvironment environment = new NodeEnvironmentFactory(configuration, clusterIdentity, directory)
+        NodeEnvironment environment = new NodeEnvironmentFactory(configuration, clusterIdentity, directory, diskMeter)
                 .createEnvironment(identity, runtime.getShards(), internodeServer.getTransports(), storage);
         directory.markStarted(identity);
         CompletableFuture<Node> startedNode = Node.start(environment);
@@ -119,21 +126,22 @@ final class NodeInstance {
             NettyRuntime runtime,
             InternodeServer internodeServer,
             @Nullable NodeSecurity security) {
+        Supplier<CompletableFuture<NodeStatus>> localStatusSupplier = () ->
+                node.getLocalStatus().thenApply(status -> status.withFreeDiskBytes(diskMeter.getLatestFreeBytes()));
         StatusExchange statusExchange = new StatusExchange(
-                runtime.getShards().getFirst(), internodeServer.getTransports().getFirst(), node::getLocalStatus);
+                runtime.getShards().getFirst(), internodeServer.getTransports().getFirst(), localStatusSupplier);
         statusExchange.start();
         internodeServer.start();
         node.getMetadataService()
                 .addListener(runtime.getLoops().getFirst(), metadata -> observeMembership(identity, metadata));
-        AdministeredNodeAdapter adapter =
-                new AdministeredNodeAdapter(identity, configuration.address(), node, statusExchange, internodeServer);
-        startAdminServer(adapter, security);
+        AdministeredNodeAdapter adapter = new AdministeredNodeAdapter(
+                identity, configuration.address(), node, localStatusSupplier, statusExchange, internodeServer);
+        AdminServer adminServer = startAdminServer(adapter, security);
         if (awaitUnlessStopped(memberSignal) && awaitUnlessStopped(node.awaitReplay())) {
-            startCqlServer(node, runtime, security);
-            adapter.setServing(true);
+            adapter.setCqlServer(startCqlServer(node, runtime, adminServer.getViewStatusSource(), security));
         }
         StopReason reason = stopSignal.join();
-        adapter.setServing(false);
+        adapter.setCqlServer(null);
         if (reason instanceof StopReason.Requested) {
             LOGGER.info("Handing over leadership and stopping");
             node.handOverLeadership()
@@ -165,10 +173,10 @@ final class NodeInstance {
         return server;
     }
 
-    private void startAdminServer(AdministeredNodeAdapter adapter, @Nullable NodeSecurity security) {
+    private AdminServer startAdminServer(AdministeredNodeAdapter adapter, @Nullable NodeSecurity security) {
         InetSocketAddress address = getAddress(configuration.adminPort());
         try {
-            addResource(new AdminServer(
+            return addResource(new AdminServer(
                     address,
                     adapter,
                     security == null ? null : security.admin(),
@@ -178,12 +186,15 @@ final class NodeInstance {
         }
     }
 
-    private void startCqlServer(Node node, NettyRuntime runtime, @Nullable NodeSecurity security) {
+    private CqlServer startCqlServer(
+            Node node, NettyRuntime runtime, ViewStatusSource viewStatusSource, @Nullable NodeSecurity security) {
         InetSocketAddress address = getAddress(configuration.cqlPort());
         // The default limits let buffers take 3/8 of the given size, and those buffers are direct.
         CqlLimits limits = CqlLimits.createForHeap(configuration.memory().getCqlBufferBytes() / 3 * 8)
                 .withMaxFrameBytes(configuration.memory().getMaxRequestBytes());
-        CqlServerOptions options = CqlServerOptions.createDefault(address).withLimits(limits);
+        CqlServerOptions options = CqlServerOptions.createDefault(address)
+                .withLimits(limits)
+                .withExtraTables(List.of(new ViewStatusTable(viewStatusSource)));
         if (security != null) {
             options = options.withSslContext(security.cql())
                     .withLoginRequired(true)
@@ -202,6 +213,7 @@ final class NodeInstance {
             throw createBindFailure("cql_port", address, exception);
         }
         LOGGER.info("Serving CQL on {}:{}", configuration.address().getHostAddress(), address.getPort());
+        return server;
     }
 
     private void observeMembership(NodeIdentity identity, ClusterMetadata metadata) {

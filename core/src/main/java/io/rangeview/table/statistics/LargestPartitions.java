@@ -1,10 +1,12 @@
 package io.rangeview.table.statistics;
 
 import io.rangeview.cluster.ClusterMetadata;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** The findings of the latest scrub of each table's and view's range on one shard. Not thread-safe. */
 public final class LargestPartitions {
@@ -20,12 +22,20 @@ public final class LargestPartitions {
         }
     }
 
-    /** Returns the findings, after it has discarded those of dropped tables and of ranges that left the node. */
+    /** Returns the largest of each table. It first discards the findings of dropped tables and of moved ranges. */
     public List<PartitionSize> listPartitions(ClusterMetadata metadata, long nodeId) {
         sizesByTableRange
                 .keySet()
                 .removeIf(key -> metadata.schema().findTable(key.tableId()) == null
                         || !metadata.ranges().get(key.range()).isHeldBy(nodeId));
-        return sizesByTableRange.values().stream().flatMap(List::stream).toList();
+        Map<Integer, List<PartitionSize>> sizesByTableId = new TreeMap<>();
+        sizesByTableRange.forEach((key, sizes) -> sizesByTableId
+                .computeIfAbsent(key.tableId(), _ -> new ArrayList<>())
+                .addAll(sizes));
+        return sizesByTableId.values().stream()
+                .flatMap(sizes -> sizes.stream()
+                        .sorted(PartitionSize.LARGEST_FIRST)
+                        .limit(PartitionSizeCollector.MAX_PARTITIONS_PER_TABLE))
+                .toList();
     }
 }

@@ -23,12 +23,16 @@ public final class PartitionSampler {
     static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int SAMPLE_RATIO = 1024;
 
+    /** Below this share of the accesses, a few chance samples would decide the ranking. */
+    private static final double MIN_REPORTED_SHARE = 0.01;
+
     private final Clock clock;
     private final SplittableRandom random;
     private Map<PartitionId, Long> counts = new LinkedHashMap<>();
     private Map<PartitionId, Long> previousCounts = new LinkedHashMap<>();
     private long windowStartNanos;
     private long windowAccessCount;
+    private long previousAccessCount;
     private long sampleWeight = 1;
     private long remainingAccessCount = 1;
 
@@ -55,7 +59,7 @@ public final class PartitionSampler {
         remainingAccessCount = sampleWeight;
     }
 
-    /** Returns accesses per second, for at most twice {@link #CAPACITY} partitions. */
+    /** Returns accesses per second, for the partitions that have at least 1% of them. */
     public Map<PartitionId, Double> estimateRates() {
         advanceWindow();
         long measuredNanos = WINDOW_NANOS + clock.getMonotonicNanos() - windowStartNanos;
@@ -63,6 +67,8 @@ public final class PartitionSampler {
         Map<PartitionId, Double> rates = new LinkedHashMap<>();
         previousCounts.forEach((partition, count) -> rates.put(partition, count / seconds));
         counts.forEach((partition, count) -> rates.merge(partition, count / seconds, Double::sum));
+        double minRate = MIN_REPORTED_SHARE * (previousAccessCount + windowAccessCount) / seconds;
+        rates.values().removeIf(rate -> rate < minRate);
         return rates;
     }
 
@@ -80,6 +86,7 @@ public final class PartitionSampler {
             previousCounts = elapsedWindowCount == 1 ? counts : new LinkedHashMap<>();
             counts = new LinkedHashMap<>();
             windowStartNanos += elapsedWindowCount * WINDOW_NANOS;
+            previousAccessCount = elapsedWindowCount == 1 ? windowAccessCount : 0;
             windowAccessCount = 0;
             sampleWeight = 1;
             remainingAccessCount = 1;

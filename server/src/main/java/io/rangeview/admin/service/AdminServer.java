@@ -12,7 +12,8 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.rangeview.admin.AdminException;
 import io.rangeview.admin.MessageResponse;
-import io.rangeview.codec.Json;
+import io.rangeview.query.system.ViewStatusSource;
+import io.rangeview.runtime.netty.SystemClock;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -25,11 +26,16 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The HTTP JSON admin API of one node. Each request blocks a virtual thread, never an event loop. */
+/** The admin API, metrics and status page of one node. Each request blocks a virtual thread, never an event loop. */
 public final class AdminServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(AdminServer.class);
     private static final int MAX_BODY_BYTES = 64 << 10;
     private static final int DEFAULT_BACKLOG = 0;
+
+    /** The page loads only its own files, cannot be framed, and cannot turn a string into markup. */
+    private static final String CONTENT_SECURITY_POLICY =
+            "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
+                    + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 
     /** TLS, and a login as the superuser or as a role with {@code ADMIN} on all keyspaces. */
     public record Security(SSLContext sslContext, String superuserName, String superuserPassword) {
@@ -42,6 +48,7 @@ public final class AdminServer implements AutoCloseable {
     private final HttpServer server;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final RequestGuard guard;
+    private final ClusterMonitor monitor;
     private final List<Route> routes = new ArrayList<>();
 
     /** Binds {@code address} and starts to serve. With a null {@code security}, it uses plain HTTP and no login. */
@@ -52,7 +59,9 @@ public final class AdminServer implements AutoCloseable {
             boolean isFaultInjectionEnabled)
             throws IOException {
         AdminRoutes adminRoutes = new AdminRoutes(node);
+        monitor = new ClusterMonitor(node, new SystemClock());
         routes.addAll(adminRoutes.createOperatorRoutes());
+        routes.addAll(new MonitoringRoutes(node, monitor).createRoutes());
         if (isFaultInjectionEnabled) {
             routes.addAll(adminRoutes.createFaultRoutes());
         }
@@ -70,6 +79,10 @@ public final class AdminServer implements AutoCloseable {
         System.setProperty("sun.net.httpserver.maxRspTime", "60");
         System.setProperty("sun.net.httpserver.maxReqHeaderSize", "16384");
         System.setProperty("sun.net.httpserver.nodelay", "true");
+    }
+
+    public ViewStatusSource getViewStatusSource() {
+        return monitor;
     }
 
     public InetSocketAddress getAddress() {
@@ -94,7 +107,10 @@ public final class AdminServer implements AutoCloseable {
     private void handleExchange(HttpExchange exchange) throws IOException {
         try (exchange) {
             try {
-                guard.checkRequest(exchange.getRequestMethod(), exchange.getRequestHeaders());
+                guard.checkRequest(
+                        exchange.getRequestMethod(),
+                        exchange.getRequestURI().getRawPath(),
+                        exchange.getRequestHeaders());
                 sendResponse(exchange, HTTP_OK, routeRequest(exchange));
             } catch (AdminException exception) {
                 String message = String.valueOf(exception.getMessage());
@@ -134,8 +150,10 @@ public final class AdminServer implements AutoCloseable {
     }
 
     private static void sendResponse(HttpExchange exchange, int statusCode, Object value) throws IOException {
-        byte[] body = Json.encode(value);
-        exchange.getResponseHeaders().set("Content-Type", "application/json");
+        Document document = Document.fromResult(value);
+        exchange.getResponseHeaders().set("Content-Type", document.contentType());
+        exchange.getResponseHeaders().set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+        exchange.getResponseHeaders().set("Cache-Control", "no-store");
         exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
         if (statusCode == HTTP_UNAUTHORIZED) {
             exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"rangeview\"");
@@ -144,7 +162,7 @@ public final class AdminServer implements AutoCloseable {
             // Without this header, HttpURLConnection sends its next request on the connection that is being closed.
             exchange.getResponseHeaders().set("Connection", "close");
         }
-        exchange.sendResponseHeaders(statusCode, body.length);
-        exchange.getResponseBody().write(body);
+        exchange.sendResponseHeaders(statusCode, document.body().length);
+        exchange.getResponseBody().write(document.body());
     }
 }

@@ -1,5 +1,6 @@
 package io.rangeview.admin.service;
 
+import io.rangeview.admin.CqlStatistics;
 import io.rangeview.admin.NodeDescription;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.node.NodeStatus;
@@ -18,6 +19,11 @@ public interface AdministeredNode {
 
     /** Returns the status of each node that answers in time, this one included, by node id. */
     CompletableFuture<Map<Long, NodeStatus>> collectStatuses();
+
+    /** Returns whether this node currently hears from {@code nodeId}, which may be its own id. */
+    boolean isReachable(long nodeId);
+
+    CqlStatistics getCqlStatistics();
 
     FaultInjector getFaultInjector();
 

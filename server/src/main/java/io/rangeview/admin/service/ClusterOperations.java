@@ -9,14 +9,19 @@ import io.rangeview.admin.MessageResponse;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.NodeInfo;
 import io.rangeview.node.NodeStatus;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's status, and changes to its nodes and ranges. Every method blocks. */
 final class ClusterOperations {
+    private static final Pattern ENDPOINT = Pattern.compile("([0-9.]+|\\[.+]):(\\d{1,5})");
+
     private final AdministeredNode node;
     private final MetadataAccess metadataAccess;
 
@@ -61,20 +66,34 @@ final class ClusterOperations {
         }
     }
 
-    /** A member whose disk was replaced shares its address with the newer member until its share has moved. */
-    private static Member findNewestMember(ClusterMetadata metadata, @Nullable String addressText) {
-        InetAddress address = parseAddress(addressText);
-        List<Member> matches = metadata.members().stream()
+    /**
+     * Finds a member by {@code ADDRESS:INTERNODE_PORT}, or by an address that has one node or one on the default port. A
+     * member whose disk was replaced shares its endpoint with the newer member until its share has moved.
+     */
+    private static Member findNewestMember(ClusterMetadata metadata, @Nullable String nodeName) {
+        Matcher endpoint = ENDPOINT.matcher(String.valueOf(nodeName));
+        boolean hasPort = endpoint.matches();
+        InetAddress address = parseAddress(hasPort ? endpoint.group(1) : nodeName);
+        int port = hasPort ? Integer.parseInt(endpoint.group(2)) : NodeInfo.DEFAULT_INTERNODE_PORT;
+        List<Member> addressMatches = metadata.members().stream()
                 .filter(member -> parseAddress(member.info().address()).equals(address))
                 .toList();
-        if (matches.isEmpty()) {
-            throw new AdminException(HTTP_NOT_FOUND, "no node of the cluster has the address " + addressText);
+        List<Member> endpointMatches = addressMatches.stream()
+                .filter(member -> member.info().internodePort() == port)
+                .toList();
+        if (!endpointMatches.isEmpty()) {
+            return endpointMatches.getLast();
         }
-        if (matches.stream()
+        if (hasPort || addressMatches.isEmpty()) {
+            throw new AdminException(HTTP_NOT_FOUND, "no node of the cluster has the address " + nodeName);
+        }
+        if (addressMatches.stream()
                 .anyMatch(member ->
-                        !member.info().hasSameEndpoint(matches.getLast().info()))) {
-            throw new AdminException(HTTP_BAD_REQUEST, "several nodes have the address " + addressText);
+                        !member.info().hasSameEndpoint(addressMatches.getLast().info()))) {
+            throw new AdminException(
+                    HTTP_BAD_REQUEST,
+                    "several nodes have the address " + nodeName + "; add the internode port, as status does");
         }
-        return matches.getLast();
+        return addressMatches.getLast();
     }
 }

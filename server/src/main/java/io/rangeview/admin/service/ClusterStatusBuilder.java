@@ -4,22 +4,26 @@ import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.ClusterStatus.NodeSummary;
 import io.rangeview.admin.ClusterStatus.RangeSummary;
 import io.rangeview.admin.ClusterStatus.ViewSummary;
+import io.rangeview.admin.ViewState;
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.JobKind;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.node.NodeStatus;
+import io.rangeview.node.PartitionReport;
 import io.rangeview.schema.Table;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Compares what the metadata assigns with what the nodes report. Only a report counts as evidence: a replica that a
@@ -34,6 +38,8 @@ final class ClusterStatusBuilder {
     private final Map<Long, NodeStatus> statuses;
     private final long metadataLeaderId;
     private final Map<ReplicaKey, NodeStatus.Replica> reportedReplicas = new HashMap<>();
+    private final Map<Long, String> namesByNodeId = new HashMap<>();
+    private final Map<Long, Integer> replicaCountsByNodeId = new HashMap<>();
     private final List<String> problems = new ArrayList<>();
 
     private ClusterStatusBuilder(ClusterMetadata metadata, Map<Long, NodeStatus> statuses, long metadataLeaderId) {
@@ -42,6 +48,12 @@ final class ClusterStatusBuilder {
         this.metadataLeaderId = metadataLeaderId;
         statuses.forEach((nodeId, status) -> status.replicas()
                 .forEach(replica -> reportedReplicas.put(new ReplicaKey(nodeId, replica.range()), replica)));
+        metadata.members()
+                .forEach(member ->
+                        namesByNodeId.put(member.getId(), member.info().formatName()));
+        metadata.ranges()
+                .forEach(placement ->
+                        placement.replicas().forEach(nodeId -> replicaCountsByNodeId.merge(nodeId, 1, Integer::sum)));
     }
 
     /** Builds the cluster's status from {@code statuses}, which holds the live nodes by id. */
@@ -70,29 +82,32 @@ final class ClusterStatusBuilder {
                 nodes,
                 ranges,
                 views,
-                JobOperations.describeJobs(metadata));
+                JobOperations.describeJobs(metadata),
+                PartitionReport.mergeReports(
+                        statuses.values().stream().map(NodeStatus::partitions).toList()));
     }
 
     private NodeSummary summarizeNode(Member member) {
         NodeInfo info = member.info();
         NodeStatus status = statuses.get(info.id());
-        long replicaCount = metadata.ranges().stream()
-                .filter(placement -> placement.replicas().contains(info.id()))
-                .count();
-        long leaderCount = IntStream.range(0, metadata.ranges().size())
-                .filter(range -> isLeader(info.id(), range))
-                .count();
+        long leaderCount = status == null
+                ? 0
+                : status.replicas().stream()
+                        .filter(replica -> replica.leaderId() == info.id())
+                        .count();
         return new NodeSummary(
                 info.id(),
-                info.address(),
+                getAddress(info.id()),
+                info.adminPort(),
                 info.rack(),
                 info.machine(),
                 member.state().name(),
                 status != null,
                 status != null && info.id() == metadataLeaderId,
-                (int) replicaCount,
+                replicaCountsByNodeId.getOrDefault(info.id(), 0),
                 (int) leaderCount,
-                status == null ? 0 : status.diskBytes());
+                status == null ? 0 : status.diskBytes(),
+                status == null ? 0 : status.freeDiskBytes());
     }
 
     private RangeSummary summarizeRange(int range) {
@@ -131,7 +146,8 @@ final class ClusterStatusBuilder {
         Set<String> omittedRows = new TreeSet<>();
         long maxLagMillis = 0;
         for (Member member : metadata.members()) {
-            NodeStatus.View report = findViewReport(member.getId(), view.id());
+            NodeStatus status = statuses.get(member.getId());
+            NodeStatus.View report = status == null ? null : status.findView(view.id());
             if (report != null) {
                 report.readableRanges().forEach(range -> freshReplicas.add(new ReplicaKey(member.getId(), range)));
                 omittedRows.addAll(report.omittedRows());
@@ -144,9 +160,11 @@ final class ClusterStatusBuilder {
         int replicaCount = 0;
         int completeCount = 0;
         int freshCount = 0;
+        BitSet readableRanges = new BitSet();
         for (int range = 0; range < metadata.ranges().size(); range++) {
             for (long nodeId : metadata.ranges().get(range).replicas()) {
                 boolean isFresh = freshReplicas.contains(new ReplicaKey(nodeId, range));
+                readableRanges.set(range, isFresh || readableRanges.get(range));
                 replicaCount++;
                 freshCount += isFresh ? 1 : 0;
                 completeCount += isFresh || completeNodeIds.contains(nodeId) ? 1 : 0;
@@ -154,6 +172,10 @@ final class ClusterStatusBuilder {
         }
         return new ViewSummary(
                 view.getQualifiedName(),
+                classifyView(
+                        view,
+                        readableRanges.cardinality() < metadata.identity().rangeCount(),
+                        freshCount < replicaCount),
                 replicaCount,
                 completeCount,
                 freshCount,
@@ -218,19 +240,18 @@ final class ClusterStatusBuilder {
         return replica != null && replica.leaderId() == nodeId;
     }
 
-    private NodeStatus.@Nullable View findViewReport(long nodeId, int viewId) {
-        NodeStatus status = statuses.get(nodeId);
-        if (status == null) {
-            return null;
+    private ViewState classifyView(Table view, boolean hasUnreadableRange, boolean hasUnreadableReplica) {
+        if (!hasUnreadableRange) {
+            return hasUnreadableReplica ? ViewState.DEGRADED : ViewState.READY;
         }
-        return status.views().stream()
-                .filter(view -> view.viewId() == viewId)
-                .findFirst()
-                .orElse(null);
+        boolean isBuilding = metadata.jobs().stream()
+                .anyMatch(job -> job.getKind() == JobKind.BUILD
+                        && !job.state().isTerminal()
+                        && job.specification().containsView(view.id()));
+        return isBuilding ? ViewState.BUILDING : ViewState.UNAVAILABLE;
     }
 
     private String getAddress(long nodeId) {
-        Member member = metadata.findMember(nodeId);
-        return member == null ? "node " + nodeId : member.info().address();
+        return Objects.requireNonNullElseGet(namesByNodeId.get(nodeId), () -> "node " + nodeId);
     }
 }

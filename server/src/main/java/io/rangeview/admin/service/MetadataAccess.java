@@ -57,7 +57,7 @@ final class MetadataAccess {
         return awaitResult(future, TIMEOUT, timeoutMessage);
     }
 
-    private static <T> T awaitResult(CompletableFuture<T> future, Duration timeout, String timeoutMessage) {
+    static <T> T awaitResult(CompletableFuture<T> future, Duration timeout, String timeoutMessage) {
         try {
             return future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
         } catch (TimeoutException _) {

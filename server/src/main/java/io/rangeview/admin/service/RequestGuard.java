@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>a {@code Host} that is a DNS name, which a page gets by rebinding its own name to this address;
- *   <li>any request that a browser marks as made by a page;
+ *   <li>any request that a browser marks as made by a page, except a GET of the status page itself and a link to it;
  *   <li>a POST that is not JSON, which is all that a page can send without a CORS preflight.
  * </ul>
  */
@@ -33,6 +33,7 @@ final class RequestGuard {
 
     private final AdminServer.@Nullable Security security;
     private final MetadataService metadataService;
+    private final PasswordVerifier passwords = new PasswordVerifier();
 
     RequestGuard(AdminServer.@Nullable Security security, MetadataService metadataService) {
         this.security = security;
@@ -40,14 +41,13 @@ final class RequestGuard {
     }
 
     /** Throws {@link AdminException} if the request must be refused. */
-    void checkRequest(String method, Headers headers) {
+    void checkRequest(String method, @Nullable String path, Headers headers) {
         String host = headers.getFirst("Host");
         if (host == null || !ADDRESS_HOST.matcher(host).matches()) {
             throw new AdminException(HTTP_FORBIDDEN, "the Host header must be an IP address or localhost");
         }
-        String fetchSite = headers.getFirst("Sec-Fetch-Site");
-        if (headers.containsKey("Origin") || (fetchSite != null && !fetchSite.equals("none"))) {
-            throw new AdminException(HTTP_FORBIDDEN, "the admin API does not serve requests from web pages");
+        if (isFromWebPage(headers) && !(method.equals("GET") && isStatusPageRequest(path, headers))) {
+            throw new AdminException(HTTP_FORBIDDEN, "the admin API does not serve requests from other web pages");
         }
         String contentType = String.valueOf(headers.getFirst("Content-Type")).toLowerCase(Locale.ROOT);
         if (method.equals("POST") && !contentType.startsWith("application/json")) {
@@ -58,9 +58,15 @@ final class RequestGuard {
         }
     }
 
-    /** Synchronized, so that password hashing occupies at most one core. */
-    private synchronized boolean matchesPassword(Role role, String password) {
-        return role.passwordHash().matchesPassword(password);
+    private static boolean isFromWebPage(Headers headers) {
+        String fetchSite = headers.getFirst("Sec-Fetch-Site");
+        return headers.containsKey("Origin") || (fetchSite != null && !fetchSite.equals("none"));
+    }
+
+    /** Only the browser can set these headers. The page that links to {@code /} cannot read the response. */
+    private static boolean isStatusPageRequest(@Nullable String path, Headers headers) {
+        return "same-origin".equals(headers.getFirst("Sec-Fetch-Site"))
+                || ("/".equals(path) && "document".equals(headers.getFirst("Sec-Fetch-Dest")));
     }
 
     private void checkLogin(AdminServer.Security settings, String[] login) {
@@ -74,7 +80,7 @@ final class RequestGuard {
             return;
         }
         Role role = metadataService.getMetadata().findRole(userName);
-        if (role == null || !matchesPassword(role, password)) {
+        if (role == null || !passwords.matchesPassword(role.passwordHash(), password)) {
             throw createLoginFailure();
         }
         if (!role.hasPermission(Permission.ADMIN, null)) {

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 /**
  * One endpoint of the admin API.
  *
- * @param handler returns the value to send as JSON, or throws {@link AdminException}
+ * @param handler returns a {@link Document} or a value to send as JSON, or throws {@link AdminException}
  */
 record Route(String method, Pattern pathPattern, Function<Request, Object> handler) {
     /** A request whose path has matched. */
@@ -42,8 +42,11 @@ record Route(String method, Pattern pathPattern, Function<Request, Object> handl
         return new Route("POST", compileTemplate(pathTemplate), handler);
     }
 
-    /** A template has at most one parameter: <code>{number}</code> or <code>{text}</code>. */
+    /** A template has at most one parameter: <code>{number}</code>, <code>{text}</code> or <code>{file}</code>. */
     private static Pattern compileTemplate(String pathTemplate) {
-        return Pattern.compile(pathTemplate.replace("{number}", "(\\d{1,18})").replace("{text}", "([^/]+)"));
+        return Pattern.compile(pathTemplate
+                .replace("{number}", "(\\d{1,18})")
+                .replace("{text}", "([^/]+)")
+                .replace("{file}", "([a-z-]+\\.[a-z]+)"));
     }
 }

@@ -8,6 +8,7 @@ import io.rangeview.admin.AdminClient;
 import io.rangeview.admin.AdminException;
 import io.rangeview.admin.BlockedPeers;
 import io.rangeview.admin.ClientCredentials;
+import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.JobRequest;
 import io.rangeview.admin.JobStatus;
 import io.rangeview.cluster.Grant;
@@ -79,6 +80,29 @@ class AdminServerTest {
         node.addMember(4, "127.0.0.2");
         startServer(null, false).removeNode("127.0.0.2");
         assertThat(node.commands).containsExactly(new MetadataCommand.RemoveNode(4));
+    }
+
+    @Test
+    void namesAndRemovesNodesThatShareAnAddressByInternodePort() throws IOException {
+        node.addMember(4, "127.0.0.2", 7001);
+        node.addMember(5, "::1", 7001);
+        node.addMember(6, "::1", 7002);
+        AdminClient client = startServer(null, false);
+
+        client.removeNode("127.0.0.2:7001");
+        client.removeNode("127.0.0.2");
+        client.removeNode("[::1]:7002");
+
+        assertThat(client.getStatus().nodes())
+                .extracting(ClusterStatus.NodeSummary::address)
+                .contains("127.0.0.2", "127.0.0.2:7001", "[::1]:7002");
+        assertThat(node.commands)
+                .containsExactly(
+                        new MetadataCommand.RemoveNode(4),
+                        new MetadataCommand.RemoveNode(2),
+                        new MetadataCommand.RemoveNode(6));
+        assertFailure(() -> client.removeNode("127.0.0.2:7009"), 404, "127.0.0.2:7009");
+        assertFailure(() -> client.removeNode("::1"), 400, "add the internode port");
     }
 
     @Test

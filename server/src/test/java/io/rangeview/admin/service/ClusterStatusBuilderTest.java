@@ -3,8 +3,8 @@ package io.rangeview.admin.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.admin.ClusterStatus;
+import io.rangeview.admin.ViewState;
 import io.rangeview.cluster.ClusterMetadata;
-import io.rangeview.node.NodeStatus;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -17,7 +17,8 @@ class ClusterStatusBuilderTest {
         ClusterStatus status = buildStatus();
         assertThat(status.healthy()).isTrue();
         assertThat(status.views())
-                .containsExactly(new ClusterStatus.ViewSummary("ks.by_driver", 6, 6, 6, 30, List.of("id = 7")));
+                .containsExactly(
+                        new ClusterStatus.ViewSummary("ks.by_driver", ViewState.READY, 6, 6, 6, 30, List.of("id = 7")));
         assertThat(status.nodes())
                 .extracting(ClusterStatus.NodeSummary::leaderCount)
                 .containsExactly(2, 0, 0);
@@ -63,7 +64,7 @@ class ClusterStatusBuilderTest {
 
     @Test
     void isUnhealthyWhileANodeDoesNotKnowAViewYet() {
-        node.statuses.put(2L, new NodeStatus(2, 0, node.statuses.get(2L).replicas(), List.of(), Map.of(), 0));
+        node.statuses.put(2L, FakeNode.createStatus(2, node.statuses.get(2L).replicas(), List.of()));
         assertProblem("view ks.by_driver has 4 of 6 replicas complete and fresh");
     }
 

@@ -2,6 +2,7 @@ package io.rangeview.admin.service;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.rangeview.admin.CqlStatistics;
 import io.rangeview.admin.NodeDescription;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.ClusterMetadata;
@@ -17,6 +18,7 @@ import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.Role;
 import io.rangeview.node.NodeStatus;
+import io.rangeview.node.PartitionReport;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.ScalarType;
@@ -60,7 +62,11 @@ final class FakeNode implements AdministeredNode, MetadataService {
     }
 
     void addMember(long nodeId, String address) {
-        NodeInfo info = new NodeInfo(nodeId, "rack" + nodeId, address, address, 7000, 9042, 7180);
+        addMember(nodeId, address, 7000);
+    }
+
+    void addMember(long nodeId, String address, int internodePort) {
+        NodeInfo info = new NodeInfo(nodeId, "rack" + nodeId, address, address, internodePort, 9042, 7180);
         members.add(new Member(info, (int) nodeId, MemberState.ACTIVE));
     }
 
@@ -69,8 +75,12 @@ final class FakeNode implements AdministeredNode, MetadataService {
                 new NodeStatus.Replica(0, true, false, 1, 5, 5),
                 new NodeStatus.Replica(1, isServing, !isServing, leaderId, 5, 5));
         NodeStatus.View view = new NodeStatus.View(
-                VIEW_ID, 2, readableRanges, 10 * nodeId, 2, readableRanges.size(), List.of("id = 7"));
-        statuses.put(nodeId, new NodeStatus(nodeId, 1, reportedReplicas, List.of(view), Map.of(), 0));
+                VIEW_ID, 2, readableRanges, 10 * nodeId, 2, readableRanges.size(), List.of("id = 7"), List.of(), 0);
+        statuses.put(nodeId, createStatus(nodeId, reportedReplicas, List.of(view)));
+    }
+
+    static NodeStatus createStatus(long nodeId, List<NodeStatus.Replica> replicas, List<NodeStatus.View> views) {
+        return new NodeStatus(nodeId, 1, replicas, views, Map.of(), Map.of(), PartitionReport.EMPTY, 0, 0);
     }
 
     @Override
@@ -140,6 +150,16 @@ final class FakeNode implements AdministeredNode, MetadataService {
     @Override
     public CompletableFuture<Map<Long, NodeStatus>> collectStatuses() {
         return completedFuture(statuses);
+    }
+
+    @Override
+    public boolean isReachable(long nodeId) {
+        return statuses.containsKey(nodeId);
+    }
+
+    @Override
+    public CqlStatistics getCqlStatistics() {
+        return CqlStatistics.CLOSED;
     }
 
     @Override

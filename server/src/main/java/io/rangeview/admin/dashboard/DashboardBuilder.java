@@ -1,0 +1,114 @@
+package io.rangeview.admin.dashboard;
+
+import io.rangeview.admin.ClusterStatus;
+import io.rangeview.admin.ClusterStatus.ViewSummary;
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.node.NodeStatus;
+import io.rangeview.schema.Table;
+import io.rangeview.table.statistics.LatencyHistogram;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Builds successive {@link Dashboard}s, and derives rates from the differences between them. Not thread-safe. */
+public final class DashboardBuilder {
+    private static final long HISTORY_MILLIS = TimeUnit.MINUTES.toMillis(5);
+    private static final int MAX_LAG_SERIES = 8;
+    private static final int MAX_PROBLEMS = 20;
+
+    /** A longer interval is a gap in the history, because nobody was watching. */
+    private static final int MAX_REFRESH_INTERVALS_PER_SAMPLE = 5;
+
+    private final JobEstimator jobEstimator = new JobEstimator();
+    private final Deque<Dashboard.Sample> history = new ArrayDeque<>();
+    private Map<Long, NodeActivity> previousTotals = Map.of();
+    private long previousTimeMillis;
+
+    /** {@code statuses} holds the live nodes by id, and {@code status} is their summary. */
+    public Dashboard buildDashboard(
+            ClusterMetadata metadata,
+            Map<Long, NodeStatus> statuses,
+            ClusterStatus status,
+            long nowMillis,
+            long refreshIntervalMillis) {
+        long elapsedMillis = nowMillis - previousTimeMillis;
+        boolean isContinuous =
+                elapsedMillis > 0 && elapsedMillis <= MAX_REFRESH_INTERVALS_PER_SAMPLE * refreshIntervalMillis;
+        Map<Long, NodeActivity> activities = measureActivities(statuses, isContinuous);
+        double seconds = Math.max(1, elapsedMillis) / 1000.0;
+        previousTimeMillis = nowMillis;
+        history.removeIf(
+                sample -> sample.timeMillis() < nowMillis - HISTORY_MILLIS || sample.timeMillis() >= nowMillis);
+        if (isContinuous) {
+            history.add(createSample(nowMillis, seconds, activities.values(), status.views()));
+        }
+        List<Dashboard.NodeLoad> nodes = status.nodes().stream()
+                .map(node -> new Dashboard.NodeLoad(
+                        node,
+                        activities.getOrDefault(node.id(), NodeActivity.NONE).countRequests() / seconds))
+                .toList();
+        Map<String, SegmentGrid> gridsByView = new TreeMap<>();
+        for (Table view : metadata.schema().getViews()) {
+            gridsByView.put(view.getQualifiedName(), SegmentGrid.buildGrid(metadata, statuses, view.id()));
+        }
+        return new Dashboard(
+                nowMillis,
+                refreshIntervalMillis,
+                status.clusterName(),
+                status.healthy(),
+                status.problems().stream().limit(MAX_PROBLEMS).toList(),
+                status.ranges().size(),
+                nodes,
+                status.views(),
+                gridsByView,
+                jobEstimator.estimateJobs(status.jobs(), nowMillis),
+                status.partitions(),
+                List.copyOf(history));
+    }
+
+    /** Returns the activity since the previous call of each node that answered both times. */
+    private Map<Long, NodeActivity> measureActivities(Map<Long, NodeStatus> statuses, boolean isContinuous) {
+        Map<Long, NodeActivity> totals = new HashMap<>();
+        Map<Long, NodeActivity> activities = new HashMap<>();
+        statuses.forEach((nodeId, status) -> {
+            NodeActivity total = NodeActivity.fromStatus(status);
+            NodeActivity previousTotal = previousTotals.get(nodeId);
+            totals.put(nodeId, total);
+            if (isContinuous && previousTotal != null) {
+                activities.put(nodeId, total.subtract(previousTotal));
+            }
+        });
+        previousTotals = totals;
+        return activities;
+    }
+
+    private static Dashboard.Sample createSample(
+            long timeMillis, double seconds, Collection<NodeActivity> activities, List<ViewSummary> views) {
+        NodeActivity sum = activities.stream().reduce(NodeActivity.NONE, NodeActivity::add);
+        Map<String, Long> lagMillisByView = views.stream()
+                .filter(view -> view.completeReplicaCount() > 0)
+                .sorted(Comparator.comparingLong(ViewSummary::maxLagMillis).reversed())
+                .limit(MAX_LAG_SERIES)
+                .collect(Collectors.toMap(ViewSummary::name, ViewSummary::maxLagMillis));
+        return new Dashboard.Sample(
+                timeMillis,
+                sum.writes().countRequests() / seconds,
+                sum.reads().countRequests() / seconds,
+                sum.refusalCount() / seconds,
+                estimateP99Millis(sum.writes()),
+                estimateP99Millis(sum.reads()),
+                lagMillisByView);
+    }
+
+    private static @Nullable Double estimateP99Millis(LatencyHistogram latencies) {
+        return latencies.countRequests() == 0 ? null : latencies.estimateQuantileNanos(0.99) / 1e6;
+    }
+}

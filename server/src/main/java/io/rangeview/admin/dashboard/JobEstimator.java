@@ -1,0 +1,75 @@
+package io.rangeview.admin.dashboard;
+
+import io.rangeview.admin.JobStatus;
+import io.rangeview.cluster.JobState;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Estimates the time that running jobs still need from their progress in the last two minutes. Not thread-safe. */
+final class JobEstimator {
+    private static final long WINDOW_MILLIS = TimeUnit.MINUTES.toMillis(2);
+    private static final int MAX_ENDED_JOBS = 3;
+
+    private final Map<Long, Deque<Observation>> observationsByJobId = new HashMap<>();
+
+    private record Observation(long timeMillis, double completedFraction) {}
+
+    /** Returns the unfinished jobs and then the latest ended ones, newest first. */
+    List<Dashboard.JobEstimate> estimateJobs(List<JobStatus> jobs, long nowMillis) {
+        List<JobStatus> newestFirst = jobs.stream()
+                .sorted(Comparator.comparingLong(JobStatus::id).reversed())
+                .toList();
+        observationsByJobId
+                .keySet()
+                .retainAll(jobs.stream()
+                        .filter(job -> !job.hasEnded())
+                        .map(JobStatus::id)
+                        .toList());
+        return Stream.concat(
+                        newestFirst.stream().filter(job -> !job.hasEnded()),
+                        newestFirst.stream().filter(JobStatus::hasEnded).limit(MAX_ENDED_JOBS))
+                .map(job -> new Dashboard.JobEstimate(
+                        job, job.computeCompletedFraction(), estimateRemainingMillis(job, nowMillis)))
+                .toList();
+    }
+
+    private @Nullable Long estimateRemainingMillis(JobStatus job, long nowMillis) {
+        if (job.hasEnded()) {
+            return null;
+        }
+        Observation current = new Observation(nowMillis, job.computeCompletedFraction());
+        Deque<Observation> observations = observationsByJobId.computeIfAbsent(
+                job.id(), _ -> new ArrayDeque<>(List.of(new Observation(job.startTimeMillis(), 0))));
+        if (!job.state().equals(JobState.RUNNING.name())) {
+            // Time in a queue or a pause says nothing about the job's rate.
+            observations.clear();
+            observations.add(current);
+            return null;
+        }
+        observations.add(current);
+        Observation start = findWindowStart(observations, current);
+        double progress = current.completedFraction() - start.completedFraction();
+        long elapsedMillis = nowMillis - start.timeMillis();
+        if (progress <= 0 || elapsedMillis <= 0) {
+            return null;
+        }
+        return Math.round((1 - current.completedFraction()) * elapsedMillis / progress);
+    }
+
+    /** Discards the observations before the latest one that precedes the window, and returns the first that remains. */
+    private static Observation findWindowStart(Deque<Observation> observations, Observation current) {
+        Observation start = observations.removeFirst();
+        while (current.timeMillis() - observations.getFirst().timeMillis() > WINDOW_MILLIS) {
+            start = observations.removeFirst();
+        }
+        observations.addFirst(start);
+        return start;
+    }
+}

@@ -1,0 +1,220 @@
+package io.rangeview.admin.metrics;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.admin.CqlStatistics;
+import io.rangeview.admin.JobStatus;
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.JobKind;
+import io.rangeview.cluster.JobState;
+import io.rangeview.node.NodeStatus;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.schema.Table;
+import io.rangeview.table.Counters.Counter;
+import io.rangeview.view.subscriber.SegmentCensus;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+
+/**
+ * Converts one node's state into metrics at each scrape, so the request path never calls the metrics library. No label
+ * has a range, a peer or a partition key. {@code docs/monitoring.md} lists the metrics.
+ *
+ * @param reachableNodeCount the members that this node hears from, itself included
+ */
+public record NodeMetrics(
+        ClusterMetadata metadata, NodeStatus status, CqlStatistics cql, List<JobStatus> jobs, long reachableNodeCount) {
+    public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+    private static final double MILLIS_PER_SECOND = 1000;
+    private static final Map<Counter, String> REFUSAL_CAUSES = Map.of(
+            Counter.OVERLOADED_REQUESTS, "overloaded",
+            Counter.UNAVAILABLE_REQUESTS, "unavailable",
+            Counter.TIMED_OUT_REQUESTS, "timeout");
+
+    public byte[] encodeText() {
+        MetricSet metrics = new MetricSet();
+        addRequestMetrics(metrics);
+        addCounters(metrics);
+        addReplicaMetrics(metrics);
+        metadata.schema().getViews().forEach(view -> addViewMetrics(metrics, view));
+        addJobMetrics(metrics);
+        addResourceMetrics(metrics);
+        return metrics.encodeText();
+    }
+
+    private void addRequestMetrics(MetricSet metrics) {
+        status.latencies()
+                .forEach((access, latencies) -> metrics.addHistogram(
+                        "request_duration_seconds",
+                        "Latency of the successful requests that this node coordinated.",
+                        latencies,
+                        "operation",
+                        formatConstant(access.name())));
+        cql.errorCounts()
+                .forEach((code, count) ->
+                        metrics.addCounter("cql_errors", "Error responses to CQL clients.", count, "code", code));
+        metrics.addGauge("cql_connections", "Open CQL connections.", cql.connectionCount());
+        metrics.addGauge("cql_requests_in_flight", "CQL requests without a response.", cql.inFlightRequestCount());
+    }
+
+    private void addCounters(MetricSet metrics) {
+        for (Counter counter : Counter.values()) {
+            String cause = REFUSAL_CAUSES.get(counter);
+            long value = status.getCounter(counter);
+            if (cause != null) {
+                metrics.addCounter("refused_requests", "Requests that the coordinator gave up.", value, "cause", cause);
+            } else {
+                String name = formatConstant(counter.name());
+                metrics.addCounter(name, "Count of " + name.replace('_', ' ') + " on this node.", value);
+            }
+        }
+    }
+
+    private void addReplicaMetrics(MetricSet metrics) {
+        metrics.addGauge(
+                "cluster_nodes", "Members of the cluster.", metadata.members().size());
+        metrics.addGauge("cluster_reachable_nodes", "Members that this node hears from.", reachableNodeCount);
+        metrics.addGauge(
+                "base_replicas",
+                "Base replicas on this node.",
+                status.replicas().size());
+        metrics.addGauge(
+                "base_replicas_serving", "Base replicas that serve.", countReplicas(NodeStatus.Replica::isServing));
+        metrics.addGauge(
+                "base_replicas_leading",
+                "Base replicas that lead their range.",
+                countReplicas(replica -> replica.leaderId() == status.nodeId()));
+        metrics.addGauge(
+                "base_replicas_without_leader",
+                "Base replicas that know no leader.",
+                countReplicas(replica -> replica.leaderId() == ShardRuntime.NO_NODE));
+        metrics.addGauge(
+                "unapplied_entries",
+                "Committed log entries that the serving base replicas have not applied.",
+                status.replicas().stream()
+                        .filter(NodeStatus.Replica::isServing)
+                        .mapToLong(replica -> Math.max(0, replica.commitIndex() - replica.appliedIndex()))
+                        .sum());
+    }
+
+    private void addViewMetrics(MetricSet metrics, Table view) {
+        NodeStatus.View report = status.findView(view.id());
+        if (report == null) {
+            return;
+        }
+        String[] labels = {"view", view.getQualifiedName()};
+        metrics.addGauge(
+                "view_lag_bound_seconds",
+                "Age of the oldest freshness proof of this node's complete view replicas.",
+                report.oldestProofAgeMillis() / MILLIS_PER_SECOND,
+                labels);
+        metrics.addGauge(
+                "view_max_staleness_seconds",
+                "The lag bound at which a view replica refuses reads.",
+                requireNonNull(view.view()).maxStalenessMillis() / MILLIS_PER_SECOND,
+                labels);
+        metrics.addGauge("view_replicas", "View replicas on this node.", report.heldRangeCount(), labels);
+        metrics.addGauge(
+                "view_replicas_fresh",
+                "View replicas that are complete and fresh.",
+                report.readableRanges().size(),
+                labels);
+        metrics.addGauge(
+                "view_omitted_rows",
+                "Base rows whose view key is too long.",
+                report.omittedRows().size(),
+                labels);
+        metrics.addCounter(
+                "view_refused_reads", "View reads that no replica served.", report.refusedReadCount(), labels);
+        for (SegmentCensus.Condition condition : SegmentCensus.Condition.values()) {
+            metrics.addGauge(
+                    "view_unreadable_segments",
+                    "Segments on this node that close their view replica to reads.",
+                    countSegments(report, condition),
+                    "view",
+                    view.getQualifiedName(),
+                    "state",
+                    formatConstant(condition.name()));
+        }
+    }
+
+    private void addJobMetrics(MetricSet metrics) {
+        for (JobStatus job : jobs) {
+            if (!job.hasEnded()) {
+                metrics.addGauge(
+                        "job_progress_ratio",
+                        "Completed fraction of an unfinished job, across the cluster.",
+                        job.computeCompletedFraction(),
+                        "id",
+                        Long.toString(job.id()),
+                        "kind",
+                        formatConstant(job.kind()),
+                        "view",
+                        Objects.requireNonNullElse(job.view(), ""),
+                        "state",
+                        formatConstant(job.state()));
+            }
+        }
+        jobs.stream()
+                .filter(job ->
+                        job.kind().equals(JobKind.REPAIR.name()) && job.state().equals(JobState.DONE.name()))
+                .max(Comparator.comparingLong(JobStatus::endTimeMillis))
+                .ifPresent(repair -> addLastRepairMetrics(metrics, repair));
+    }
+
+    private static void addLastRepairMetrics(MetricSet metrics, JobStatus repair) {
+        metrics.addGauge(
+                "last_repair_end_timestamp_seconds",
+                "Unix time at which the latest completed repair ended.",
+                repair.endTimeMillis() / MILLIS_PER_SECOND);
+        metrics.addGauge(
+                "last_repair_drifted_base_ranges",
+                "Drifted base ranges that the latest completed repair reported.",
+                repair.driftedBaseRanges().size());
+        metrics.addGauge(
+                "last_repair_drifted_segments",
+                "Drifted segments that the latest completed repair reported.",
+                repair.driftedSegments());
+    }
+
+    private void addResourceMetrics(MetricSet metrics) {
+        Runtime runtime = Runtime.getRuntime();
+        metrics.addGauge("disk_used_bytes", "Size of the base and view stores.", status.diskBytes());
+        metrics.addGauge("disk_free_bytes", "Free space on the data directory's volume.", status.freeDiskBytes());
+        metrics.addGauge(
+                "heap_used_bytes", "Java heap in use, garbage included.", runtime.totalMemory() - runtime.freeMemory());
+        metrics.addGauge("heap_max_bytes", "The limit of the Java heap.", runtime.maxMemory());
+        ProcessHandle.current()
+                .info()
+                .totalCpuDuration()
+                .ifPresent(duration -> metrics.addCounter(
+                        "cpu_seconds",
+                        "User and system time of the process.",
+                        duration.toMillis() / MILLIS_PER_SECOND));
+    }
+
+    private long countReplicas(Predicate<NodeStatus.Replica> predicate) {
+        return status.replicas().stream().filter(predicate).count();
+    }
+
+    private static long countSegments(NodeStatus.View report, SegmentCensus.Condition condition) {
+        long segmentCount = 0;
+        for (SegmentCensus.Block block : report.unreadableSegments()) {
+            if (block.condition() == condition) {
+                long countPerViewRange = block.segmentCounts().stream()
+                        .mapToLong(Integer::longValue)
+                        .sum();
+                segmentCount += countPerViewRange * block.viewRanges().size();
+            }
+        }
+        return segmentCount;
+    }
+
+    private static String formatConstant(String constant) {
+        return constant.toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,86 @@
+package io.rangeview.admin.service;
+
+import static io.rangeview.admin.service.MetadataAccess.awaitResult;
+import static io.rangeview.admin.service.Route.createGet;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+
+import io.rangeview.admin.AdminException;
+import io.rangeview.admin.MessageResponse;
+import io.rangeview.admin.metrics.NodeMetrics;
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.Member;
+import io.rangeview.node.NodeStatus;
+import java.time.Duration;
+import java.util.List;
+
+/** The status page, the metrics and the probes. {@code docs/monitoring.md} describes them. */
+final class MonitoringRoutes {
+    private static final String STALL_MESSAGE = "the node is stalled";
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
+
+    private final AdministeredNode node;
+    private final ClusterMonitor monitor;
+
+    MonitoringRoutes(AdministeredNode node, ClusterMonitor monitor) {
+        this.node = node;
+        this.monitor = monitor;
+    }
+
+    List<Route> createRoutes() {
+        return List.of(
+                createGet("/", _ -> Document.readPageFile("index.html")),
+                createGet("/page/{file}", request -> Document.readPageFile(request.getPathParameter())),
+                createGet("/v1/dashboard", _ -> awaitResult(monitor.getDashboard(), STALL_MESSAGE)),
+                createGet("/metrics", _ -> collectMetrics()),
+                createGet("/health", _ -> checkHealth()),
+                createGet("/ready", _ -> checkReadiness()));
+    }
+
+    private Document collectMetrics() {
+        NodeStatus status = getLocalStatus();
+        ClusterMetadata metadata = node.getMetadataService().getMetadata();
+        NodeMetrics metrics = new NodeMetrics(
+                metadata,
+                status,
+                node.getCqlStatistics(),
+                JobOperations.describeJobs(metadata),
+                countReachable(metadata.members()));
+        return new Document(NodeMetrics.CONTENT_TYPE, metrics.encodeText());
+    }
+
+    private MessageResponse checkHealth() {
+        getLocalStatus();
+        return new MessageResponse("alive");
+    }
+
+    /**
+     * Readiness ignores the state of single ranges and views. Any node coordinates for all of them, so a fault of one
+     * would make every node unready at once.
+     */
+    private MessageResponse checkReadiness() {
+        getLocalStatus();
+        if (!node.describeNode().serving()) {
+            throw new AdminException(HTTP_UNAVAILABLE, "the node does not serve CQL: it is joining or stopping");
+        }
+        List<Member> members = node.getMetadataService().getMetadata().members().stream()
+                .filter(Member::isActive)
+                .toList();
+        long reachableCount = countReachable(members);
+        if (2 * reachableCount <= members.size()) {
+            throw new AdminException(
+                    HTTP_UNAVAILABLE, "the node reaches only " + reachableCount + " of " + members.size() + " nodes");
+        }
+        return new MessageResponse("ready");
+    }
+
+    /** Every event loop takes part in a status, so this fails if one is stalled. */
+    private NodeStatus getLocalStatus() {
+        return awaitResult(node.getLocalStatus(), STALL_TIMEOUT, STALL_MESSAGE);
+    }
+
+    private long countReachable(List<Member> members) {
+        return members.stream()
+                .filter(member -> node.isReachable(member.getId()))
+                .count();
+    }
+}

@@ -1,0 +1,57 @@
+package io.rangeview.admin.service;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.rangeview.cluster.PasswordHash;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * Checks role passwords. HTTP Basic repeats the password in every request, and the status page sends one a second, so
+ * the latest correct passwords are remembered as HMACs under a random key. A changed password has another {@link
+ * PasswordHash}, so the old one stops working at once. Thread-safe.
+ */
+final class PasswordVerifier {
+    private static final String MAC_ALGORITHM = "HmacSHA256";
+    private static final int MAC_KEY_BYTES = 32;
+    private static final int MAX_REMEMBERED_PASSWORDS = 64;
+
+    private final Map<PasswordHash, byte[]> macsByHash = new ConcurrentHashMap<>();
+    private final byte[] macKey = new byte[MAC_KEY_BYTES];
+
+    PasswordVerifier() {
+        new SecureRandom().nextBytes(macKey);
+    }
+
+    boolean matchesPassword(PasswordHash hash, String password) {
+        byte[] mac = computeMac(password);
+        return MessageDigest.isEqual(mac, macsByHash.get(hash)) || verifyAndRemember(hash, password, mac);
+    }
+
+    /** Synchronized, so that password hashing occupies at most one core. */
+    private synchronized boolean verifyAndRemember(PasswordHash hash, String password, byte[] mac) {
+        if (!hash.matchesPassword(password)) {
+            return false;
+        }
+        if (macsByHash.size() >= MAX_REMEMBERED_PASSWORDS) {
+            macsByHash.clear();
+        }
+        macsByHash.put(hash, mac);
+        return true;
+    }
+
+    private byte[] computeMac(String password) {
+        try {
+            Mac mac = Mac.getInstance(MAC_ALGORITHM);
+            mac.init(new SecretKeySpec(macKey, MAC_ALGORITHM));
+            return mac.doFinal(password.getBytes(UTF_8));
+        } catch (GeneralSecurityException exception) {
+            throw new IllegalStateException("the JDK lacks " + MAC_ALGORITHM, exception);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+const COMPACT_FORMAT = new Intl.NumberFormat('en', {notation: 'compact', maximumSignificantDigits: 3});
+const BYTE_UNITS = ['B', 'KiB', 'MiB', 'GiB', 'TiB', 'PiB'];
+
+export function formatCount(count) {
+  return count.toLocaleString('en');
+}
+
+export function formatQuantity(count, singularNoun) {
+  return `${formatCount(count)} ${singularNoun}${count === 1 ? '' : 's'}`;
+}
+
+export function formatRate(rate) {
+  return COMPACT_FORMAT.format(Math.round(rate * 10) / 10);
+}
+
+export function formatBytes(byteCount) {
+  const exponent = Math.min(BYTE_UNITS.length - 1, Math.floor(Math.log2(Math.max(1, byteCount)) / 10));
+  const amount = byteCount / 1024 ** exponent;
+  return `${amount.toFixed(exponent === 0 || amount >= 100 ? 0 : 1)} ${BYTE_UNITS[exponent]}`;
+}
+
+export function formatMillis(millis) {
+  return millis < 1000 ? `${Number(millis.toPrecision(3))} ms` : `${Number((millis / 1000).toPrecision(3))} s`;
+}
+
+export function formatDuration(millis) {
+  const seconds = Math.ceil(millis / 1000);
+  const minutes = Math.floor(seconds / 60);
+  if (minutes >= 60) {
+    return `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+  }
+  if (minutes > 0) {
+    return seconds % 60 === 0 ? `${minutes} min` : `${minutes} min ${seconds % 60} s`;
+  }
+  return `${seconds} s`;
+}
+
+/** Turns CATCHING_UP into "catching up". */
+export function formatConstant(constant) {
+  return constant.toLowerCase().replaceAll('_', ' ');
+}

@@ -1,0 +1,97 @@
+// The tables of views, jobs and partitions.
+
+import {createElement, createTable, getElement, replaceContent} from './dom.js';
+import {
+  formatBytes, formatConstant, formatCount, formatDuration, formatMillis, formatQuantity, formatRate,
+} from './format.js';
+
+const COLOUR_CLASSES_BY_STATE = {
+  READY: 'fresh',
+  DEGRADED: 'stale',
+  BUILDING: 'building',
+  UNAVAILABLE: 'down',
+  RUNNING: 'building',
+  PAUSED: 'stale',
+  DONE: 'fresh',
+  FAILED: 'down',
+};
+
+export function renderViews(dashboard, selectedName, selectView) {
+  const createButton = view => {
+    const button = createElement('button', '', view.name);
+    button.dataset.key = view.name;
+    button.ariaPressed = view.name === selectedName;
+    button.addEventListener('click', () => selectView(view.name));
+    return button;
+  };
+  replaceContent(getElement('views'), createTable([
+    {title: 'View', getContent: createButton},
+    {title: 'State', getContent: view => createBadge(view.state)},
+    {
+      title: 'Fresh replicas',
+      isNumeric: true,
+      getContent: view => `${formatCount(view.fresh_replica_count)} of ${formatCount(view.replica_count)}`,
+    },
+    {
+      title: 'Lag bound',
+      isNumeric: true,
+      getContent: view => view.complete_replica_count === 0 ? '–' : formatMillis(view.max_lag_millis),
+    },
+  ], dashboard.views, 'No views.'));
+}
+
+export function renderJobs(dashboard) {
+  replaceContent(getElement('jobs'), createTable([
+    {title: 'Job', getContent: ({status}) => `${formatConstant(status.kind)} ${status.id}`},
+    {title: 'View', getContent: ({status}) => status.view ?? 'all'},
+    {title: 'State', getContent: ({status}) => createBadge(status.state)},
+    {title: 'Progress', getContent: createProgress},
+    {title: 'Time', isNumeric: true, getContent: describeTime},
+  ], dashboard.jobs, 'No jobs.'));
+}
+
+export function renderPartitions({partitions}) {
+  const partitionColumns = [
+    {title: 'Partition', getContent: partition => createElement('code', '', partition.key)},
+    {title: 'Table or view', getContent: partition => partition.table},
+  ];
+  replaceContent(getElement('busiest'), createTable([
+    ...partitionColumns,
+    {title: 'Access', getContent: partition => formatConstant(partition.access)},
+    {title: 'Per second', isNumeric: true, getContent: partition => formatRate(partition.rate_per_second)},
+  ], partitions.busiest, 'No partition stands out.'));
+  replaceContent(getElement('largest'), createTable([
+    ...partitionColumns,
+    {title: 'Rows', isNumeric: true, getContent: partition => formatCount(partition.row_count)},
+    {title: 'Size', isNumeric: true, getContent: partition => formatBytes(partition.byte_count)},
+  ], partitions.largest, 'Not measured yet. "rangeview repair --dry-run" measures them.'));
+}
+
+function createBadge(state) {
+  return createElement('span', `badge ${getColourClass(state)}`, formatConstant(state));
+}
+
+function createProgress({status, completed_fraction: completedFraction}) {
+  if (status.failure !== null) {
+    return status.failure;
+  }
+  if (status.state === 'DONE' && status.kind === 'REPAIR') {
+    const baseRanges = formatQuantity(status.drifted_base_ranges.length, 'range');
+    return `drift in ${baseRanges}, ${formatQuantity(status.drifted_segments, 'segment')}`;
+  }
+  const percentage = `${Math.floor(100 * completedFraction)}%`;
+  const fill = createElement('span', '');
+  fill.style.width = percentage;
+  return createElement('span', '', createElement('span', `bar ${getColourClass(status.state)}`, fill), percentage);
+}
+
+function describeTime({status, remaining_millis: remainingMillis}) {
+  if (status.end_time_millis !== 0) {
+    return `took ${formatDuration(status.end_time_millis - status.start_time_millis)}`;
+  }
+  return remainingMillis === null ? '–' : `${formatDuration(remainingMillis)} left`;
+}
+
+function getColourClass(state) {
+  return COLOUR_CLASSES_BY_STATE[state] ?? 'neutral';
+}
