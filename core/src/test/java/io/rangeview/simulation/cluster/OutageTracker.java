@@ -19,12 +19,16 @@ final class OutageTracker {
     private static final long POLL_INTERVAL_NANOS = 100_000_000;
     /** A node samples reachability, so it may miss a return that is shorter than this. */
     private static final long SAMPLING_TOLERANCE_NANOS = 400_000_000;
+    /** The metadata leader keeps its timers through a pause of its own process that is no longer than this. */
+    private static final long MAX_OBSERVATION_GAP_NANOS = 1_000_000_000;
     /** The planner may have made its decision this long before the job appeared in any node's metadata. */
     private static final long DECISION_TOLERANCE_NANOS = 2_000_000_000;
 
     private static final class Outage {
         long startNanos;
         long endNanos;
+        /** Whether the observer has not seen the node reachable since {@code endNanos}. */
+        boolean isOpen;
     }
 
     private final SimulatedCluster cluster;
@@ -40,7 +44,7 @@ final class OutageTracker {
         SimulatedProcess process = machine.getProcess();
         Transport transport = process.getTransport(0);
         Map<Long, Outage> outages = new HashMap<>();
-        transport.addPeerListener((nodeId, _) -> extendOutage(outages, nodeId));
+        transport.addPeerListener((nodeId, isReachable) -> extendOutage(outages, nodeId).isOpen = !isReachable);
         process.getShard(0).loop().scheduleRepeatedly(POLL_INTERVAL_NANOS, () -> {
             ClusterMetadata metadata = machine.getMetadata();
             recordOutages(metadata, transport, outages);
@@ -52,7 +56,7 @@ final class OutageTracker {
         long timeoutNanos = cluster.getShape().nodeDownTimeout().toNanos();
         for (Member member : metadata.members()) {
             if (!transport.isReachable(member.getId())) {
-                extendOutage(outages, member.getId());
+                extendOutage(outages, member.getId()).isOpen = true;
             }
         }
         for (Member member : metadata.members()) {
@@ -78,14 +82,17 @@ final class OutageTracker {
         return activeCount >= RangePlacement.REPLICA_COUNT;
     }
 
-    private void extendOutage(Map<Long, Outage> outages, long nodeId) {
+    private Outage extendOutage(Map<Long, Outage> outages, long nodeId) {
         Outage outage = outages.get(nodeId);
-        if (!isRecent(outage)) {
+        boolean wasObserverPaused =
+                outage != null && outage.isOpen && getNowNanos() - outage.endNanos <= MAX_OBSERVATION_GAP_NANOS;
+        if (!isRecent(outage) && !wasObserverPaused) {
             outage = new Outage();
             outage.startNanos = getNowNanos();
             outages.put(nodeId, outage);
         }
         outage.endNanos = getNowNanos();
+        return outage;
     }
 
     private void checkJob(Job job) {
