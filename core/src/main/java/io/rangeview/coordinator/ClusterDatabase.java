@@ -13,6 +13,7 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Tokens;
+import io.rangeview.schema.ViewBuckets;
 import io.rangeview.table.ConditionResult;
 import io.rangeview.table.Counters;
 import io.rangeview.table.PartitionWrite;
@@ -20,6 +21,7 @@ import io.rangeview.table.ReadRequest;
 import io.rangeview.table.ReadResult;
 import io.rangeview.table.RequestException;
 import io.rangeview.table.replica.ShardContext;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -135,13 +137,14 @@ public final class ClusterDatabase implements Database {
         if (table == null) {
             return CompletableFuture.failedFuture(RequestException.createStaleSchema(request.tableId()));
         }
+        ViewBuckets buckets = ViewBuckets.findBuckets(table);
+        if (buckets != null) {
+            return readBuckets(table, buckets, request);
+        }
         KeyRange keys = request.keys();
         int range = layout.getRange(RowKeys.getToken(keys.start()));
         ReadRequest rangeRead = request.withKeys(keys.intersect(RowKeys.getKeyRange(table.id(), layout, range)));
-        IntFunction<RangeRequest> requestFactory = table.isView()
-                ? attemptCount -> new RangeRequest.ViewRead(rangeRead, attemptCount < RangePlacement.REPLICA_COUNT)
-                : _ -> new RangeRequest.BaseRead(rangeRead);
-        return startRead(range, table.id(), requestFactory)
+        return readRange(table, rangeRead)
                 .thenApply(result -> addLaterRanges(requireNonNull(result), rangeRead.keys(), keys));
     }
 
@@ -153,6 +156,35 @@ public final class ClusterDatabase implements Database {
     @Override
     public CompletableFuture<CommandResult> submitRoleCommand(MetadataCommand command) {
         return SchemaChanger.translateTimeout(metadataService.submit(command), RequestException.Kind.TIMEOUT);
+    }
+
+    /** Reads all buckets at once, each through the gate of its own range. One refusal fails the read. */
+    private CompletableFuture<ReadResult> readBuckets(Table view, ViewBuckets buckets, ReadRequest request) {
+        ReadRequest mergedRead = request.withKeys(buckets.limitToOneRange(request.keys(), layout));
+        int bucketCount = buckets.getBucketCount();
+        int rowLimit = BucketMerger.computeBucketRowLimit(request.rowLimit(), bucketCount);
+        List<CompletableFuture<@Nullable ReadResult>> reads = new ArrayList<>(bucketCount);
+        for (int bucket = 0; bucket < bucketCount; bucket++) {
+            KeyRange storedKeys = buckets.toStoredKeys(mergedRead.keys(), bucket);
+            reads.add(readRange(view, request.createBucketRead(storedKeys, rowLimit, bucketCount)));
+        }
+        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> {
+                    List<ReadResult> results = reads.stream()
+                            .map(read -> requireNonNull(read.join()))
+                            .toList();
+                    ReadResult merged = new BucketMerger(mergedRead, results).mergeResults();
+                    return addLaterRanges(merged, mergedRead.keys(), request.keys());
+                });
+    }
+
+    /** Reads stored keys that lie within one range. */
+    private CompletableFuture<@Nullable ReadResult> readRange(Table table, ReadRequest request) {
+        IntFunction<RangeRequest> requestFactory = table.isView()
+                ? attemptCount -> new RangeRequest.ViewRead(request, attemptCount < RangePlacement.REPLICA_COUNT)
+                : _ -> new RangeRequest.BaseRead(request);
+        int range = layout.getRange(RowKeys.getToken(request.keys().start()));
+        return startRead(range, table.id(), request.bucketCount(), requestFactory);
     }
 
     private static ReadResult addLaterRanges(ReadResult result, KeyRange readKeys, KeyRange requestedKeys) {
@@ -173,15 +205,15 @@ public final class ClusterDatabase implements Database {
         }
         CompletableFuture<?>[] barriers = IntStream.range(
                         firstRange, Math.min(rangeCount, firstRange + MAX_PARALLEL_BARRIERS))
-                .mapToObj(range -> startRead(range, 0, _ -> new RangeRequest.SchemaBarrier(schemaVersion)))
+                .mapToObj(range -> startRead(range, 0, 1, _ -> new RangeRequest.SchemaBarrier(schemaVersion)))
                 .toArray(CompletableFuture<?>[]::new);
         return CompletableFuture.allOf(barriers)
                 .thenCompose(_ -> awaitSchema(schemaVersion, firstRange + MAX_PARALLEL_BARRIERS));
     }
 
     private CompletableFuture<@Nullable ReadResult> startRead(
-            int range, int tableId, IntFunction<RangeRequest> requestFactory) {
-        ReadOperation operation = new ReadOperation(tableId, requestFactory, new CompletableFuture<>());
+            int range, int tableId, int bucketCount, IntFunction<RangeRequest> requestFactory) {
+        ReadOperation operation = new ReadOperation(tableId, bucketCount, requestFactory, new CompletableFuture<>());
         getCoordinator(range).submitRead(range, operation);
         return operation.future();
     }

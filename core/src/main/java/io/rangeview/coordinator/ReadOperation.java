@@ -6,9 +6,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A call that changes nothing. {@code requestFactory} takes the number of earlier attempts. */
+/** A call that changes nothing. {@code requestFactory} takes the number of earlier attempts. The reads of {@code bucketCount} buckets share the weight of one read. */
 record ReadOperation(
-        int tableId, IntFunction<RangeRequest> requestFactory, CompletableFuture<@Nullable ReadResult> future)
+        int tableId,
+        int bucketCount,
+        IntFunction<RangeRequest> requestFactory,
+        CompletableFuture<@Nullable ReadResult> future)
         implements Call.Operation {
     private static final int WEIGHT_BYTES = 8 << 10;
 
@@ -19,7 +22,7 @@ record ReadOperation(
 
     @Override
     public int getWeightBytes() {
-        return WEIGHT_BYTES;
+        return WEIGHT_BYTES / bucketCount;
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.InvalidValueException;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
+import io.rangeview.schema.ViewBuckets;
 import io.rangeview.schema.ViewDefinition;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -32,10 +33,12 @@ public final class ViewFunction {
     private final BitSet selectedColumnIds = new BitSet();
     private final BitSet keyColumnIds = new BitSet();
     private final boolean needsKeySuffix;
+    private final @Nullable ViewBuckets buckets;
 
     public ViewFunction(Table baseTable, Table view) {
         this.view = view;
         this.definition = requireNonNull(view.view());
+        this.buckets = ViewBuckets.findBuckets(view);
         view.getColumns().forEach(column -> selectedColumnIds.set(column.id()));
         view.getPrimaryKey().forEach(column -> keyColumnIds.set(column.id()));
         this.needsKeySuffix = view.clusteringKey().stream()
@@ -82,6 +85,9 @@ public final class ViewFunction {
                     .writeRaw(key)
                     .writeRaw(RowKeys.getPartitionPrefix(baseKey))
                     .toByteArray();
+        }
+        if (buckets != null) {
+            key = buckets.toStoredKey(key, buckets.computeBucket(baseKey));
         }
         return ViewRow.create(key, cells, RowKeys.getToken(baseKey));
     }

@@ -6,6 +6,7 @@ import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
+import io.rangeview.schema.ViewBuckets;
 import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.simulation.Simulator;
 import io.rangeview.simulation.model.History;
@@ -14,6 +15,7 @@ import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.ModelWrite;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.ReadRequest;
+import io.rangeview.table.ReadResult;
 import io.rangeview.table.RequestException;
 import java.util.ArrayList;
 import java.util.List;
@@ -201,8 +203,23 @@ final class Clients {
                                         simulator.getNowNanos(),
                                         machine.toString()));
                     }
+                    readNextPageOfBuckets(table, request, result);
                 },
                 failure -> isCausedByDrop(failure, table));
+    }
+
+    /** A merge of buckets computes its own remaining keys, so the next page, through any node, checks them. */
+    private void readNextPageOfBuckets(Table table, ReadRequest request, ReadResult result) {
+        if (ViewBuckets.findBuckets(table) != null
+                && result.remainingKeys() != null
+                && !isStopped
+                && pendingRequests.size() < MAX_PENDING_REQUESTS) {
+            Machine machine = cluster.drawMachine();
+            if (machine.isRunning() && machine.getMetadata().schema().findTable(table.id()) != null) {
+                cluster.countEvent("next_page_of_buckets");
+                sendRead(machine, table, request.withKeys(result.remainingKeys()));
+            }
+        }
     }
 
     private boolean isCausedByDrop(RequestException failure, Table table) {

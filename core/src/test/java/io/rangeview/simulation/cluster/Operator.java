@@ -22,6 +22,7 @@ final class Operator {
     static final List<Integer> PERMANENT_TABLE_IDS = List.of(1, 2, 3);
 
     private static final int PERMANENT_VIEW_COUNT = 2;
+    private static final List<Integer> BUCKET_COUNTS = List.of(1, 2, 1, 3, 1, 5);
     private static final int MAX_VIEW_COUNT = 4;
     private static final long RETRY_INTERVAL_NANOS = 1_000_000_000;
 
@@ -39,7 +40,8 @@ final class Operator {
     }
 
     void createPermanentViews() {
-        List<Table> tables = List.of(Shipments.TABLE, Shipments.createDriverView(2), Shipments.createDepotView(3));
+        List<Table> tables =
+                List.of(Shipments.TABLE, Shipments.createDriverView(2), addBuckets(Shipments.createDepotView(3)));
         changeSchema(schema -> schema.withTables(tables));
     }
 
@@ -54,7 +56,8 @@ final class Operator {
                         .toList());
             }
             int id = schema.nextTableId();
-            return schema.withTable(isVersionView ? Shipments.createVersionView(id) : Shipments.createDriverView(id));
+            return schema.withTable(
+                    addBuckets(isVersionView ? Shipments.createVersionView(id) : Shipments.createDriverView(id)));
         });
     }
 
@@ -117,6 +120,12 @@ final class Operator {
                 .callNode(node -> node.getMetadataService()
                         .submit(command)
                         .thenAccept(result -> cluster.logEvent(command + ": " + result)));
+    }
+
+    /** Gives a view 2, 3 or 5 buckets in half of the cases. The cluster id is random, and takes no further draw. */
+    private Table addBuckets(Table view) {
+        long number = cluster.getShape().identity().clusterId().getLeastSignificantBits() + view.id();
+        return Shipments.withBuckets(view, BUCKET_COUNTS.get(Math.floorMod(number, BUCKET_COUNTS.size())));
     }
 
     private void changeSchema(UnaryOperator<Schema> change) {

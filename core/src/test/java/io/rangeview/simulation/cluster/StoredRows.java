@@ -45,8 +45,7 @@ final class StoredRows {
                     long nowNanos = cluster.getSimulator().getNowNanos();
                     ReadResult result = RowReader.readRows(getStore(machine, table.isView()), request, List.of());
                     cluster.getHistory(table)
-                            .addRead(
-                                    ModelRead.of(table, request, result, nowNanos, nowNanos, "the disk of " + machine));
+                            .addRead(ModelRead.ofStore(table, request, result, nowNanos, "the disk of " + machine));
                 }
             }
         }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,18 +107,29 @@ public final class History {
     }
 
     /**
-     * Requires that the rows of one base range, in each read that may be stale, show the base at one common time. A
+     * Requires that the rows of one base range and bucket, in each read that may be stale, show the base at one common time. A
      * segment whose cursor is below its high-water mark fails this (I8).
      */
     private void checkStaleReads(List<RowChecker> checkers) {
         for (ModelRead read : reads) {
-            long timeNanos = read.endNanos();
-            int matchingCount = read.isCurrent() ? checkers.size() : 0;
-            for (int index = 0; matchingCount < checkers.size(); index = (index + 1) % checkers.size()) {
-                long matchNanos = checkers.get(index).findLastMatch(read, timeNanos);
-                matchingCount = matchNanos == timeNanos ? matchingCount + 1 : 1;
-                timeNanos = matchNanos;
+            if (!read.isCurrent()) {
+                Map<Integer, List<RowChecker>> checkersByBucket = checkers.stream()
+                        .collect(Collectors.groupingBy(
+                                checker -> Shipments.computeBucket(read.table(), checker.getRowNumber()),
+                                TreeMap::new,
+                                Collectors.toList()));
+                checkersByBucket.values().forEach(bucketCheckers -> findCommonTime(read, bucketCheckers));
             }
+        }
+    }
+
+    private static void findCommonTime(ModelRead read, List<RowChecker> checkers) {
+        long timeNanos = read.endNanos();
+        int matchingCount = 0;
+        for (int index = 0; matchingCount < checkers.size(); index = (index + 1) % checkers.size()) {
+            long matchNanos = checkers.get(index).findLastMatch(read, timeNanos);
+            matchingCount = matchNanos == timeNanos ? matchingCount + 1 : 1;
+            timeNanos = matchNanos;
         }
     }
 

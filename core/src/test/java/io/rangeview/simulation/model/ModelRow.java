@@ -6,6 +6,7 @@ import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
+import io.rangeview.schema.ViewBuckets;
 import io.rangeview.table.ReadRequest;
 import io.rangeview.table.ReadResult;
 import java.util.ArrayList;
@@ -55,6 +56,13 @@ public record ModelRow(Map<Integer, Integer> values) {
 
     byte[] encodeKey(Table table) {
         return RowKeys.encodeRowKey(table, encodeValues(table.partitionKey()), encodeValues(table.clusteringKey()));
+    }
+
+    byte[] encodeStoredKey(Table table) {
+        ViewBuckets buckets = ViewBuckets.findBuckets(table);
+        return buckets == null
+                ? encodeKey(table)
+                : buckets.toStoredKey(encodeKey(table), Shipments.computeBucket(table, getRowNumber()));
     }
 
     private List<byte[]> encodeValues(List<Column> columns) {

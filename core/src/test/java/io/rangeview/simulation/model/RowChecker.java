@@ -36,7 +36,7 @@ final class RowChecker {
 
     private record ProjectionKey(RowState state, int tableId) {}
 
-    private record Projection(@Nullable ModelRow row, byte[] key) {}
+    private record Projection(@Nullable ModelRow row, byte[] key, byte[] storedKey) {}
 
     private final int rowNumber;
     private final List<ModelWrite> writes;
@@ -74,6 +74,10 @@ final class RowChecker {
             }
         }
         isLinearizable = true;
+    }
+
+    int getRowNumber() {
+        return rowNumber;
     }
 
     boolean isLinearizable() {
@@ -205,13 +209,17 @@ final class RowChecker {
     private boolean matches(ModelRead read, RowState state) {
         Projection projection = projections.computeIfAbsent(
                 new ProjectionKey(state, read.table().id()), _ -> project(state, read.table()));
-        ModelRow expected = read.keys().contains(projection.key()) ? projection.row() : null;
+        ModelRow expected = read.keys().contains(read.hasStoredKeys() ? projection.storedKey() : projection.key())
+                ? projection.row()
+                : null;
         return Objects.equals(read.rows().get(rowNumber), expected);
     }
 
     private static Projection project(RowState state, Table table) {
         ModelRow row = state.project(table);
-        return new Projection(row, row == null ? new byte[0] : row.encodeKey(table));
+        return row == null
+                ? new Projection(null, new byte[0], new byte[0])
+                : new Projection(row, row.encodeKey(table), row.encodeStoredKey(table));
     }
 
     private Set<RowState> getPossibleStates() {

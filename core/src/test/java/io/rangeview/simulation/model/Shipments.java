@@ -8,6 +8,7 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
+import io.rangeview.schema.ViewBuckets;
 import io.rangeview.schema.ViewDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -79,6 +80,24 @@ public final class Shipments {
                 createColumns(ColumnKind.CLUSTERING, ID, STOP),
                 createColumns(ColumnKind.REGULAR, MANIFEST),
                 List.of());
+    }
+
+    /** Returns {@code view} with {@code bucketCount} buckets. */
+    public static Table withBuckets(Table view, int bucketCount) {
+        ViewDefinition definition = view.view();
+        return view.withView(new ViewDefinition(
+                definition.baseTableId(),
+                definition.filters(),
+                "",
+                false,
+                definition.maxStalenessMillis(),
+                bucketCount));
+    }
+
+    /** Returns the bucket in which {@code table} keeps the row: 0 unless it is a view with buckets. */
+    static int computeBucket(Table table, int rowNumber) {
+        ViewBuckets buckets = ViewBuckets.findBuckets(table);
+        return buckets == null ? 0 : buckets.computeBucket(encodeRowKey(TABLE, rowNumber));
     }
 
     /** Returns a copy of {@link #TABLE} under another id. */

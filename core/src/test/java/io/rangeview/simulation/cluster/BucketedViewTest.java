@@ -1,0 +1,128 @@
+package io.rangeview.simulation.cluster;
+
+import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
+import static io.rangeview.simulation.cluster.ShipmentCluster.RANGE_COUNT;
+import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangeview.cluster.JobKind;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
+import io.rangeview.simulation.model.ModelRow;
+import io.rangeview.simulation.model.Shipments;
+import io.rangeview.table.ReadRequest;
+import io.rangeview.table.ReadResult;
+import io.rangeview.transport.Channel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares a view that has buckets with the same view without them. */
+final class BucketedViewTest {
+    private static final int ROW_COUNT = 400;
+    private static final int HOT_DRIVER = 0;
+
+    private final ShipmentCluster cluster = new ShipmentCluster(1, 6);
+
+    @ParameterizedTest(name = "{0} buckets")
+    @ValueSource(ints = {2, 5, 64})
+    void pagesAndScansReturnTheRowsOfTheUnbucketedViewInTheSameOrder(int bucketCount) {
+        Table view = createViews(bucketCount, 10);
+        for (int rowLimit : List.of(7, 100, Integer.MAX_VALUE)) {
+            for (boolean isReversed : List.of(false, true)) {
+                assertThat(readPages(view, getPartitionKeys(view), isReversed, rowLimit))
+                        .hasSize(ROW_COUNT / 2)
+                        .isEqualTo(readPages(DRIVER_VIEW, getPartitionKeys(DRIVER_VIEW), isReversed, rowLimit));
+            }
+            assertThat(readPages(view, getAllKeys(view), false, rowLimit))
+                    .hasSize(ROW_COUNT)
+                    .isEqualTo(readPages(DRIVER_VIEW, getAllKeys(DRIVER_VIEW), false, rowLimit));
+        }
+    }
+
+    @Test
+    void limitsTheBytesOfAllBucketsTogether() {
+        Table view = createViews(8, 20_000);
+
+        assertThat(readPage(view, getPartitionKeys(view), false, Integer.MAX_VALUE)
+                        .rows()
+                        .length)
+                .isLessThan(5 << 18);
+        assertThat(readPages(view, getPartitionKeys(view), true, Integer.MAX_VALUE))
+                .isEqualTo(readPages(DRIVER_VIEW, getPartitionKeys(DRIVER_VIEW), true, Integer.MAX_VALUE));
+    }
+
+    @Test
+    void storesAPartitionInEveryRangeAndRepairFindsNoDrift() {
+        Table view = createViews(RANGE_COUNT, 10);
+
+        for (Machine machine : cluster.getMachines()) {
+            assertThat(ShipmentCluster.listValues(cluster.listStoredRows(machine, view), Shipments.DRIVER))
+                    .contains(HOT_DRIVER);
+        }
+        assertThat(cluster.runJob(JobKind.REPAIR, view.id()).getTotals().driftedSegmentCount())
+                .isZero();
+    }
+
+    @Test
+    void refusesTheReadWhenOneBucketHasNoFreshReplica() {
+        Table view = createViews(RANGE_COUNT, 10);
+        List<Long> staleIds =
+                cluster.getMachine(0).getMetadata().ranges().getLast().replicas();
+        cluster.getCluster()
+                .getNetwork()
+                .setFilter((_, receiverId, channel, _) ->
+                        channel == Channel.FEED_SUBSCRIBER && staleIds.contains(receiverId));
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThatThrownBy(() -> readPage(view, getPartitionKeys(view), false, 1))
+                .hasMessageContaining("is not available");
+    }
+
+    /** Gives every second row to the hot driver. Half of the rows reach the views by a build, and half by live frames. */
+    private Table createViews(int bucketCount, int manifestBytes) {
+        Table view = Shipments.withBuckets(Shipments.createDriverView(DRIVER_VIEW.id() + 1), bucketCount);
+        for (int id = 0; id < ROW_COUNT; id++) {
+            if (id == ROW_COUNT / 2) {
+                cluster.createView(DRIVER_VIEW);
+                cluster.createView(view);
+            }
+            int driver = id % 2 == 0 ? HOT_DRIVER : 1 + id % 37;
+            cluster.waitFor(
+                    cluster.startWrite(cluster.getMachine(0), id, List.of(createUpsert(0, driver, manifestBytes))));
+        }
+        cluster.runFor(Duration.ofSeconds(1));
+        return view;
+    }
+
+    private List<ModelRow> readPages(Table view, KeyRange keys, boolean isReversed, int rowLimit) {
+        List<ModelRow> rows = new ArrayList<>();
+        for (KeyRange remainingKeys = keys; remainingKeys != null; ) {
+            ReadResult result = readPage(view, remainingKeys, isReversed, rowLimit);
+            assertThat(result.rowCount()).isLessThanOrEqualTo(rowLimit);
+            rows.addAll(ModelRow.decodeRows(view, result));
+            remainingKeys = result.remainingKeys();
+        }
+        return rows;
+    }
+
+    private ReadResult readPage(Table view, KeyRange keys, boolean isReversed, int rowLimit) {
+        ReadRequest request = ModelRow.createRequest(view, 0, keys, isReversed, rowLimit, false);
+        return cluster.waitFor(
+                cluster.call(cluster.getMachine(0), node -> node.getDatabase().read(request)));
+    }
+
+    private static KeyRange getPartitionKeys(Table view) {
+        return KeyRange.ofPrefix(RowKeys.encodeRowKey(view, List.of(Values.encodeInt(HOT_DRIVER)), List.of()));
+    }
+
+    private static KeyRange getAllKeys(Table view) {
+        return RowKeys.getTokenKeyRange(view.id(), Long.MIN_VALUE, Long.MAX_VALUE);
+    }
+}
