@@ -7,8 +7,9 @@ import java.util.Map;
 /** Copies some key ranges of {@link WriteBuffer}s into a small one, so that a long scan does not keep them on the heap. */
 final class BufferExcerpt {
     private static final int PAGE_VERSION_COUNT = 256;
+    private static final long EXPECTED_BYTES = 2 << 20;
 
-    private final WriteBuffer excerpt = new WriteBuffer();
+    private final WriteBuffer excerpt = new WriteBuffer(new ChunkPool(EXPECTED_BYTES));
     private final Map<Family, List<KeyRange>> rangesByFamily;
 
     BufferExcerpt(Map<Family, List<KeyRange>> rangesByFamily) {
@@ -32,20 +33,20 @@ final class BufferExcerpt {
     }
 
     private static void addVersions(WriteBuffer buffer, long sequence, Family family, KeyRange keys, WriteSet writes) {
-        VersionArena arena = buffer.getArena();
-        long[] versions = new long[PAGE_VERSION_COUNT];
+        Versions versions = buffer.getVersions();
+        long[] pageVersions = new long[PAGE_VERSION_COUNT];
         Scan remainder = keys.isEmpty() ? null : new Scan(keys.start(), keys.end(), false, true);
         while (remainder != null) {
-            WriteBuffer.VersionPage page = buffer.readVersions(family, remainder, sequence, versions);
+            WriteBuffer.VersionPage page = buffer.readVersions(family, remainder, sequence, pageVersions);
             for (int index = 0; index < page.count(); index++) {
-                long version = versions[index];
-                if (version == KeyTree.ABSENT) {
+                long version = pageVersions[index];
+                if (version == Arena.NULL_ADDRESS) {
                     continue;
                 }
-                if (arena.isDeletion(version)) {
-                    writes.delete(family, arena.copyKey(version));
+                if (versions.isDeletion(version)) {
+                    writes.delete(family, versions.copyKey(version));
                 } else {
-                    writes.put(family, arena.copyKey(version), arena.copyValue(version));
+                    writes.put(family, versions.copyKey(version), versions.copyValue(version));
                 }
             }
             remainder = page.remainder();

@@ -13,19 +13,19 @@ final class BufferIterator implements StoreIterator {
     private static final int PAGE_VERSION_COUNT = 48;
 
     private final WriteBuffer buffer;
-    private final VersionArena arena;
+    private final Versions versions;
     private final Family family;
     private final long sequence;
     private final boolean isReversed;
     /** The older layers, as one iterator per interval between the buffer's range deletions. */
     private final ArrayDeque<StoreIterator> olderIterators = new ArrayDeque<>(1);
 
-    private final long[] versions = new long[PAGE_VERSION_COUNT];
+    private final long[] pageVersions = new long[PAGE_VERSION_COUNT];
     private WriteBuffer.VersionPage page;
     private int versionIndex;
     private boolean isOlderRecordConsumed = true;
     private byte @Nullable [] olderKey;
-    private long currentVersion = KeyTree.ABSENT;
+    private long currentVersion = Arena.NULL_ADDRESS;
     private boolean isAtRecord;
     private boolean isClosed;
 
@@ -33,7 +33,7 @@ final class BufferIterator implements StoreIterator {
     BufferIterator(
             WriteBuffer buffer, long sequence, Family family, Scan scan, Function<Scan, StoreIterator> olderLayers) {
         this.buffer = buffer;
-        this.arena = buffer.getArena();
+        this.versions = buffer.getVersions();
         this.family = family;
         this.sequence = sequence;
         this.isReversed = scan.isReversed();
@@ -51,16 +51,16 @@ final class BufferIterator implements StoreIterator {
         while (!isAtRecord) {
             long version = peekVersion();
             boolean hasOlderRecord = advanceOlderLayers();
-            if (version == KeyTree.ABSENT && !hasOlderRecord) {
+            if (version == Arena.NULL_ADDRESS && !hasOlderRecord) {
                 return false;
             }
-            int order = version == KeyTree.ABSENT ? 1 : hasOlderRecord ? compareWithOlderKey(version) : -1;
+            int order = version == Arena.NULL_ADDRESS ? 1 : hasOlderRecord ? compareWithOlderKey(version) : -1;
             isOlderRecordConsumed = order >= 0;
             if (order <= 0) {
                 versionIndex++;
             }
-            currentVersion = order <= 0 ? version : KeyTree.ABSENT;
-            isAtRecord = order > 0 || !arena.isDeletion(version);
+            currentVersion = order <= 0 ? version : Arena.NULL_ADDRESS;
+            isAtRecord = order > 0 || !versions.isDeletion(version);
         }
         return true;
     }
@@ -68,15 +68,15 @@ final class BufferIterator implements StoreIterator {
     @Override
     public byte[] getKey() {
         checkAtRecord();
-        return currentVersion == KeyTree.ABSENT ? getOlderKey() : arena.copyKey(currentVersion);
+        return currentVersion == Arena.NULL_ADDRESS ? getOlderKey() : versions.copyKey(currentVersion);
     }
 
     @Override
     public byte[] getValue() {
         checkAtRecord();
-        return currentVersion == KeyTree.ABSENT
+        return currentVersion == Arena.NULL_ADDRESS
                 ? olderIterators.getFirst().getValue()
-                : arena.copyValue(currentVersion);
+                : versions.copyValue(currentVersion);
     }
 
     @Override
@@ -109,18 +109,18 @@ final class BufferIterator implements StoreIterator {
         return scan.isReversed() ? intervals.reversed() : intervals;
     }
 
-    /** Returns the buffer's next version, or {@link KeyTree#ABSENT} at its end. */
+    /** Returns the buffer's next version, or the null address at its end. */
     private long peekVersion() {
         while (true) {
             for (; versionIndex < page.count(); versionIndex++) {
-                if (versions[versionIndex] != KeyTree.ABSENT) {
-                    return versions[versionIndex];
+                if (pageVersions[versionIndex] != Arena.NULL_ADDRESS) {
+                    return pageVersions[versionIndex];
                 }
             }
             if (page.remainder() == null) {
-                return KeyTree.ABSENT;
+                return Arena.NULL_ADDRESS;
             }
-            page = buffer.readVersions(family, page.remainder(), sequence, versions);
+            page = buffer.readVersions(family, page.remainder(), sequence, pageVersions);
             versionIndex = 0;
         }
     }
@@ -139,7 +139,7 @@ final class BufferIterator implements StoreIterator {
 
     /** Returns a negative number if the scan reaches {@code version} before the older layers' record. */
     private int compareWithOlderKey(long version) {
-        int order = arena.compareKey(version, getOlderKey());
+        int order = versions.compareKey(version, getOlderKey());
         return isReversed ? -order : order;
     }
 

@@ -1,11 +1,6 @@
 package io.rangeview.storage;
 
-import io.rangeview.schema.KeyRange;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,11 +21,12 @@ final class BufferedStore implements Store, AutoCloseable {
 
     private final RocksStore database;
     private final long bufferBytes;
+    private final ChunkPool chunkPool;
     private final Thread flushThread;
 
     // The monitor guards the changes of all mutable fields.
     private final Object monitor = new Object();
-    private volatile Layers layers = new Layers(new WriteBuffer(), new WriteBuffer(), true);
+    private volatile Layers layers;
     private volatile boolean isClosed;
     private @Nullable RuntimeException flushFailure;
     private long activeBufferNumber = 1;
@@ -41,6 +37,8 @@ final class BufferedStore implements Store, AutoCloseable {
     BufferedStore(RocksStore database, long bufferBytes, String threadName) {
         this.database = database;
         this.bufferBytes = bufferBytes;
+        this.chunkPool = new ChunkPool(bufferBytes);
+        this.layers = new Layers(new WriteBuffer(chunkPool), new WriteBuffer(chunkPool), true);
         this.flushThread = Thread.ofPlatform().name(threadName).daemon().start(this::flushUntilClosed);
     }
 
@@ -64,8 +62,17 @@ final class BufferedStore implements Store, AutoCloseable {
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
         checkOpen();
-        WriteBuffer.Lookup lookup = findKey(layers, family, key, WriteBuffer.LATEST);
-        return lookup == null ? database.get(family, key) : lookup.value();
+        while (true) {
+            Layers currentLayers = layers;
+            WriteBuffer.Lookup lookup = currentLayers.active().findKey(family, key, WriteBuffer.LATEST);
+            if (lookup == null) {
+                lookup = currentLayers.previous().findKey(family, key, WriteBuffer.LATEST);
+            }
+            // After a rotation, a buffer might have been recycled during the search.
+            if (layers.active() == currentLayers.active()) {
+                return lookup == null ? database.get(family, key) : lookup.value();
+            }
+        }
     }
 
     @Override
@@ -79,9 +86,10 @@ final class BufferedStore implements Store, AutoCloseable {
     public StoreSnapshot openSnapshot() {
         while (true) {
             Layers currentLayers = layers;
-            StoreSnapshot databaseSnapshot = database.openSnapshot();
-            LayeredSnapshot snapshot = new LayeredSnapshot(currentLayers, databaseSnapshot);
-            // After a rotation, RocksDB's snapshot might hold later writes than the pinned ones.
+            WriteBuffer flushingBuffer = currentLayers.isPreviousDurable() ? null : currentLayers.previous();
+            StoreSnapshot snapshot =
+                    new LayeredSnapshot(currentLayers.active(), flushingBuffer, database.openSnapshot());
+            // After a rotation, RocksDB's snapshot might hold later writes, and a pin might have come too late.
             if (layers.active() == currentLayers.active()) {
                 return snapshot;
             }
@@ -141,11 +149,6 @@ final class BufferedStore implements Store, AutoCloseable {
         database.close();
     }
 
-    private static WriteBuffer.@Nullable Lookup findKey(Layers layers, Family family, byte[] key, long sequence) {
-        WriteBuffer.Lookup lookup = layers.active().findKey(family, key, sequence);
-        return lookup == null ? layers.previous().findKey(family, key, WriteBuffer.LATEST) : lookup;
-    }
-
     private void rotateBuffersOrWait() {
         if (layers.isPreviousDurable()) {
             rotateBuffers();
@@ -155,7 +158,9 @@ final class BufferedStore implements Store, AutoCloseable {
     }
 
     private void rotateBuffers() {
-        layers = new Layers(new WriteBuffer(), layers.active(), false);
+        WriteBuffer oldestBuffer = layers.previous();
+        layers = new Layers(new WriteBuffer(chunkPool), layers.active(), false);
+        oldestBuffer.retire();
         activeBufferNumber++;
         monitor.notifyAll();
     }
@@ -216,68 +221,6 @@ final class BufferedStore implements Store, AutoCloseable {
     private void checkOpen() {
         if (isClosed) {
             throw new StorageException("the store is closed");
-        }
-    }
-
-    private final class LayeredSnapshot implements StoreSnapshot {
-        private final StoreSnapshot databaseSnapshot;
-        private final AtomicBoolean isReleased = new AtomicBoolean();
-        private Layers pinnedLayers;
-        private long sequence;
-
-        LayeredSnapshot(Layers pinnedLayers, StoreSnapshot databaseSnapshot) {
-            this.pinnedLayers = pinnedLayers;
-            this.databaseSnapshot = databaseSnapshot;
-            this.sequence = pinnedLayers.active().pin();
-        }
-
-        @Override
-        public byte @Nullable [] get(Family family, byte[] key) {
-            checkNotReleased();
-            WriteBuffer.Lookup lookup = findKey(pinnedLayers, family, key, sequence);
-            return lookup == null ? databaseSnapshot.get(family, key) : lookup.value();
-        }
-
-        @Override
-        public StoreIterator openIterator(
-                Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
-            checkNotReleased();
-            Function<Scan, StoreIterator> databaseLayer =
-                    scan -> databaseSnapshot.openIterator(family, scan.start(), scan.end(), isReversed, isBulkScan);
-            Function<Scan, StoreIterator> olderLayers = pinnedLayers.isPreviousDurable()
-                    ? databaseLayer
-                    : scan -> new BufferIterator(
-                            pinnedLayers.previous(), WriteBuffer.LATEST, family, scan, databaseLayer);
-            Scan scan = new Scan(start, end, isReversed, isBulkScan);
-            return new BufferIterator(pinnedLayers.active(), sequence, family, scan, olderLayers);
-        }
-
-        @Override
-        public void narrowTo(Map<Family, List<KeyRange>> rangesByFamily) {
-            checkNotReleased();
-            BufferExcerpt excerpt = new BufferExcerpt(rangesByFamily);
-            if (!pinnedLayers.isPreviousDurable()) {
-                excerpt.addBuffer(pinnedLayers.previous(), WriteBuffer.LATEST);
-            }
-            excerpt.addBuffer(pinnedLayers.active(), sequence);
-            pinnedLayers.active().unpin();
-            pinnedLayers = new Layers(excerpt.getBuffer(), new WriteBuffer(), true);
-            sequence = excerpt.getBuffer().pin();
-        }
-
-        @Override
-        public void close() {
-            if (isReleased.compareAndSet(false, true)) {
-                databaseSnapshot.close();
-                pinnedLayers.active().unpin();
-            }
-        }
-
-        private void checkNotReleased() {
-            checkOpen();
-            if (isReleased.get()) {
-                throw new StorageException("the snapshot is closed");
-            }
         }
     }
 }

@@ -1,80 +1,105 @@
 package io.rangeview.storage;
 
+import static io.rangeview.storage.Arena.NULL_ADDRESS;
+
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A B+ tree from keys, in unsigned byte order, to addresses. Keys are never removed. A node holds its keys in one array,
- * so a search touches a few adjacent cache lines per level and the garbage collector sees few objects. Not thread-safe.
+ * A B+ tree from keys, in unsigned byte order, to their newest {@link Versions}. Keys are never removed. A search
+ * touches one memory page per level, and reads a version's key only if the prefixes are equal. Not thread-safe.
+ *
+ * <pre>
+ * node          slot count (4 bytes), slot size (4), previous leaf (8), next leaf (8), slots in key order
+ * leaf slot     the key's first 40 bytes, padded with zeros, as five numbers; its newest version (8)
+ * inner slot    a copy of the child's first slot when it was split off; the child (8). Slot 0 has no key
+ * </pre>
  */
 final class KeyTree {
-    static final long ABSENT = -1;
-
+    private static final int SLOT_SIZE_OFFSET = 4;
+    private static final int PREVIOUS_LEAF_OFFSET = 8;
+    private static final int NEXT_LEAF_OFFSET = 16;
+    private static final int SLOTS_OFFSET = 24;
     private static final int NODE_CAPACITY = 32;
-    private static final int INITIAL_KEY_BYTES = 28 * NODE_CAPACITY;
-    private static final int NODE_OVERHEAD_BYTES = 12 * NODE_CAPACITY + 96;
+    private static final int PREFIX_WORD_COUNT = 5;
+    private static final int VERSION_OFFSET = PREFIX_WORD_COUNT * Long.BYTES;
+    private static final int LEAF_SLOT_BYTES = VERSION_OFFSET + Long.BYTES;
+    private static final int CHILD_OFFSET = LEAF_SLOT_BYTES;
+    private static final int INNER_SLOT_BYTES = CHILD_OFFSET + Long.BYTES;
 
-    private Node root = new Node(true, INITIAL_KEY_BYTES);
-    private long byteCount;
+    private final Arena arena;
+    private final Versions versions;
+    private long root = NULL_ADDRESS;
+    private int innerLevelCount;
 
-    /** The entry of one key. It is valid until the next {@link #findOrInsert}. */
-    record Slot(long[] addresses, int index) {
-        long getAddress() {
-            return addresses[index];
-        }
+    private static final class SearchKey {
+        private final byte[] bytes;
+        private final long[] prefix = new long[PREFIX_WORD_COUNT];
 
-        void setAddress(long address) {
-            addresses[index] = address;
-        }
-    }
-
-    /** Returns the address of {@code key}, or {@link #ABSENT}. */
-    long getAddress(byte[] key) {
-        Node leaf = findLeaf(key);
-        int index = leaf.search(key);
-        return index < 0 ? ABSENT : leaf.addresses[index];
-    }
-
-    /** Returns the slot of {@code key}. A new slot holds {@link #ABSENT}. */
-    Slot findOrInsert(byte[] key) {
-        if (root.isFull()) {
-            Node oldRoot = root;
-            root = new Node(false, INITIAL_KEY_BYTES);
-            root.children[0] = oldRoot;
-        }
-        Node node = root;
-        while (!node.isLeaf()) {
-            int childIndex = node.findChildIndex(key);
-            if (node.children[childIndex].isFull()) {
-                splitChild(node, childIndex);
-                childIndex = node.findChildIndex(key);
+        SearchKey(byte[] bytes) {
+            this.bytes = bytes;
+            ByteBuffer paddedBytes = ByteBuffer.wrap(Arrays.copyOf(bytes, VERSION_OFFSET));
+            for (int index = 0; index < PREFIX_WORD_COUNT; index++) {
+                prefix[index] = paddedBytes.getLong(index * Long.BYTES);
             }
-            node = node.children[childIndex];
         }
-        int index = node.search(key);
-        if (index < 0) {
-            index = -index - 1;
-            System.arraycopy(node.addresses, index, node.addresses, index + 1, node.keyCount - index);
-            node.addresses[index] = ABSENT;
-            byteCount += node.insertKey(index, key);
+    }
+
+    KeyTree(Arena arena, Versions versions) {
+        this.arena = arena;
+        this.versions = versions;
+    }
+
+    /** Returns the newest version of {@code key}, or the null address. */
+    long findVersion(byte[] key) {
+        if (root == NULL_ADDRESS) {
+            return NULL_ADDRESS;
         }
-        return new Slot(node.addresses, index);
+        SearchKey searchKey = new SearchKey(key);
+        long leaf = findLeaf(searchKey);
+        int index = search(leaf, 0, LEAF_SLOT_BYTES, searchKey);
+        return index < 0 ? NULL_ADDRESS : getVersion(leaf, index);
     }
 
     /**
-     * Copies the addresses of the lowest keys in {@code [start, end)}, ascending, and returns their count, which is below
-     * {@code output.length} only if there are no more. A null {@code end} is unbounded.
+     * Returns the address of the field that names the newest version of {@code key}. For a new key it holds the null
+     * address, which the caller must replace before any other call.
+     */
+    long findOrInsert(byte[] key) {
+        SearchKey searchKey = new SearchKey(key);
+        long leaf = findLeafWithSpace(searchKey);
+        int index = search(leaf, 0, LEAF_SLOT_BYTES, searchKey);
+        if (index >= 0) {
+            return getSlot(leaf, index, LEAF_SLOT_BYTES) + VERSION_OFFSET;
+        }
+        long slot = insertSlot(leaf, -index - 1, LEAF_SLOT_BYTES);
+        for (int wordIndex = 0; wordIndex < PREFIX_WORD_COUNT; wordIndex++) {
+            arena.writeLong(slot + (long) wordIndex * Long.BYTES, searchKey.prefix[wordIndex]);
+        }
+        arena.writeLong(slot + VERSION_OFFSET, NULL_ADDRESS);
+        return slot + VERSION_OFFSET;
+    }
+
+    /**
+     * Copies the newest versions of the lowest keys in {@code [start, end)}, ascending, and returns their count, which
+     * is below {@code output.length} only if there are no more. A null {@code end} is unbounded.
      */
     int copyAscending(byte[] start, byte @Nullable [] end, long[] output) {
+        if (root == NULL_ADDRESS) {
+            return 0;
+        }
+        SearchKey startKey = new SearchKey(start);
+        SearchKey endKey = end == null ? null : new SearchKey(end);
+        long leaf = findLeaf(startKey);
+        int index = findLowerBound(leaf, startKey);
         int count = 0;
-        Node leaf = findLeaf(start);
-        int index = leaf.findLowerBound(start);
-        while (leaf != null && count < output.length) {
-            int endIndex = end == null ? leaf.keyCount : leaf.findLowerBound(end);
+        while (leaf != NULL_ADDRESS && count < output.length) {
+            int endIndex = endKey == null ? getSlotCount(leaf) : findLowerBound(leaf, endKey);
             for (; index < endIndex && count < output.length; index++) {
-                output[count++] = leaf.addresses[index];
+                output[count++] = getVersion(leaf, index);
             }
-            leaf = endIndex < leaf.keyCount ? null : leaf.nextLeaf;
+            leaf = endIndex < getSlotCount(leaf) ? NULL_ADDRESS : arena.readLong(leaf + NEXT_LEAF_OFFSET);
             index = 0;
         }
         return count;
@@ -82,142 +107,146 @@ final class KeyTree {
 
     /** As {@link #copyAscending}, for the highest keys in descending order. */
     int copyDescending(byte[] start, byte[] end, long[] output) {
+        if (root == NULL_ADDRESS) {
+            return 0;
+        }
+        SearchKey startKey = new SearchKey(start);
+        SearchKey endKey = new SearchKey(end);
+        long leaf = findLeaf(endKey);
         int count = 0;
-        Node leaf = findLeaf(end);
-        while (leaf != null && count < output.length) {
-            int startIndex = leaf.findLowerBound(start);
-            for (int index = leaf.findLowerBound(end) - 1; index >= startIndex && count < output.length; index--) {
-                output[count++] = leaf.addresses[index];
+        while (leaf != NULL_ADDRESS && count < output.length) {
+            int startIndex = findLowerBound(leaf, startKey);
+            for (int index = findLowerBound(leaf, endKey) - 1; index >= startIndex && count < output.length; index--) {
+                output[count++] = getVersion(leaf, index);
             }
-            leaf = startIndex > 0 ? null : leaf.previousLeaf;
+            leaf = startIndex > 0 ? NULL_ADDRESS : arena.readLong(leaf + PREVIOUS_LEAF_OFFSET);
         }
         return count;
     }
 
-    /** Returns the approximate heap size of the nodes. */
-    long getByteCount() {
-        return byteCount;
-    }
-
-    private Node findLeaf(byte[] key) {
-        Node node = root;
-        while (!node.isLeaf()) {
-            node = node.children[node.findChildIndex(key)];
+    private long findLeaf(SearchKey key) {
+        long node = root;
+        for (int level = innerLevelCount; level > 0; level--) {
+            node = getChild(node, findChildIndex(node, key));
         }
         return node;
     }
 
-    private void splitChild(Node parent, int childIndex) {
-        Node left = parent.children[childIndex];
-        Node right = new Node(left.isLeaf(), left.keyOffsets[left.keyCount]);
-        int middle = NODE_CAPACITY / 2;
-        byte[] separator = Arrays.copyOfRange(left.keyBytes, left.keyOffsets[middle], left.keyOffsets[middle + 1]);
-        if (left.isLeaf()) {
-            right.copyKeys(left, middle);
-            System.arraycopy(left.addresses, middle, right.addresses, 0, right.keyCount);
-            right.linkAfter(left);
-        } else {
-            right.copyKeys(left, middle + 1);
-            System.arraycopy(left.children, middle + 1, right.children, 0, right.keyCount + 1);
+    /** Splits the full nodes on the way down, so that every parent has space for a new child. */
+    private long findLeafWithSpace(SearchKey key) {
+        if (root == NULL_ADDRESS) {
+            root = createNode(LEAF_SLOT_BYTES);
+        } else if (getSlotCount(root) == NODE_CAPACITY) {
+            long newRoot = createNode(INNER_SLOT_BYTES);
+            arena.writeLong(insertSlot(newRoot, 0, INNER_SLOT_BYTES) + CHILD_OFFSET, root);
+            root = newRoot;
+            innerLevelCount++;
         }
-        left.keyCount = middle;
-        System.arraycopy(
-                parent.children, childIndex + 1, parent.children, childIndex + 2, parent.keyCount - childIndex);
-        parent.children[childIndex + 1] = right;
-        byteCount += parent.insertKey(childIndex, separator) + right.keyBytes.length + NODE_OVERHEAD_BYTES;
+        long node = root;
+        for (int level = innerLevelCount; level > 0; level--) {
+            int childIndex = findChildIndex(node, key);
+            if (getSlotCount(getChild(node, childIndex)) == NODE_CAPACITY) {
+                splitChild(node, childIndex);
+                childIndex = findChildIndex(node, key);
+            }
+            node = getChild(node, childIndex);
+        }
+        return node;
     }
 
-    /** In an inner node, key i is the lowest key that belongs under child i + 1. */
-    private static final class Node {
-        private static final long[] NO_ADDRESSES = {};
-        private static final Node[] NO_CHILDREN = {};
-
-        /** Key i is {@code keyBytes[keyOffsets[i], keyOffsets[i + 1])}. */
-        private final int[] keyOffsets = new int[NODE_CAPACITY + 1];
-
-        private final long[] addresses;
-        private final Node[] children;
-        private byte[] keyBytes;
-        private int keyCount;
-        private @Nullable Node previousLeaf;
-        private @Nullable Node nextLeaf;
-
-        Node(boolean isLeaf, int keyByteCapacity) {
-            addresses = isLeaf ? new long[NODE_CAPACITY] : NO_ADDRESSES;
-            children = isLeaf ? NO_CHILDREN : new Node[NODE_CAPACITY + 1];
-            keyBytes = new byte[keyByteCapacity];
+    private void splitChild(long parent, int childIndex) {
+        long left = getChild(parent, childIndex);
+        int slotBytes = arena.readInt(left + SLOT_SIZE_OFFSET);
+        int halfCount = NODE_CAPACITY / 2;
+        long right = createNode(slotBytes);
+        arena.copyBytes(getSlot(left, halfCount, slotBytes), right + SLOTS_OFFSET, halfCount * slotBytes);
+        arena.writeInt(left, halfCount);
+        arena.writeInt(right, halfCount);
+        if (slotBytes == LEAF_SLOT_BYTES) {
+            linkLeaves(right, arena.readLong(left + NEXT_LEAF_OFFSET));
+            linkLeaves(left, right);
         }
+        long slot = insertSlot(parent, childIndex + 1, INNER_SLOT_BYTES);
+        arena.copyBytes(right + SLOTS_OFFSET, slot, LEAF_SLOT_BYTES);
+        arena.writeLong(slot + CHILD_OFFSET, right);
+    }
 
-        boolean isLeaf() {
-            return children.length == 0;
+    private void linkLeaves(long left, long right) {
+        arena.writeLong(left + NEXT_LEAF_OFFSET, right);
+        if (right != NULL_ADDRESS) {
+            arena.writeLong(right + PREVIOUS_LEAF_OFFSET, left);
         }
+    }
 
-        boolean isFull() {
-            return keyCount == NODE_CAPACITY;
-        }
+    private long createNode(int slotBytes) {
+        long node = arena.allocate(SLOTS_OFFSET + NODE_CAPACITY * slotBytes);
+        arena.writeInt(node, 0);
+        arena.writeInt(node + SLOT_SIZE_OFFSET, slotBytes);
+        arena.writeLong(node + PREVIOUS_LEAF_OFFSET, NULL_ADDRESS);
+        arena.writeLong(node + NEXT_LEAF_OFFSET, NULL_ADDRESS);
+        return node;
+    }
 
-        /** Returns the index of {@code key}, or {@code -insertionIndex - 1}. */
-        int search(byte[] key) {
-            int low = 0;
-            int high = keyCount - 1;
-            while (low <= high) {
-                int middle = (low + high) >>> 1;
-                int order = Arrays.compareUnsigned(
-                        keyBytes, keyOffsets[middle], keyOffsets[middle + 1], key, 0, key.length);
-                if (order < 0) {
-                    low = middle + 1;
-                } else if (order > 0) {
-                    high = middle - 1;
-                } else {
-                    return middle;
-                }
+    private long insertSlot(long node, int index, int slotBytes) {
+        int slotCount = getSlotCount(node);
+        long slot = getSlot(node, index, slotBytes);
+        arena.copyBytes(slot, slot + slotBytes, (slotCount - index) * slotBytes);
+        arena.writeInt(node, slotCount + 1);
+        return slot;
+    }
+
+    private int findChildIndex(long node, SearchKey key) {
+        int index = search(node, 1, INNER_SLOT_BYTES, key);
+        return index < 0 ? -index - 2 : index;
+    }
+
+    private int findLowerBound(long leaf, SearchKey key) {
+        int index = search(leaf, 0, LEAF_SLOT_BYTES, key);
+        return index < 0 ? -index - 1 : index;
+    }
+
+    /** Returns the index of {@code key} among the slots from {@code firstIndex}, or {@code -insertionIndex - 1}. */
+    private int search(long node, int firstIndex, int slotBytes, SearchKey key) {
+        byte[] chunk = arena.getChunk(node);
+        int low = firstIndex;
+        int high = getSlotCount(node) - 1;
+        while (low <= high) {
+            int middle = (low + high) >>> 1;
+            int order = compareSlot(chunk, (int) getSlot(node, middle, slotBytes), key);
+            if (order < 0) {
+                low = middle + 1;
+            } else if (order > 0) {
+                high = middle - 1;
+            } else {
+                return middle;
             }
-            return -low - 1;
         }
+        return -low - 1;
+    }
 
-        int findLowerBound(byte[] key) {
-            int index = search(key);
-            return index < 0 ? -index - 1 : index;
-        }
-
-        int findChildIndex(byte[] key) {
-            int index = search(key);
-            return index < 0 ? -index - 1 : index + 1;
-        }
-
-        /** Returns by how many bytes the node has grown. */
-        int insertKey(int index, byte[] key) {
-            int usedBytes = keyOffsets[keyCount];
-            int oldCapacity = keyBytes.length;
-            if (usedBytes + key.length > oldCapacity) {
-                keyBytes = Arrays.copyOf(keyBytes, (usedBytes + key.length) * 3 / 2);
+    private int compareSlot(byte[] chunk, int slotOffset, SearchKey key) {
+        for (int index = 0; index < PREFIX_WORD_COUNT; index++) {
+            long word = (long) Arena.LONGS.get(chunk, slotOffset + index * Long.BYTES);
+            if (word != key.prefix[index]) {
+                return Long.compareUnsigned(word, key.prefix[index]);
             }
-            int offset = keyOffsets[index];
-            System.arraycopy(keyBytes, offset, keyBytes, offset + key.length, usedBytes - offset);
-            System.arraycopy(key, 0, keyBytes, offset, key.length);
-            for (int laterIndex = keyCount; laterIndex >= index; laterIndex--) {
-                keyOffsets[laterIndex + 1] = keyOffsets[laterIndex] + key.length;
-            }
-            keyCount++;
-            return keyBytes.length - oldCapacity;
         }
+        return versions.compareKey((long) Arena.LONGS.get(chunk, slotOffset + VERSION_OFFSET), key.bytes);
+    }
 
-        void copyKeys(Node source, int firstIndex) {
-            int firstOffset = source.keyOffsets[firstIndex];
-            keyCount = source.keyCount - firstIndex;
-            for (int index = 0; index <= keyCount; index++) {
-                keyOffsets[index] = source.keyOffsets[firstIndex + index] - firstOffset;
-            }
-            System.arraycopy(source.keyBytes, firstOffset, keyBytes, 0, keyOffsets[keyCount]);
-        }
+    private int getSlotCount(long node) {
+        return arena.readInt(node);
+    }
 
-        void linkAfter(Node left) {
-            previousLeaf = left;
-            nextLeaf = left.nextLeaf;
-            if (nextLeaf != null) {
-                nextLeaf.previousLeaf = this;
-            }
-            left.nextLeaf = this;
-        }
+    private long getVersion(long leaf, int index) {
+        return arena.readLong(getSlot(leaf, index, LEAF_SLOT_BYTES) + VERSION_OFFSET);
+    }
+
+    private long getChild(long node, int index) {
+        return arena.readLong(getSlot(node, index, INNER_SLOT_BYTES) + CHILD_OFFSET);
+    }
+
+    private static long getSlot(long node, int index, int slotBytes) {
+        return node + SLOTS_OFFSET + (long) index * slotBytes;
     }
 }

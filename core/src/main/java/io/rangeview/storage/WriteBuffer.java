@@ -33,16 +33,21 @@ final class WriteBuffer {
     private record FamilyWrites(KeyTree keys, List<RangeDeletion> rangeDeletions) {}
 
     private final StampedLock lock = new StampedLock();
-    private final VersionArena arena = new VersionArena();
+    private final Arena arena;
+    private final Versions versions;
     private final FamilyWrites[] families = new FamilyWrites[Family.values().length];
     private final AtomicInteger pinCount = new AtomicInteger();
     private volatile long lastPinnedSequence;
     private volatile long byteCount;
     private long lastSequence;
     private long rangeDeletionBytes;
+    private volatile boolean isRetired;
+    private boolean isRecycled;
 
-    WriteBuffer() {
-        Arrays.setAll(families, _ -> new FamilyWrites(new KeyTree(), new ArrayList<>()));
+    WriteBuffer(ChunkPool pool) {
+        arena = new Arena(pool);
+        versions = new Versions(arena);
+        Arrays.setAll(families, _ -> new FamilyWrites(new KeyTree(arena, versions), new ArrayList<>()));
     }
 
     void write(WriteSet writes) {
@@ -56,11 +61,7 @@ final class WriteBuffer {
                     case WriteSet.DeleteRange range -> deleteRange(range);
                 }
             }
-            long totalBytes = arena.getByteCount() + rangeDeletionBytes;
-            for (FamilyWrites family : families) {
-                totalBytes += family.keys().getByteCount();
-            }
-            byteCount = totalBytes;
+            byteCount = arena.getByteCount() + rangeDeletionBytes;
         } finally {
             lock.unlockWrite(stamp);
         }
@@ -84,7 +85,15 @@ final class WriteBuffer {
     }
 
     void unpin() {
-        pinCount.decrementAndGet();
+        if (pinCount.decrementAndGet() == 0 && isRetired) {
+            recycleIfUnpinned();
+        }
+    }
+
+    /** Recycles the memory once nothing is pinned. A later {@link #findKey} finds nothing, and a later pin is invalid. */
+    void retire() {
+        isRetired = true;
+        recycleIfUnpinned();
     }
 
     /** Returns the state of {@code key} at {@code sequence}, or null if an older layer decides it. */
@@ -93,9 +102,12 @@ final class WriteBuffer {
         FamilyWrites writes = families[family.ordinal()];
         long stamp = lock.readLock();
         try {
-            long address = arena.findVersion(writes.keys().getAddress(key), sequence);
-            if (address != KeyTree.ABSENT) {
-                return new Lookup(arena.isDeletion(address) ? null : arena.copyValue(address));
+            if (isRecycled) {
+                return null;
+            }
+            long address = versions.findVersion(writes.keys().findVersion(key), sequence);
+            if (address != Arena.NULL_ADDRESS) {
+                return new Lookup(versions.isDeletion(address) ? null : versions.copyValue(address));
             }
             for (RangeDeletion deletion : writes.rangeDeletions()) {
                 if (deletion.sequence() <= sequence
@@ -126,8 +138,7 @@ final class WriteBuffer {
     }
 
     /**
-     * Fills {@code output} with the versions at {@code sequence} of the first keys of {@code scan}, or {@link
-     * KeyTree#ABSENT} for a key that had none yet.
+     * Fills {@code output} with the versions at {@code sequence} of the first keys of {@code scan}, or the null address for a key that had none yet.
      */
     VersionPage readVersions(Family family, Scan scan, long sequence, long[] output) {
         KeyTree keys = families[family.ordinal()].keys();
@@ -136,9 +147,9 @@ final class WriteBuffer {
             int count = scan.isReversed()
                     ? keys.copyDescending(scan.start(), scan.end(), output)
                     : keys.copyAscending(scan.start(), scan.end(), output);
-            Scan remainder = count < output.length ? null : scan.continueAfter(arena.copyKey(output[count - 1]));
+            Scan remainder = count < output.length ? null : scan.continueAfter(versions.copyKey(output[count - 1]));
             for (int index = 0; index < count; index++) {
-                output[index] = arena.findVersion(output[index], sequence);
+                output[index] = versions.findVersion(output[index], sequence);
             }
             return new VersionPage(count, remainder);
         } finally {
@@ -149,8 +160,8 @@ final class WriteBuffer {
     /** The number of versions that {@link #readVersions} found, and the scan that continues after them, if any. */
     record VersionPage(int count, @Nullable Scan remainder) {}
 
-    VersionArena getArena() {
-        return arena;
+    Versions getVersions() {
+        return versions;
     }
 
     /** Passes the final state to {@code sink}, each family in key order. Nobody may write to the buffer any more. */
@@ -159,10 +170,10 @@ final class WriteBuffer {
             FamilyWrites writes = families[family.ordinal()];
             writes.rangeDeletions().forEach(deletion -> sink.deleteRange(family, deletion.start(), deletion.end()));
             forEachAddress(writes.keys(), new byte[0], null, address -> {
-                if (arena.isDeletion(address)) {
-                    sink.delete(family, arena.copyKey(address));
+                if (versions.isDeletion(address)) {
+                    sink.delete(family, versions.copyKey(address));
                 } else {
-                    sink.put(family, arena.copyKey(address), arena.copyValue(address));
+                    sink.put(family, versions.copyKey(address), versions.copyValue(address));
                 }
             });
         }
@@ -178,24 +189,36 @@ final class WriteBuffer {
     }
 
     private void putVersion(Family family, byte[] key, byte @Nullable [] value) {
-        KeyTree.Slot slot = families[family.ordinal()].keys().findOrInsert(key);
-        long address = slot.getAddress();
-        if (address != KeyTree.ABSENT && isUnpinned(address) && arena.hasCapacity(address, value)) {
-            arena.overwriteVersion(address, lastSequence, value);
+        long field = families[family.ordinal()].keys().findOrInsert(key);
+        long address = arena.readLong(field);
+        if (address != Arena.NULL_ADDRESS && isUnpinned(address) && versions.hasCapacity(address, value)) {
+            versions.overwriteVersion(address, lastSequence, value);
         } else {
-            slot.setAddress(arena.appendVersion(lastSequence, address, key, value));
+            arena.writeLong(field, versions.appendVersion(lastSequence, address, key, value));
+        }
+    }
+
+    private void recycleIfUnpinned() {
+        long stamp = lock.writeLock();
+        try {
+            if (pinCount.get() == 0 && !isRecycled) {
+                isRecycled = true;
+                arena.recycle();
+            }
+        } finally {
+            lock.unlockWrite(stamp);
         }
     }
 
     private boolean isUnpinned(long address) {
-        return pinCount.get() == 0 || arena.getSequence(address) > lastPinnedSequence;
+        return pinCount.get() == 0 || versions.getSequence(address) > lastPinnedSequence;
     }
 
     private void deleteRange(WriteSet.DeleteRange range) {
         FamilyWrites writes = families[range.family().ordinal()];
         forEachAddress(writes.keys(), range.start(), range.end(), address -> {
-            if (!arena.isDeletion(address)) {
-                putVersion(range.family(), arena.copyKey(address), null);
+            if (!versions.isDeletion(address)) {
+                putVersion(range.family(), versions.copyKey(address), null);
             }
         });
         writes.rangeDeletions().add(new RangeDeletion(range.start(), range.end(), lastSequence));
@@ -213,7 +236,7 @@ final class WriteBuffer {
             if (count < addresses.length) {
                 return;
             }
-            nextStart = Scan.getSuccessor(arena.copyKey(addresses[count - 1]));
+            nextStart = Scan.getSuccessor(versions.copyKey(addresses[count - 1]));
         }
     }
 }

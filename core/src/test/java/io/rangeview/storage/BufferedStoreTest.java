@@ -81,7 +81,7 @@ final class BufferedStoreTest {
 
     @Test
     void overwritesOfOneKeyDoNotFillBuffer() {
-        WriteBuffer buffer = new WriteBuffer();
+        WriteBuffer buffer = new WriteBuffer(new ChunkPool(1 << 20));
         WriteSet writes = new WriteSet();
         writes.put(Family.ROWS, new byte[] {1}, new byte[1000]);
         buffer.write(writes);
@@ -174,6 +174,13 @@ final class BufferedStoreTest {
         byte[] key = new byte[random.nextInt(1, 6)];
         for (int index = 0; index < key.length; index++) {
             key[index] = (byte) (random.nextInt(6) * 50);
+        }
+        if (key[0] == 50) {
+            // These keys differ only after the prefix that a tree node holds.
+            return ByteBuffer.allocate(key.length + 39)
+                    .put(key[0])
+                    .put(40, key, 1, key.length - 1)
+                    .array();
         }
         return key;
     }
