@@ -1,0 +1,148 @@
+package io.rangeview.bench.differential;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Sends the same requests to two servers, and prints each difference in their answers or in their tables. */
+public final class DifferentialTester {
+    private static final String USAGE = """
+            Usage: scripts/compare-cql HOST:PORT HOST:PORT FIRST_SEED SEED_COUNT
+                   scripts/compare-cql HOST:PORT HOST:PORT FILE""";
+    private static final int WRITES_PER_SCENARIO = 150;
+    private static final int EXPIRIES_PER_SCENARIO = 2;
+    private static final int THREAD_COUNT = 8;
+
+    private final Server firstServer;
+    private final Server secondServer;
+    private final PrintWriter output;
+    private final AtomicLong requestCount = new AtomicLong();
+    private final AtomicLong refusalCount = new AtomicLong();
+    private final AtomicLong differenceCount = new AtomicLong();
+
+    public DifferentialTester(Server firstServer, Server secondServer, PrintWriter output) {
+        this.firstServer = firstServer;
+        this.secondServer = secondServer;
+        this.output = output;
+    }
+
+    public static void main(String[] arguments) throws IOException {
+        PrintWriter output = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
+        if (arguments.length != 3 && arguments.length != 4) {
+            output.println(USAGE);
+            System.exit(2);
+        }
+        String keyspace = "differential_" + System.currentTimeMillis();
+        boolean hasDifferences;
+        try (Server firstServer = new Server(parseAddress(arguments[0]), keyspace);
+                Server secondServer = new Server(parseAddress(arguments[1]), keyspace)) {
+            DifferentialTester tester = new DifferentialTester(firstServer, secondServer, output);
+            if (arguments.length == 3) {
+                tester.compareScript(Files.readAllLines(Path.of(arguments[2])));
+            } else {
+                tester.compareScenarios(Long.parseLong(arguments[2]), Integer.parseInt(arguments[3]));
+            }
+            output.printf(
+                    "%s requests, %s refused by both servers, %s differences%n",
+                    tester.requestCount, tester.refusalCount, tester.differenceCount);
+            hasDifferences = tester.differenceCount.get() > 0;
+            tester.compareStep(Step.ofStatement("DROP KEYSPACE " + keyspace), "");
+        }
+        System.exit(hasDifferences ? 1 : 0);
+    }
+
+    /** Each line is a statement, a comment or empty. A statement with marked values is prepared; see {@link Step}. */
+    public void compareScript(List<String> lines) {
+        for (int index = 0; index < lines.size(); index++) {
+            String line = lines.get(index);
+            if (!line.isBlank() && !line.startsWith("--")) {
+                compareStep(
+                        new Step(
+                                Step.Kind.STATEMENT,
+                                List.of(line),
+                                !Step.listValues(line).isEmpty(),
+                                0),
+                        "line " + (index + 1));
+            }
+        }
+    }
+
+    private void compareScenarios(long firstSeed, int seedCount) {
+        try (ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
+            LongStream.range(firstSeed, firstSeed + seedCount)
+                    .mapToObj(seed -> CompletableFuture.runAsync(() -> compareScenario(seed), executor))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+    }
+
+    /** Ends when the tables differ, and then prints all writes so far. */
+    private void compareScenario(long seed) {
+        Scenario scenario = new Scenario(seed, EXPIRIES_PER_SCENARIO);
+        String location = "seed " + seed;
+        List<Step> history = new ArrayList<>(scenario.generateTableDefinitions().stream()
+                .map(Step::ofStatement)
+                .toList());
+        boolean areTablesEqual = history.stream().allMatch(step -> compareStep(step, location));
+        for (int index = 0; areTablesEqual && index < WRITES_PER_SCENARIO; index++) {
+            history.add(scenario.generateWrite());
+            compareStep(history.getLast(), location);
+            history.getLast().waitForExpiry();
+            areTablesEqual = scenario.listContentQueries().stream()
+                    .allMatch(query -> compareStep(Step.ofStatement(query), location));
+            if (areTablesEqual) {
+                compareStep(scenario.generateRead(), location);
+            }
+        }
+        if (!areTablesEqual) {
+            output.println(
+                    history.stream().map(step -> location + " history: " + step).collect(Collectors.joining("\n")));
+        }
+        scenario.listDropStatements().forEach(statement -> compareStep(Step.ofStatement(statement), location));
+    }
+
+    /** Returns whether both servers gave the same answer. */
+    private boolean compareStep(Step step, String location) {
+        Outcome first = firstServer.executeStep(step);
+        Outcome second = secondServer.executeStep(step);
+        requestCount.incrementAndGet();
+        if (first.lines().equals(second.lines())) {
+            refusalCount.addAndGet(first.isRefusal() ? 1 : 0);
+            return true;
+        }
+        differenceCount.incrementAndGet();
+        output.println(location + " differs: " + step + formatOwnLines("< ", first, second)
+                + formatOwnLines("> ", second, first));
+        return false;
+    }
+
+    /** Omits the lines that {@code other} has at the same index. */
+    private static String formatOwnLines(String prefix, Outcome outcome, Outcome other) {
+        if (outcome.isError()) {
+            return "\n" + prefix + outcome;
+        }
+        List<String> lines = outcome.lines();
+        return IntStream.range(0, lines.size())
+                .filter(index -> index >= other.lines().size()
+                        || !lines.get(index).equals(other.lines().get(index)))
+                .mapToObj(index -> "\n" + prefix + lines.get(index))
+                .collect(Collectors.joining());
+    }
+
+    private static InetSocketAddress parseAddress(String text) {
+        int colonIndex = text.lastIndexOf(':');
+        return new InetSocketAddress(text.substring(0, colonIndex), Integer.parseInt(text.substring(colonIndex + 1)));
+    }
+}

@@ -1,0 +1,49 @@
+package io.rangeview.bench.differential;
+
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** @param keyValues for a key column, the values that statements use; otherwise empty */
+record RandomColumn(String name, ValueType type, Role role, List<ValueType.Value> keyValues) {
+    enum Role {
+        PARTITION_KEY,
+        CLUSTERING,
+        STATIC,
+        REGULAR
+    }
+
+    static RandomColumn generateKeyColumn(String name, Role role, Choices choices) {
+        ValueType type = ValueTypes.generateKeyType(choices);
+        int valueCount = role == Role.PARTITION_KEY ? 2 : 3;
+        return new RandomColumn(
+                name, type, role, choices.generateList(valueCount, valueCount, () -> type.generateValue(choices)));
+    }
+
+    static RandomColumn generateCellColumn(String name, Role role, Choices choices) {
+        return new RandomColumn(name, ValueTypes.generateColumnType(choices), role, List.of());
+    }
+
+    boolean isKey() {
+        return !keyValues.isEmpty();
+    }
+
+    ValueType.Value generateValue(Choices choices) {
+        if (isKey()) {
+            return choices.pickElement(keyValues);
+        }
+        return choices.isChosen(10) ? ValueType.Value.NULL : type.generateValue(choices);
+    }
+
+    /** Returns a value that a prepared statement binds. */
+    String generateOperand(Choices choices) {
+        return Step.markValue(generateValue(choices).literal());
+    }
+
+    String formatDefinition() {
+        return name + " " + type.name() + (role == Role.STATIC ? " STATIC" : "");
+    }
+
+    static String joinNames(List<RandomColumn> columns) {
+        return columns.stream().map(RandomColumn::name).collect(Collectors.joining(", "));
+    }
+}

@@ -1,0 +1,51 @@
+package io.rangeview.bench.differential;
+
+import io.rangeview.bench.differential.RandomColumn.Role;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * A view of a {@link RandomTable}. It may have several non-key columns in its key and a filter, which Cassandra refuses.
+ *
+ * @param columnNames the selected columns, the view's key first
+ * @param keyColumnCount the number of {@code columnNames} that must not be null
+ * @param filter a restriction of the base table, or the empty string
+ */
+public record RandomView(
+        String name, String tableName, String definition, List<String> columnNames, int keyColumnCount, String filter) {
+    static RandomView generateView(String name, RandomTable table, Choices choices) {
+        List<RandomColumn> cells = table.listColumns(Role.REGULAR).stream()
+                .filter(column -> !column.name().startsWith("added"))
+                .toList();
+        List<RandomColumn> candidates = cells.stream()
+                .filter(column ->
+                        !column.type().isMultiCell() && !column.type().name().equals("duration"))
+                .toList();
+        List<RandomColumn> unorderedKey = choices.pickSubset(candidates, 45);
+        unorderedKey.addAll(table.listKeyColumns());
+        List<RandomColumn> key = choices.shuffleElements(unorderedKey);
+        Set<RandomColumn> columns = new LinkedHashSet<>(key);
+        columns.addAll(choices.pickSubset(cells, 65));
+
+        String filter = choices.isChosen(40) ? "number " + choices.pickText("= 1", ">= 1", "< 2", "IN (0, 2)") : "";
+        String restrictions =
+                key.stream().map(column -> column.name() + " IS NOT NULL").collect(Collectors.joining(" AND "));
+        int partitionKeySize = choices.pickNumber(1, Math.min(2, key.size()));
+        List<RandomColumn> clustering = key.subList(partitionKeySize, key.size());
+        String definition = "CREATE MATERIALIZED VIEW " + name + " AS SELECT "
+                + RandomColumn.joinNames(List.copyOf(columns))
+                + " FROM " + table.getName() + " WHERE " + restrictions + (filter.isEmpty() ? "" : " AND " + filter)
+                + " "
+                + RandomTable.formatPrimaryKey(key.subList(0, partitionKeySize), clustering)
+                + " WITH buckets = " + choices.pickText("1", "1", "3") + RandomTable.generateOrder(clustering, choices);
+        return new RandomView(
+                name,
+                table.getName(),
+                definition,
+                columns.stream().map(RandomColumn::name).toList(),
+                key.size(),
+                filter);
+    }
+}

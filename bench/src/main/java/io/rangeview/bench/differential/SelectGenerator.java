@@ -1,0 +1,100 @@
+package io.rangeview.bench.differential;
+
+import io.rangeview.bench.differential.RandomColumn.Role;
+import io.rangeview.bench.differential.ValueType.Kind;
+import java.util.List;
+
+/** Generates queries of one table. */
+record SelectGenerator(RandomTable table, Choices choices) {
+    String generateSelect() {
+        ClauseGenerator clauses = new ClauseGenerator(table, choices);
+        List<RandomColumn> partitionKey = table.listColumns(Role.PARTITION_KEY);
+        boolean isScan = choices.isChosen(35);
+        List<String> restrictions = clauses.generateEqualities(isScan ? List.of() : partitionKey, 20);
+        String limit = choices.isChosen(25) ? " LIMIT " + Step.markValue(choices.pickText("1", "2", "5")) : "";
+        if (choices.isChosen(8)) {
+            return formatSelect(
+                            "DISTINCT " + RandomColumn.joinNames(table.listColumns(Role.PARTITION_KEY, Role.STATIC)),
+                            restrictions)
+                    + limit;
+        }
+        if (!isScan || choices.isChosen(20)) {
+            restrictions.addAll(clauses.generateClusteringRange());
+        }
+        if (choices.isChosen(30)) {
+            restrictions.add(generateFilter(clauses));
+        }
+        if (choices.isChosen(15)) {
+            return generateAggregation(restrictions) + limit + " ALLOW FILTERING";
+        }
+        List<RandomColumn> clustering = table.listColumns(Role.CLUSTERING);
+        boolean isOnePartition =
+                !isScan && restrictions.stream().noneMatch(restriction -> restriction.matches("p. IN .*"));
+        String order = isOnePartition && !clustering.isEmpty() && choices.isChosen(40)
+                ? " ORDER BY " + clustering.getFirst().name() + choices.pickText(" ASC", " DESC")
+                : "";
+        String partitionLimit = choices.isChosen(15) ? " PER PARTITION LIMIT " + choices.pickNumber(1, 2) : "";
+        String selectors = choices.isChosen(40)
+                ? "*"
+                : String.join(", ", choices.generateList(1, 3, () -> generateSelector(clauses)));
+        return formatSelect((choices.isChosen(25) ? "JSON " : "") + selectors, restrictions)
+                + order
+                + partitionLimit
+                + limit
+                + (choices.isChosen(90) ? " ALLOW FILTERING" : "");
+    }
+
+    private String generateAggregation(List<String> restrictions) {
+        List<RandomColumn> key = table.listKeyColumns();
+        List<RandomColumn> groupKey = choices.isChosen(40)
+                ? List.of()
+                : key.subList(
+                        0,
+                        choices.pickNumber(table.listColumns(Role.PARTITION_KEY).size(), key.size()));
+        String aggregates = "count(*), sum(number), avg(number), min(number), max(number), count("
+                + choices.pickElement(table.listCellColumns()).name() + ")";
+        String names = RandomColumn.joinNames(groupKey);
+        return groupKey.isEmpty()
+                ? formatSelect(aggregates, restrictions)
+                : formatSelect(names + ", " + aggregates, restrictions) + " GROUP BY " + names;
+    }
+
+    private String generateFilter(ClauseGenerator clauses) {
+        RandomColumn column = choices.pickElement(table.listCellColumns());
+        if (column.type().isCollection() && (column.type().isMultiCell() || choices.isChosen(50))) {
+            return clauses.generateContains(column);
+        }
+        return column.name() + choices.pickText(" = ", " < ", " >= ") + clauses.generateOperand(column.type());
+    }
+
+    private String generateSelector(ClauseGenerator clauses) {
+        RandomColumn column = choices.pickElement(table.listColumns(Role.values()));
+        Kind kind = column.type().kind();
+        if (choices.isChosen(25)) {
+            return choices.pickText(column.name(), "toJson(" + column.name() + ")");
+        }
+        return switch (kind) {
+            case SCALAR ->
+                choices.pickText(
+                                "cast(%s AS text)",
+                                "cast(%s AS int)",
+                                "cast(%s AS double)",
+                                "%s + number",
+                                "%s * 2",
+                                "-%s",
+                                "%s",
+                                "abs(%s)")
+                        .formatted(column.name());
+            case LIST ->
+                choices.pickText("collection_count(%s)", "collection_max(%s)").formatted(column.name());
+            case SET, MAP, USER ->
+                Step.formatWithLiterals(clauses.generatePart(column).text()) + " AS part";
+            case TUPLE -> column.name();
+        };
+    }
+
+    private String formatSelect(String selectors, List<String> restrictions) {
+        return "SELECT " + selectors + " FROM " + table.getName()
+                + (restrictions.isEmpty() ? "" : " WHERE " + String.join(" AND ", restrictions));
+    }
+}
