@@ -87,6 +87,12 @@ final class NodeAssembler implements ViewReplicaControl {
                 shards.stream().map(Shard::getRepairShard).toList();
         JobRunner jobRunner = new JobRunner(new JobEnvironment(context, repairShards, gate, environment.viewStore()));
         shards.getFirst().addMetadataListener(jobRunner::handleMetadataChange);
+        for (Shard shard : shards) {
+            var shardEnvironment = new JobEnvironment(shard.getContext(), repairShards, gate, environment.viewStore());
+            shard.getLoop()
+                    .execute(() ->
+                            shard.addMetadataListener(shard.getRepairShard().startPeerCopies(shardEnvironment)));
+        }
         Database database = new ClusterDatabase(
                 context, shards.stream().map(Shard::getCoordinator).toList());
         future.complete(new Node(environment, List.copyOf(shards), metadataService, database, gate));

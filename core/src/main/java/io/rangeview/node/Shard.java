@@ -35,7 +35,6 @@ final class Shard {
 
     private final ShardContext context;
     private final RaftHost raftHost;
-    private final ViewGate gate;
     private final FeedSource feedSource;
     private final ReplicaHost replicas;
     private final ViewHost views;
@@ -52,7 +51,7 @@ final class Shard {
         this.context = context;
         this.raftHost = raftHost;
         raftHost.setMaxCachedBytes(options.queueBytes());
-        this.gate = shared.gate();
+        ViewGate gate = shared.gate();
         this.feedSource = new FeedSource(context, this::findReplica);
         this.replicas = new ReplicaHost(context, environment.baseStore(), raftHost, feedSource);
         this.views = new ViewHost(context, shared.viewStorage(), gate, options.queueBytes());
@@ -143,7 +142,7 @@ final class Shard {
                 BaseReplica replica = member.getReplica();
                 return replica != null
                         && getRaftGroup().getCommitIndex() - replica.getAppliedIndex() <= MAX_PROMOTION_LAG_ENTRIES
-                        && areViewsComplete(range);
+                        && repairShard.areViewsReadyForPromotion(range);
             }
 
             @Override
@@ -151,12 +150,6 @@ final class Shard {
                 return context.hasBacklog(nodeId);
             }
         };
-    }
-
-    private boolean areViewsComplete(int range) {
-        return context.getMetadata().schema().getViews().stream()
-                .map(view -> gate.getStatus(view.id(), range))
-                .allMatch(status -> status.isReady() && status.isFlushed());
     }
 
     private void markLostNodes() {

@@ -7,12 +7,23 @@ import org.jspecify.annotations.Nullable;
 
 /** The DIGEST channel, on which a view replica asks a base replica what one segment should hash to. */
 sealed interface DigestMessage extends Encodable {
-    /** Asks for the segment's digest as of {@code index}. {@code options} apply if the source must scrub first. */
+    /**
+     * Asks for the segment's digest as of {@code index}. {@code options} apply if the source must scrub first.
+     *
+     * @param sinceIndex if not 0, asks only for the digest's change after this index, which needs no scrub
+     */
     record Request(
-            long requestId, int viewId, int viewRange, int baseRange, int epoch, long index, ScrubOptions options)
+            long requestId,
+            int viewId,
+            int viewRange,
+            int baseRange,
+            int epoch,
+            long sinceIndex,
+            long index,
+            ScrubOptions options)
             implements DigestMessage {
         Request withId(long newRequestId) {
-            return new Request(newRequestId, viewId, viewRange, baseRange, epoch, index, options);
+            return new Request(newRequestId, viewId, viewRange, baseRange, epoch, sinceIndex, index, options);
         }
 
         @Override
@@ -23,6 +34,7 @@ sealed interface DigestMessage extends Encodable {
                     .writeVarLong(viewRange)
                     .writeVarLong(baseRange);
             writer.writeVarLong(epoch)
+                    .writeVarLong(sinceIndex)
                     .writeVarLong(index)
                     .writeBoolean(options.isDryRun())
                     .writeBoolean(options.isRateLimited());
@@ -50,6 +62,7 @@ sealed interface DigestMessage extends Encodable {
                     reader.readVarInt(),
                     reader.readVarInt(),
                     reader.readVarInt(),
+                    reader.readVarLong(),
                     reader.readVarLong(),
                     new ScrubOptions(reader.readBoolean(), reader.readBoolean()));
         }

@@ -63,14 +63,9 @@ final class DigestSource {
         SegmentDigests currentDigests = digests;
         replica.readSnapshot(
                 context.getRuntime().backgroundWorkers(),
-                snapshot -> Optional.ofNullable(currentDigests)
-                        .flatMap(scrubbed -> scrubbed.computeDigest(
-                                new ChangeLog(snapshot, replica.getKeyspace()),
-                                request.viewId(),
-                                request.viewRange(),
-                                request.index())),
+                snapshot -> computeDigest(new ChangeLog(snapshot, replica.getKeyspace()), currentDigests, request),
                 digest -> {
-                    if (digest != null && digest.isEmpty()) {
+                    if (digest != null && digest.isEmpty() && request.sinceIndex() == 0) {
                         scrubIfUseful(request.options());
                     }
                     queries.removeFirst().callback().accept(digest == null ? null : digest.orElse(null));
@@ -78,6 +73,19 @@ final class DigestSource {
                         answerFirstQuery();
                     }
                 });
+    }
+
+    private Optional<Long> computeDigest(
+            ChangeLog changeLog, @Nullable SegmentDigests scrubbed, DigestMessage.Request request) {
+        SegmentDigests start = request.sinceIndex() == 0
+                ? scrubbed
+                : SegmentDigests.createZero(
+                        request.sinceIndex(),
+                        request.viewId(),
+                        replica.getKeyspace().layout());
+        return start == null
+                ? Optional.empty()
+                : start.computeDigest(changeLog, request.viewId(), request.viewRange(), request.index());
     }
 
     private void scrubIfUseful(ScrubOptions options) {

@@ -10,13 +10,14 @@ import io.rangeview.view.gate.ViewGate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /**
- * What a node's job workers use. They run on the loop of shard 0.
+ * What a node's job workers and peer copies use. Job workers run on the loop of shard 0.
  *
- * @param context that of shard 0
+ * @param context that of the calling shard, which also runs the callbacks
  */
 public record JobEnvironment(ShardContext context, List<RepairShard> shards, ViewGate gate, Store viewStore) {
     /** An asynchronous call on a shard's loop. */
@@ -29,13 +30,13 @@ public record JobEnvironment(ShardContext context, List<RepairShard> shards, Vie
         return context.getRuntime().loop();
     }
 
-    /** Runs {@code call} on the shard that owns {@code baseRange}, and {@code callback} on shard 0. */
+    /** Runs {@code call} on the shard that owns {@code baseRange}, and then {@code callback}. */
     <T> void callShard(int baseRange, ShardCall<T> call, Consumer<T> callback) {
         RepairShard shard = shards.get(baseRange % shards.size());
         shard.getLoop().execute(() -> call.run(shard, result -> getLoop().execute(() -> callback.accept(result))));
     }
 
-    /** Runs {@code call} on every shard, and {@code callback} on shard 0 with all results. */
+    /** Runs {@code call} on every shard, and then {@code callback} with all results. */
     <T> void callAllShards(ShardCall<T> call, Consumer<List<T>> callback) {
         List<T> results = new ArrayList<>();
         for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
@@ -46,6 +47,13 @@ public record JobEnvironment(ShardContext context, List<RepairShard> shards, Vie
                 }
             });
         }
+    }
+
+    void requestDigest(DigestMessage.Request request, Consumer<Optional<Long>> callback) {
+        callShard(
+                request.baseRange(),
+                (shard, done) -> shard.requestDigest(request, digest -> done.accept(Optional.ofNullable(digest))),
+                callback);
     }
 
     /** Runs {@code callback} once the state of all segments, as of this call, is durable and shows in the gate. */

@@ -21,6 +21,13 @@ final class SegmentDigests {
         views.forEach(view -> digestsByViewId.put(view.id(), new long[layout.rangeCount()]));
     }
 
+    /** Returns digests of one view that are all 0 at {@code index}, so that they yield the changes since then. */
+    static SegmentDigests createZero(long index, int viewId, RangeLayout layout) {
+        SegmentDigests digests = new SegmentDigests(index, List.of(), layout);
+        digests.digestsByViewId.put(viewId, new long[layout.rangeCount()]);
+        return digests;
+    }
+
     void add(int viewId, int viewRange, long delta) {
         long[] digests = digestsByViewId.get(viewId);
         if (digests != null) {

@@ -78,7 +78,14 @@ final class ViewRepairUnit implements RepairUnit {
             FeedPosition position = feed.findPosition(id.range());
             if (uncheckedSegments.get(feed.getBaseRange()) && position != null && position.isExact()) {
                 requests.add(new DigestMessage.Request(
-                        0, id.viewId(), id.range(), feed.getBaseRange(), feed.getEpoch(), position.cursor(), options));
+                        0,
+                        id.viewId(),
+                        id.range(),
+                        feed.getBaseRange(),
+                        feed.getEpoch(),
+                        0,
+                        position.cursor(),
+                        options));
             }
         }
         Map<Integer, Long> digests = new TreeMap<>();
@@ -87,16 +94,13 @@ final class ViewRepairUnit implements RepairUnit {
             callback.accept(digests);
         }
         for (DigestMessage.Request request : requests) {
-            environment.<Optional<Long>>callShard(
-                    request.baseRange(),
-                    (shard, done) -> shard.requestDigest(request, digest -> done.accept(Optional.ofNullable(digest))),
-                    digest -> {
-                        digest.ifPresent(value -> digests.put(request.baseRange(), value));
-                        answeredRanges.add(request.baseRange());
-                        if (answeredRanges.size() == requests.size()) {
-                            callback.accept(digests);
-                        }
-                    });
+            environment.requestDigest(request, digest -> {
+                digest.ifPresent(value -> digests.put(request.baseRange(), value));
+                answeredRanges.add(request.baseRange());
+                if (answeredRanges.size() == requests.size()) {
+                    callback.accept(digests);
+                }
+            });
         }
     }
 

@@ -17,6 +17,10 @@ public final class Counters {
         SCANNED_BASE_ROWS,
         /** View rows that this node has received from rebuild tasks. */
         COPIED_VIEW_ROWS,
+        /** Bytes of view rows that this node has received from rebuild tasks and peer copies. */
+        COPIED_VIEW_BYTES,
+        /** View ranges that this node has copied from a peer. */
+        PEER_COPIES,
         /** Rebuilds of the segments of one base range that this node has completed. */
         COMPLETED_TASKS,
         /** View rows that this node has received in catch-up frames. */

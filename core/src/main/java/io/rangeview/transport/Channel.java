@@ -10,6 +10,7 @@ public enum Channel {
     FEED_SOURCE,
     FEED_SUBSCRIBER,
     DIGEST,
+    PEER_COPY,
     LOAD,
     LEADERS,
     STATUS

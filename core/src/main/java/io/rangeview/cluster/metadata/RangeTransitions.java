@@ -40,6 +40,8 @@ record RangeTransitions(MetadataDraft draft) {
                 || !isActiveMember(targetId)) {
             return STALE_PLACEMENT;
         }
+        // The target copies its views from peers that a running repair may not have reached yet.
+        new JobScheduler(draft).requireScan(targetId, command.range());
         return setPlacement(command.range(), placement.withMove(command.move()));
     }
 

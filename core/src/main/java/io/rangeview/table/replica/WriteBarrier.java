@@ -4,10 +4,10 @@ import io.rangeview.runtime.WorkerPool;
 import java.util.ArrayDeque;
 
 /**
- * Counts the worker tasks that are writing to one range of the base store, so that the next owner of the range's keys
+ * Counts the worker tasks that are writing to one range of a store, so that the next owner of the range's keys
  * starts only after the tasks of the previous owner have ended.
  */
-final class WriteBarrier {
+public final class WriteBarrier {
     private final ArrayDeque<Runnable> waitingActions = new ArrayDeque<>();
     private int taskCount;
 
@@ -32,7 +32,7 @@ final class WriteBarrier {
     }
 
     /** Runs {@code task} on {@code workers} when no other task is running, and then {@code callback} on the loop. */
-    void runExclusively(WorkerPool workers, Runnable task, Runnable callback) {
+    public void runExclusively(WorkerPool workers, Runnable task, Runnable callback) {
         runWhenIdle(() -> {
             beginTask();
             workers.run(task, () -> {

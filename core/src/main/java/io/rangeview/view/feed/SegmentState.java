@@ -1,7 +1,9 @@
 package io.rangeview.view.feed;
 
-/** The stage of a segment's rebuild. A segment moves through the constants in order, and drift returns it to the first. */
+/** The stage of a segment's rebuild. A segment moves through the constants in order, and drift returns it to {@link #CLEARING}. */
 public enum SegmentState {
+    /** Its view range is new on this node, and a peer copy is the only writer. It has no source, and may skip states. */
+    AWAITING_PEER,
     /** Its rows are being deleted. It has no source. */
     CLEARING,
     /** It holds the view rows of the base rows below its checkpoint key. */

@@ -15,6 +15,7 @@ import io.rangeview.table.row.ViewRow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ final class SegmentCleaner {
     private final SegmentLifecycle segments;
     private final ViewWriter writer;
     private final Set<SegmentGroup> waitingGroups = new LinkedHashSet<>();
+    private Set<ViewRangeId> scannedRanges = new HashSet<>();
     private boolean isRunning;
 
     /** The part of a view range that is still to be scanned for rows from {@code baseRanges}. */
@@ -54,7 +56,17 @@ final class SegmentCleaner {
         }
     }
 
+    boolean isWaiting(SegmentGroup group) {
+        return waitingGroups.contains(group);
+    }
+
+    /** Returns whether the current round covers the view range, even if its groups have been removed. */
+    boolean isScanning(ViewRangeId id) {
+        return scannedRanges.contains(id);
+    }
+
     private void startRound() {
+        scannedRanges = new HashSet<>();
         List<SegmentGroup> groups =
                 waitingGroups.stream().filter(group -> !group.isRemoved()).toList();
         waitingGroups.clear();
@@ -75,6 +87,7 @@ final class SegmentCleaner {
                             .computeIfAbsent(new ViewRangeId(feed.getViewId(), viewRange), _ -> new BitSet())
                             .set(feed.getBaseRange()));
         }
+        scannedRanges = baseRangesByViewRange.keySet();
         ArrayDeque<Scan> scans = new ArrayDeque<>();
         baseRangesByViewRange.forEach(
                 (id, baseRanges) -> scans.add(new Scan(id.getKeys(context.getLayout()), baseRanges)));

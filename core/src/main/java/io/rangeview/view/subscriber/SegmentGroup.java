@@ -89,6 +89,11 @@ final class SegmentGroup {
         return copiedRowCount;
     }
 
+    /** Takes over the rows of a peer copy, which are not flushed yet. */
+    void adoptPosition(FeedPosition copiedPosition) {
+        position = copiedPosition;
+    }
+
     void finishClearing() {
         position = FeedPosition.createUnbuilt(SegmentState.COPYING, position.highWaterMark());
     }

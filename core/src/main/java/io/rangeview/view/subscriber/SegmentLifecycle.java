@@ -6,6 +6,7 @@ import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.storage.Store;
 import io.rangeview.table.Counters;
 import io.rangeview.table.replica.ShardContext;
+import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.feed.FeedPosition;
 import io.rangeview.view.feed.SegmentState;
 import io.rangeview.view.feed.SubscriberMessage;
@@ -17,7 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves one shard's segment groups through their states: clear, copy, catch up, and merge with the feed's other groups.
- * A new view, a new replica, an operator's rebuild and a repair all take that path.
+ * A new view, an operator's rebuild and a repair all take that path. A new replica waits for a peer copy, and then
+ * only catches up.
  */
 final class SegmentLifecycle {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentLifecycle.class);
@@ -61,9 +63,9 @@ final class SegmentLifecycle {
         return !group.isRemoved()
                 && !context.getMetadata().ranges().isEmpty()
                 && switch (group.getState()) {
-                    case CLEARING -> false;
+                    case AWAITING_PEER, CLEARING -> false;
                     case COPYING ->
-                        !registry.getOrCreateView(group.getFeed().getViewId()).isPaused();
+                        !registry.getOrCreateView(group.getFeed().getViewId()).isPaused(group.getViewRanges());
                     case COMPLETE -> true;
                 };
     }
@@ -132,6 +134,7 @@ final class SegmentLifecycle {
     SegmentGroup startRebuild(IncomingFeed feed, BitSet viewRanges) {
         BitSet rebuiltRanges = feed.computeViewRanges();
         rebuiltRanges.and(viewRanges);
+        rebuiltRanges.andNot(findAwaitingRanges(feed));
         removeSegments(feed, rebuiltRanges);
         return addClearingGroup(feed, rebuiltRanges);
     }
@@ -141,13 +144,51 @@ final class SegmentLifecycle {
         if (viewRanges.isEmpty()) {
             return null;
         }
-        SegmentGroup group = new SegmentGroup(
-                feed, viewRanges, FeedPosition.createUnbuilt(SegmentState.CLEARING, feed.computeHighWaterMark()));
-        feed.getGroups().add(group);
-        markChanged(feed);
-        checkpointer.recordProgress();
-        cleaner.addGroup(group);
-        return group;
+        return addClearingGroup(feed, viewRanges, feed.computeHighWaterMark());
+    }
+
+    /** Adds segments that wait for a peer copy. */
+    void addAwaitingGroup(IncomingFeed feed, BitSet viewRanges) {
+        if (!viewRanges.isEmpty()) {
+            addGroup(
+                    feed,
+                    viewRanges,
+                    FeedPosition.createUnbuilt(SegmentState.AWAITING_PEER, feed.computeHighWaterMark()));
+        }
+    }
+
+    static BitSet findAwaitingRanges(IncomingFeed feed) {
+        BitSet viewRanges = new BitSet();
+        for (SegmentGroup group : feed.getGroups()) {
+            if (group.getState() == SegmentState.AWAITING_PEER) {
+                viewRanges.or(group.getViewRanges());
+            }
+        }
+        return viewRanges;
+    }
+
+    /** Moves an awaiting segment to {@code position}, from which it catches up or, if that is incomplete, is rebuilt. */
+    void adoptSegment(IncomingFeed feed, BitSet viewRange, FeedPosition position) {
+        removeSegments(feed, viewRange);
+        if (position.state() == SegmentState.COMPLETE) {
+            SegmentGroup group = addGroup(feed, viewRange, FeedPosition.createUnbuilt(SegmentState.AWAITING_PEER, 0));
+            group.adoptPosition(position);
+            subscriptions.renewSubscription(group);
+            return;
+        }
+        // Joining the segments that were rejected just before spares the source a subscription for each view range.
+        for (SegmentGroup group : List.copyOf(feed.getGroups())) {
+            if (cleaner.isWaiting(group) && !group.hasUnreportedDrift()) {
+                viewRange.or(group.getViewRanges());
+                removeGroup(group);
+            }
+        }
+        addClearingGroup(feed, viewRange, Math.max(position.highWaterMark(), feed.computeHighWaterMark()));
+    }
+
+    /** Returns whether deletions of the view range's rows may still be on their way to the store. */
+    boolean isScanning(ViewRangeId id) {
+        return cleaner.isScanning(id);
     }
 
     void removeSegments(IncomingFeed feed, BitSet viewRanges) {
@@ -162,6 +203,21 @@ final class SegmentLifecycle {
                 markChanged(feed);
             }
         }
+    }
+
+    private SegmentGroup addClearingGroup(IncomingFeed feed, BitSet viewRanges, long highWaterMark) {
+        SegmentGroup group =
+                addGroup(feed, viewRanges, FeedPosition.createUnbuilt(SegmentState.CLEARING, highWaterMark));
+        cleaner.addGroup(group);
+        return group;
+    }
+
+    private SegmentGroup addGroup(IncomingFeed feed, BitSet viewRanges, FeedPosition position) {
+        SegmentGroup group = new SegmentGroup(feed, viewRanges, position);
+        feed.getGroups().add(group);
+        markChanged(feed);
+        checkpointer.recordProgress();
+        return group;
     }
 
     private void mergeGroups(SegmentGroup provenGroup) {
@@ -190,6 +246,12 @@ final class SegmentLifecycle {
         context.getCounters().increment(Counters.Counter.RECOVERY_CHUNKS);
         context.getCounters()
                 .add(Counters.Counter.COPIED_VIEW_ROWS, frame.mutations().size());
+        context.getCounters()
+                .add(
+                        Counters.Counter.COPIED_VIEW_BYTES,
+                        frame.mutations().stream()
+                                .mapToLong(RowMutation::getByteCount)
+                                .sum());
         if (group.getState() == SegmentState.COMPLETE) {
             context.getCounters().increment(Counters.Counter.COMPLETED_TASKS);
             if (group.hasUnreportedDrift()) {

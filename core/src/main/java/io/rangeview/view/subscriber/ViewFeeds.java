@@ -16,7 +16,7 @@ final class ViewFeeds {
     private final int viewId;
     private final NavigableMap<Integer, IncomingFeed> feedsByBaseRange = new TreeMap<>();
     private BitSet heldRanges = new BitSet();
-    private boolean isPaused;
+    private BitSet pausedRanges = new BitSet();
 
     ViewFeeds(int viewId) {
         this.viewId = viewId;
@@ -48,13 +48,13 @@ final class ViewFeeds {
         heldRanges = ranges;
     }
 
-    /** Returns whether an operator has paused the view's build or rebuild. */
-    boolean isPaused() {
-        return isPaused;
+    /** Returns whether an operator has paused the copying of all of {@code viewRanges}. */
+    boolean isPaused(BitSet viewRanges) {
+        return !pausedRanges.isEmpty() && viewRanges.stream().allMatch(pausedRanges::get);
     }
 
-    void setPaused(boolean newIsPaused) {
-        isPaused = newIsPaused;
+    void setPausedRanges(BitSet ranges) {
+        pausedRanges = ranges;
     }
 
     GateState computeGateState() {

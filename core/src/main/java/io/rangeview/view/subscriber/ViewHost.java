@@ -31,12 +31,14 @@ public final class ViewHost {
     private final SubscriptionManager subscriptions;
     private final SegmentLifecycle segments;
     private final BuildCheckpointer checkpointer;
+    private final TargetSegments targetSegments;
     private final FeedRegistry registry = new FeedRegistry();
     private @Nullable Assignment reconciledAssignment;
     private long tickCount;
 
     /** The part of the metadata that determines this shard's segments. Most changes in a large cluster leave it equal. */
-    private record Assignment(BitSet heldRanges, List<Integer> epochs, long schemaVersion, List<Job> pausedJobs) {}
+    private record Assignment(
+            BitSet heldRanges, BitSet targetRanges, List<Integer> epochs, long schemaVersion, List<Job> pausedJobs) {}
 
     /** The rebuild tasks of one view on one shard, one per base range. */
     public record TaskCounts(int taskCount, int finishedTaskCount, long copiedRowCount) {
@@ -58,6 +60,7 @@ public final class ViewHost {
         this.segments =
                 new SegmentLifecycle(context, storage.getStore(), registry, writer, checkpointer, maxQueuedBytes);
         this.subscriptions = segments.getSubscriptions();
+        this.targetSegments = new TargetSegments(context, storage, registry, segments, writer, checkpointer);
         registry.addStoredFeeds(storage.claimFeeds(context.getRuntime().shardIndex()));
         segments.resumeClearing();
         context.getRuntime().loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
@@ -72,8 +75,10 @@ public final class ViewHost {
         for (int range = 0; range < metadata.ranges().size(); range++) {
             heldRanges.set(range, metadata.ranges().get(range).isHeldBy(context.getNodeId()));
         }
+        BitSet targetRanges = TargetSegments.findTargetRanges(context);
         var assignment = new Assignment(
                 heldRanges,
+                targetRanges,
                 metadata.ranges().stream().map(RangePlacement::epoch).toList(),
                 metadata.schema().version(),
                 metadata.jobs().stream()
@@ -86,13 +91,17 @@ public final class ViewHost {
         metadata.schema().getViews().forEach(view -> registry.getOrCreateView(view.id()));
         for (ViewFeeds view : registry.listViews()) {
             boolean isDropped = metadata.schema().findTable(view.getViewId()) == null;
-            view.setPaused(metadata.jobs().stream().anyMatch(job -> isPausedBuild(job, view.getViewId())));
-            reconcileView(view, isDropped ? new BitSet() : heldRanges);
+            view.setPausedRanges(findPausedRanges(assignment, view.getViewId()));
+            reconcileView(view, isDropped ? new BitSet() : heldRanges, targetRanges);
             if (isDropped) {
                 registry.removeView(view.getViewId());
             }
         }
         registry.listGroups().forEach(subscriptions::maintainSubscription);
+    }
+
+    public TargetSegments getTargetSegments() {
+        return targetSegments;
     }
 
     public void requestProofs(int viewId) {
@@ -106,10 +115,14 @@ public final class ViewHost {
         registry.listFeeds(viewId, baseRanges).forEach(feed -> segments.startRebuild(feed, viewRanges));
     }
 
-    /** Rebuilds the segments of {@code viewRanges}, except in feeds where {@code rebuildNumber} or a later one has started. */
+    /**
+     * Rebuilds the segments of {@code viewRanges}, except in feeds where {@code rebuildNumber} or a later one has started. A
+     * feed that waits for a peer copy is left to a later call.
+     */
     public void rebuildSegmentsOnce(int viewId, BitSet viewRanges, IntPredicate baseRanges, long rebuildNumber) {
         for (IncomingFeed feed : registry.listFeeds(viewId, baseRanges)) {
-            if (feed.getRebuildNumber() < rebuildNumber) {
+            if (feed.getRebuildNumber() < rebuildNumber
+                    && !SegmentLifecycle.findAwaitingRanges(feed).intersects(viewRanges)) {
                 feed.setRebuildNumber(rebuildNumber);
                 segments.startRebuild(feed, viewRanges);
             }
@@ -157,7 +170,7 @@ public final class ViewHost {
         return writer.getBacklogNanos();
     }
 
-    private void reconcileView(ViewFeeds view, BitSet heldRanges) {
+    private void reconcileView(ViewFeeds view, BitSet heldRanges, BitSet targetRanges) {
         int viewId = view.getViewId();
         BitSet releasedRanges = subtract(view.getHeldRanges(), heldRanges);
         storage.acquireRanges(viewId, subtract(heldRanges, view.getHeldRanges()));
@@ -168,7 +181,7 @@ public final class ViewHost {
                 if (view.findFeed(baseRange) == null) {
                     view.addFeed(new IncomingFeed(viewId, baseRange, context.getLayout()));
                 }
-                reconcileFeed(requireNonNull(view.findFeed(baseRange)), heldRanges);
+                reconcileFeed(requireNonNull(view.findFeed(baseRange)), heldRanges, targetRanges);
             }
         }
         if (!releasedRanges.isEmpty()) {
@@ -178,7 +191,7 @@ public final class ViewHost {
         }
     }
 
-    private void reconcileFeed(IncomingFeed feed, BitSet heldRanges) {
+    private void reconcileFeed(IncomingFeed feed, BitSet heldRanges, BitSet targetRanges) {
         int epoch = context.getMetadata().ranges().get(feed.getBaseRange()).epoch();
         if (feed.getEpoch() != epoch) {
             // Indexes of different epochs are not comparable, so no high-water mark carries over.
@@ -187,7 +200,10 @@ public final class ViewHost {
         }
         BitSet currentRanges = feed.computeViewRanges();
         segments.removeSegments(feed, subtract(currentRanges, heldRanges));
-        segments.addClearingGroup(feed, subtract(heldRanges, currentRanges));
+        BitSet newRanges = subtract(heldRanges, currentRanges);
+        BitSet builtRanges = subtract(newRanges, targetRanges);
+        segments.addAwaitingGroup(feed, subtract(newRanges, builtRanges));
+        segments.addClearingGroup(feed, builtRanges);
     }
 
     private void handleTick() {
@@ -203,10 +219,19 @@ public final class ViewHost {
         checkpointer.flushIfDue(groups);
     }
 
-    private static boolean isPausedBuild(Job job, int viewId) {
-        return job.state() == JobState.PAUSED
-                && job.getKind() != JobKind.REPAIR
-                && job.specification().containsView(viewId);
+    /** A move needs its target's views in service, so only a view that has never been built is paused there. */
+    private static BitSet findPausedRanges(Assignment assignment, int viewId) {
+        BitSet ranges = new BitSet();
+        for (Job job : assignment.pausedJobs()) {
+            if (job.getKind() != JobKind.REPAIR && job.specification().containsView(viewId)) {
+                boolean isBuild = job.getKind() == JobKind.BUILD;
+                ranges.or(
+                        isBuild
+                                ? assignment.heldRanges()
+                                : subtract(assignment.heldRanges(), assignment.targetRanges()));
+            }
+        }
+        return ranges;
     }
 
     private static BitSet subtract(BitSet minuend, BitSet subtrahend) {

@@ -1,0 +1,96 @@
+package io.rangeview.repair;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.Store;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.table.replica.CheckedRead;
+import io.rangeview.table.row.LargeCells;
+import io.rangeview.table.row.RowStorage;
+import io.rangeview.view.subscriber.CopiedSegment;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * How far a peer copy has come. It is stored with the rows that it describes, as two large cells of the view range's
+ * start key, which is no row's key. So whatever deletes the range's rows deletes it too.
+ *
+ * <pre>
+ * column 0   list of {@link CopiedSegment}, by base range
+ * column 1   nextKey
+ * </pre>
+ *
+ * @param segments cover every snapshot from which rows were copied; empty before the first
+ * @param nextKey the rows below it are stored
+ */
+record PeerCopyCheckpoint(List<CopiedSegment> segments, byte[] nextKey) {
+    private static final int SEGMENTS_COLUMN = 0;
+    private static final int NEXT_KEY_COLUMN = 1;
+
+    /** Returns the stored checkpoint of {@code keys}, or else deletes their rows and returns an empty one. */
+    static PeerCopyCheckpoint loadOrReset(Store store, KeyRange keys, int rangeCount) {
+        byte[] encodedSegments = store.get(Family.LARGE_CELLS, getKey(keys, SEGMENTS_COLUMN));
+        byte[] nextKey = store.get(Family.LARGE_CELLS, getKey(keys, NEXT_KEY_COLUMN));
+        if (encodedSegments != null && nextKey != null) {
+            List<CopiedSegment> segments = CheckedRead.run(
+                            () -> new ByteReader(encodedSegments).readList(CopiedSegment::readFrom))
+                    .value();
+            if (segments != null && segments.size() == rangeCount) {
+                return new PeerCopyCheckpoint(segments, nextKey);
+            }
+        }
+        deleteRows(store, keys);
+        return new PeerCopyCheckpoint(List.of(), keys.start());
+    }
+
+    /** Deletes the rows in {@code keys} and their checkpoint. */
+    static void deleteRows(Store store, KeyRange keys) {
+        if (RowStorage.hasRecords(store, keys)) {
+            WriteSet writes = new WriteSet();
+            RowStorage.deleteRows(keys, writes);
+            store.write(writes);
+        }
+    }
+
+    static void deleteCheckpoint(Store store, KeyRange keys) {
+        WriteSet writes = new WriteSet();
+        writes.delete(Family.LARGE_CELLS, getKey(keys, SEGMENTS_COLUMN));
+        writes.delete(Family.LARGE_CELLS, getKey(keys, NEXT_KEY_COLUMN));
+        store.write(writes);
+    }
+
+    /** Returns the checkpoint of a copy that continues from a snapshot with {@code snapshotSegments}. */
+    PeerCopyCheckpoint addSnapshot(List<CopiedSegment> snapshotSegments) {
+        List<CopiedSegment> combined = new ArrayList<>(snapshotSegments);
+        for (int baseRange = 0; baseRange < segments.size(); baseRange++) {
+            combined.set(baseRange, combined.get(baseRange).combine(segments.get(baseRange)));
+        }
+        return new PeerCopyCheckpoint(combined, nextKey);
+    }
+
+    /** Returns the base ranges whose rows are copied. */
+    BitSet findCompleteSegments() {
+        BitSet baseRanges = new BitSet();
+        for (int baseRange = 0; baseRange < segments.size(); baseRange++) {
+            baseRanges.set(baseRange, segments.get(baseRange).isComplete());
+        }
+        return baseRanges;
+    }
+
+    void writeSegments(KeyRange keys, WriteSet writes) {
+        byte[] encodedSegments =
+                new ByteWriter().writeList(segments, CopiedSegment::writeTo).toByteArray();
+        writes.put(Family.LARGE_CELLS, getKey(keys, SEGMENTS_COLUMN), encodedSegments);
+    }
+
+    void writeNextKey(KeyRange keys, WriteSet writes) {
+        writes.put(Family.LARGE_CELLS, getKey(keys, NEXT_KEY_COLUMN), nextKey);
+    }
+
+    private static byte[] getKey(KeyRange keys, int columnId) {
+        return LargeCells.encodeKey(keys.start(), columnId);
+    }
+}

@@ -1,0 +1,154 @@
+package io.rangeview.view.subscriber;
+
+import io.rangeview.cluster.JobKind;
+import io.rangeview.cluster.JobState;
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.ReplicaMove;
+import io.rangeview.table.replica.ShardContext;
+import io.rangeview.view.feed.FeedPosition;
+import io.rangeview.view.feed.SegmentState;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One shard's segments of the view ranges that replica moves bring to this node.
+ *
+ * <p>They start as {@code AWAITING_PEER}, and only {@link #adoptSegments} or the range's release ends that state. So
+ * while all shards' segments of a view range are in it, the peer copy is the range's only writer.
+ */
+public final class TargetSegments {
+    private static final int STALLED_FAILURE_COUNT = 2 * RangePlacement.REPLICA_COUNT;
+
+    private final ShardContext context;
+    private final ViewStorage storage;
+    private final FeedRegistry registry;
+    private final SegmentLifecycle segments;
+    private final ViewWriter writer;
+    private final BuildCheckpointer checkpointer;
+
+    /** Whether a peer copy may write to a view range, from best to worst. */
+    public enum Access {
+        EXCLUSIVE,
+        /** The shard does not hold the range yet, or is still deleting rows of an earlier replica. */
+        PENDING,
+        /** Some segments have a feed. */
+        SHARED
+    }
+
+    /**
+     * The target ranges that cannot serve reads yet.
+     *
+     * @param busyRanges have a segment that is making progress
+     * @param stalledRanges have a segment that waits for an unavailable base range
+     */
+    public record Readiness(long metadataVersion, BitSet busyRanges, BitSet stalledRanges) {}
+
+    TargetSegments(
+            ShardContext context,
+            ViewStorage storage,
+            FeedRegistry registry,
+            SegmentLifecycle segments,
+            ViewWriter writer,
+            BuildCheckpointer checkpointer) {
+        this.context = context;
+        this.storage = storage;
+        this.registry = registry;
+        this.segments = segments;
+        this.writer = writer;
+        this.checkpointer = checkpointer;
+    }
+
+    /** Returns the ranges whose moves have the context's node as their target. */
+    public static BitSet findTargetRanges(ShardContext context) {
+        List<RangePlacement> placements = context.getMetadata().ranges();
+        BitSet ranges = new BitSet();
+        for (int range = 0; range < placements.size(); range++) {
+            ReplicaMove move = placements.get(range).move();
+            ranges.set(range, move != null && move.targetId() == context.getNodeId());
+        }
+        return ranges;
+    }
+
+    public List<ViewRangeId> listAwaitingRanges() {
+        List<ViewRangeId> ids = new ArrayList<>();
+        for (ViewFeeds view : registry.listViews()) {
+            BitSet ranges = new BitSet();
+            view.getFeeds().forEach(feed -> ranges.or(SegmentLifecycle.findAwaitingRanges(feed)));
+            ranges.stream().forEach(range -> ids.add(new ViewRangeId(view.getViewId(), range)));
+        }
+        return ids;
+    }
+
+    /** Passes the access that this shard allows to {@code callback}, once its earlier writes are in the store. */
+    public void checkAccess(ViewRangeId id, Consumer<Access> callback) {
+        boolean isPending = context.getMetadata().schema().findTable(id.viewId()) == null || segments.isScanning(id);
+        boolean isShared = false;
+        for (IncomingFeed feed : registry.listFeeds(id.viewId(), _ -> true)) {
+            FeedPosition position = feed.findPosition(id.range());
+            isPending |= position == null;
+            isShared |= position != null && position.state() != SegmentState.AWAITING_PEER;
+        }
+        Access access = isShared ? Access.SHARED : isPending ? Access.PENDING : Access.EXCLUSIVE;
+        writer.runAfterWrite(() -> callback.accept(access));
+    }
+
+    /** Keeps the range's rows from being deleted until {@link #releaseRange}, even if its move is cancelled. */
+    public void holdRange(ViewRangeId id) {
+        storage.acquireRanges(id.viewId(), id.toRangeSet());
+    }
+
+    /** Blocks on the disk. Any thread may call it. */
+    public void releaseRange(ViewRangeId id) {
+        storage.releaseRanges(id.viewId(), id.toRangeSet());
+    }
+
+    /** Makes the copied rows durable within seconds. */
+    public void recordProgress() {
+        checkpointer.recordProgress();
+    }
+
+    /** Gives the range's awaiting segments a feed. {@code copiedSegments} has one element for each base range. */
+    public void adoptSegments(ViewRangeId id, List<CopiedSegment> copiedSegments) {
+        for (IncomingFeed feed : registry.listFeeds(id.viewId(), _ -> true)) {
+            if (SegmentLifecycle.findAwaitingRanges(feed).get(id.range())) {
+                CopiedSegment segment = copiedSegments.get(feed.getBaseRange());
+                CopiedSegment current = segment.epoch() == feed.getEpoch() ? segment : CopiedSegment.REJECTED;
+                segments.adoptSegment(feed, id.toRangeSet(), current.position());
+            }
+        }
+    }
+
+    /** Leaves out the views whose first build is paused, because nobody expects them to answer. */
+    public Readiness computeReadiness() {
+        Readiness readiness = new Readiness(context.getMetadata().version(), new BitSet(), new BitSet());
+        for (ViewFeeds view : registry.listViews()) {
+            if (!hasPausedBuild(view.getViewId())) {
+                view.getFeeds().forEach(feed -> feed.getGroups().forEach(group -> addGroup(group, readiness)));
+            }
+        }
+        return readiness;
+    }
+
+    private void addGroup(SegmentGroup group, Readiness readiness) {
+        if (!group.getGateStatus().isReady() || !group.isCompletionFlushed()) {
+            (isStalled(group) ? readiness.stalledRanges() : readiness.busyRanges()).or(group.getViewRanges());
+        }
+    }
+
+    private boolean isStalled(SegmentGroup group) {
+        RangePlacement placement =
+                context.getMetadata().ranges().get(group.getFeed().getBaseRange());
+        return segments.needsSource(group)
+                && (group.getSubscription().getFailureCount() >= STALLED_FAILURE_COUNT
+                        || !placement.hasLiveMajority(context.getTransport()::isReachable));
+    }
+
+    private boolean hasPausedBuild(int viewId) {
+        return context.getMetadata().jobs().stream()
+                .anyMatch(job -> job.getKind() == JobKind.BUILD
+                        && job.state() == JobState.PAUSED
+                        && job.specification().containsView(viewId));
+    }
+}
