@@ -60,7 +60,7 @@ rehearse_test() {
   done
   trap stop_servers EXIT
   for number in {1..6}; do
-    run_on_server "$number" start --memory 640m --node-down-timeout 20s &
+    run_on_server "$number" start --memory 640m --node-down-timeout 40s &
     start_pids+=($!)
   done
   wait "${start_pids[@]}"
@@ -69,7 +69,7 @@ rehearse_test() {
   run_on_server 3 skip-write
   wait_for_traffic
 
-  start_traffic loss --seconds 45 --no-final-check
+  start_traffic loss --seconds 60 --no-final-check
   run_on_client 0 watch-recovery 300 &
   local watch_pid=$!
   OUTPUT_DIRECTORY=$directory/results/client0 log_event "machine lost"

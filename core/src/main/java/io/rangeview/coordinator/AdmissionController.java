@@ -3,6 +3,7 @@ package io.rangeview.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.cluster.Member;
+import io.rangeview.cluster.RangeSharing;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.storage.Store;
 import io.rangeview.table.replica.BaseReplica;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each shard measures its backlog, the time that committed entries wait to be applied and view rows to be stored,
  * and tells its peers on the LOAD channel (a varint of milliseconds, and whether it replays its log) while it has one. The worst backlog delays new
- * writes, by at most 5 ms if one rack has a backlog and 50 ms otherwise. Writes are refused only when replicas in two racks are behind, as one slow replica merely leaves
+ * writes, by at most 5 ms if one rack has a backlog and 50 ms otherwise. Writes are refused only when two racks' replicas of one range are behind, as one slow replica merely leaves
  * reads to the other two. A node that is down or far behind counts for nothing.
  *
  * <p>Views also fall behind in ways that neither queue shows: their source's log lags, or their feed is catching up.
@@ -36,7 +37,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdmissionController {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long REPORT_LIFETIME_NANOS = 3 * TICK_NANOS;
+    /** A report goes to every peer, so reports are one tick further apart for each this many members. */
+    private static final int MEMBERS_PER_REPORT_TICK = 64;
+
     private static final long DELAY_BACKLOG_MILLIS = 150;
     private static final long REFUSAL_BACKLOG_MILLIS = 600;
     private static final long IGNORED_BACKLOG_MILLIS = 2000;
@@ -59,6 +62,7 @@ public final class AdmissionController {
     private Map<BaseReplica, CommitSample> commitSamples = Map.of();
     private volatile Set<Long> replayingNodeIds = Set.of();
     private int remainingSaturatedTickCount;
+    private int remainingReportTickCount;
     private long writeDelayNanos;
     private @Nullable String refusalCause;
 
@@ -111,11 +115,14 @@ public final class AdmissionController {
                 : Math.max(0, remainingSaturatedTickCount - 1);
         long backlogMillis = Math.max(measureBacklogMillis(), areViewsBehindUnderLoad() ? REFUSAL_BACKLOG_MILLIS : 0);
         boolean isReplaying = replayMonitor.pollReplay();
-        if (backlogMillis >= DELAY_BACKLOG_MILLIS || isReplaying) {
+        int reportTickCount = 1 + context.getMetadata().members().size() / MEMBERS_PER_REPORT_TICK;
+        remainingReportTickCount = Math.max(0, remainingReportTickCount - 1);
+        if ((backlogMillis >= DELAY_BACKLOG_MILLIS || isReplaying) && remainingReportTickCount == 0) {
+            remainingReportTickCount = reportTickCount;
             addReport(context.getNodeId(), backlogMillis, isReplaying);
             for (long peerId : context.getTransport().getReachablePeers()) {
                 context.getTransport()
-                        .send(
+                        .sendDeferrable(
                                 peerId,
                                 Channel.LOAD,
                                 writer -> writer.writeVarLong(backlogMillis).writeBoolean(isReplaying));
@@ -123,7 +130,8 @@ public final class AdmissionController {
         }
         reportsByNodeId
                 .values()
-                .removeIf(report -> context.getNowNanos() - report.receivedNanos() >= REPORT_LIFETIME_NANOS);
+                .removeIf(
+                        report -> context.getNowNanos() - report.receivedNanos() >= (reportTickCount + 2) * TICK_NANOS);
         context.setBackloggedNodeIds(Set.copyOf(reportsByNodeId.keySet()));
         replayingNodeIds = reportsByNodeId.keySet().stream()
                 .filter(nodeId -> requireNonNull(reportsByNodeId.get(nodeId)).isReplaying())
@@ -165,7 +173,8 @@ public final class AdmissionController {
 
     private void updateLimits() {
         long worstBacklogMillis = 0;
-        Set<String> reportingRacks = new TreeSet<>();
+        Set<Long> reportingNodeIds = new TreeSet<>();
+        Set<Long> laggingNodeIds = new TreeSet<>();
         Set<String> laggingRacks = new TreeSet<>();
         for (Map.Entry<Long, Report> entry : reportsByNodeId.entrySet()) {
             long backlogMillis = entry.getValue().backlogMillis();
@@ -174,17 +183,21 @@ public final class AdmissionController {
                 worstBacklogMillis = Math.max(worstBacklogMillis, backlogMillis);
             }
             if (member != null && backlogMillis >= DELAY_BACKLOG_MILLIS) {
-                reportingRacks.add(member.info().rack());
+                reportingNodeIds.add(member.getId());
             }
             if (member != null && backlogMillis >= REFUSAL_BACKLOG_MILLIS) {
                 laggingRacks.add(member.info().rack());
+                laggingNodeIds.add(member.getId());
             }
         }
-        long maxDelayMillis = reportingRacks.size() > 1 ? MAX_DELAY_MILLIS : MAX_DELAY_MILLIS_FOR_ONE_RACK;
+        long maxDelayMillis = RangeSharing.spansTwoRacksOfAnyRange(context.getMetadata(), reportingNodeIds)
+                ? MAX_DELAY_MILLIS
+                : MAX_DELAY_MILLIS_FOR_ONE_RACK;
         long delayMillis =
                 Math.clamp((worstBacklogMillis - DELAY_BACKLOG_MILLIS) / BACKLOG_PER_DELAY, 0, maxDelayMillis);
         writeDelayNanos = TimeUnit.MILLISECONDS.toNanos(delayMillis);
-        boolean isRefusing = !laggingRacks.isEmpty() && laggingRacks.size() >= Math.min(2, countRacks());
+        boolean isRefusing = !laggingRacks.isEmpty()
+                && (countRacks() == 1 || RangeSharing.spansTwoRacksOfAnyRange(context.getMetadata(), laggingNodeIds));
         refusalCause = isRefusing
                 ? "replicas in racks " + laggingRacks + " are more than " + REFUSAL_BACKLOG_MILLIS + " ms behind"
                 : null;
