@@ -11,13 +11,24 @@ import io.rangeview.query.system.AdvertisedNode;
 import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
+import io.rangeview.schema.UserType;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the events that tell drivers how two versions of the metadata differ. */
 final class MetadataEvents {
+    /** @param name null for a keyspace */
+    private record SchemaObject(
+            String target, String keyspace, @Nullable String name) {
+        Event createEvent(String changeType) {
+            return new SchemaChangeEvent(changeType, target, keyspace, name, List.of());
+        }
+    }
+
     private MetadataEvents() {}
 
     static List<Event> computeEvents(ClusterMetadata before, ClusterMetadata after) {
@@ -27,8 +38,7 @@ final class MetadataEvents {
             addTopologyEvents(TopologyChangeType.NEW_NODE, after, before, events);
         }
         if (before.schema().version() != after.schema().version()) {
-            addDropEvents(before.schema(), after.schema(), events);
-            addCreateAndUpdateEvents(before.schema(), after.schema(), events);
+            addSchemaEvents(indexDefinitions(before.schema()), indexDefinitions(after.schema()), events);
         }
         return events;
     }
@@ -46,40 +56,35 @@ final class MetadataEvents {
         }
     }
 
-    private static void addDropEvents(Schema before, Schema after, List<Event> events) {
-        for (Table table : before.tables().reversed()) {
-            if (after.findTable(table.keyspace(), table.name()) == null) {
-                events.add(createSchemaEvent(SchemaChangeType.DROPPED, table.keyspace(), table.name()));
+    /** Drops come first, dependants before what they depend on. */
+    private static void addSchemaEvents(
+            SequencedMap<SchemaObject, Object> before, SequencedMap<SchemaObject, Object> after, List<Event> events) {
+        for (SchemaObject object : before.sequencedKeySet().reversed()) {
+            if (!after.containsKey(object)) {
+                events.add(object.createEvent(SchemaChangeType.DROPPED));
             }
         }
-        for (Keyspace keyspace : before.keyspaces()) {
-            if (after.findKeyspace(keyspace.name()) == null) {
-                events.add(createSchemaEvent(SchemaChangeType.DROPPED, keyspace.name(), null));
+        after.forEach((object, definition) -> {
+            Object previous = before.get(object);
+            if (!definition.equals(previous)) {
+                events.add(object.createEvent(previous == null ? SchemaChangeType.CREATED : SchemaChangeType.UPDATED));
             }
-        }
+        });
     }
 
-    private static void addCreateAndUpdateEvents(Schema before, Schema after, List<Event> events) {
-        for (Keyspace keyspace : after.keyspaces()) {
-            Keyspace previous = before.findKeyspace(keyspace.name());
-            if (!keyspace.equals(previous)) {
-                events.add(createSchemaEvent(getChangeType(previous), keyspace.name(), null));
+    private static SequencedMap<SchemaObject, Object> indexDefinitions(Schema schema) {
+        SequencedMap<SchemaObject, Object> definitions = new LinkedHashMap<>();
+        for (Keyspace keyspace : schema.keyspaces()) {
+            definitions.put(
+                    new SchemaObject(/* target= */ SchemaChangeTarget.KEYSPACE, keyspace.name(), null),
+                    keyspace.withUserTypes(List.of()));
+            for (UserType type : keyspace.userTypes()) {
+                definitions.put(new SchemaObject(SchemaChangeTarget.TYPE, keyspace.name(), type.name()), type);
             }
         }
-        for (Table table : after.tables()) {
-            Table previous = before.findTable(table.keyspace(), table.name());
-            if (!table.equals(previous)) {
-                events.add(createSchemaEvent(getChangeType(previous), table.keyspace(), table.name()));
-            }
+        for (Table table : schema.tables()) {
+            definitions.put(new SchemaObject(SchemaChangeTarget.TABLE, table.keyspace(), table.name()), table);
         }
-    }
-
-    private static String getChangeType(@Nullable Object previous) {
-        return previous == null ? SchemaChangeType.CREATED : SchemaChangeType.UPDATED;
-    }
-
-    private static Event createSchemaEvent(String changeType, String keyspace, @Nullable String table) {
-        String target = table == null ? SchemaChangeTarget.KEYSPACE : SchemaChangeTarget.TABLE;
-        return new SchemaChangeEvent(changeType, target, keyspace, table, List.of());
+        return definitions;
     }
 }

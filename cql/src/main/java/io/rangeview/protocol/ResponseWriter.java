@@ -1,7 +1,6 @@
 package io.rangeview.protocol;
 
 import com.datastax.oss.protocol.internal.Message;
-import com.datastax.oss.protocol.internal.ProtocolConstants.SchemaChangeTarget;
 import com.datastax.oss.protocol.internal.response.result.SchemaChange;
 import com.datastax.oss.protocol.internal.response.result.SetKeyspace;
 import io.rangeview.query.api.PreparedStatement;
@@ -100,7 +99,7 @@ final class ResponseWriter {
     }
 
     private static Message convertSchemaChange(QueryResult.SchemaChange change) {
-        String target = change.table() == null ? SchemaChangeTarget.KEYSPACE : SchemaChangeTarget.TABLE;
-        return new SchemaChange(change.kind().name(), target, change.keyspace(), change.table(), List.of());
+        return new SchemaChange(
+                change.kind().name(), change.target().name(), change.keyspace(), change.name(), List.of());
     }
 }

@@ -1,11 +1,9 @@
 package io.rangeview.query;
 
-import io.rangeview.query.api.ColumnSpecification;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.parse.ParsedStatement;
 import io.rangeview.query.plan.Plan;
 import io.rangeview.schema.Schema;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed statement and its plan for the schema version that it last ran on. Thread-safe. */
@@ -14,14 +12,14 @@ final class CachedStatement {
 
     private final ParsedStatement parsedStatement;
 
-    /** The variables that a client was told of when it prepared the statement, or null if it is not prepared. */
-    private final @Nullable List<ColumnSpecification> preparedVariables;
+    /** The plan whose markers and result columns a client was told of, or null if the statement is not prepared. */
+    private final @Nullable Plan preparedPlan;
 
     private volatile @Nullable VersionedPlan latestPlan;
 
-    CachedStatement(ParsedStatement parsedStatement, @Nullable List<ColumnSpecification> preparedVariables) {
+    CachedStatement(ParsedStatement parsedStatement, @Nullable Plan preparedPlan) {
         this.parsedStatement = parsedStatement;
-        this.preparedVariables = preparedVariables;
+        this.preparedPlan = preparedPlan;
     }
 
     ParsedStatement getParsedStatement() {
@@ -34,10 +32,12 @@ final class CachedStatement {
             return versionedPlan.plan();
         }
         Plan plan = planner.planStatement(parsedStatement.statement(), schema);
-        if (preparedVariables != null && !preparedVariables.equals(plan.getVariables())) {
+        if (preparedPlan != null
+                && !(preparedPlan.getVariables().equals(plan.getVariables())
+                        && preparedPlan.getResultColumns().equals(plan.getResultColumns()))) {
             throw new QueryException(
                     QueryException.Kind.UNPREPARED,
-                    "the types of the bind markers changed; prepare the statement again");
+                    "the bind markers or result columns changed; prepare the statement again");
         }
         latestPlan = new VersionedPlan(schema.version(), plan);
         return plan;

@@ -1,11 +1,10 @@
 package io.rangeview.query;
 
-import static io.rangeview.query.api.QueryException.createUnsupported;
-
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.api.VirtualTable;
 import io.rangeview.query.ddl.SchemaPlan;
+import io.rangeview.query.describe.DescribePlan;
 import io.rangeview.query.parse.BatchStatement;
 import io.rangeview.query.parse.RoleStatement;
 import io.rangeview.query.parse.SchemaStatement;
@@ -15,13 +14,13 @@ import io.rangeview.query.parse.WriteStatement;
 import io.rangeview.query.plan.Plan;
 import io.rangeview.query.plan.SchemaLookup;
 import io.rangeview.query.read.SelectPlan;
-import io.rangeview.query.read.VirtualSelectPlan;
 import io.rangeview.query.role.PasswordHasher;
 import io.rangeview.query.role.RolePlan;
 import io.rangeview.query.write.BatchPlan;
 import io.rangeview.query.write.WritePlanner;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 final class Planner {
     private final Map<TableName, VirtualTable> virtualTables = new HashMap<>();
     private final Set<String> virtualKeyspaces = new HashSet<>();
+    private final List<Table> systemTables = new ArrayList<>();
     private final PasswordHasher hasher;
 
     Planner(List<VirtualTable> virtualTables, PasswordHasher hasher) {
@@ -40,6 +40,7 @@ final class Planner {
         for (VirtualTable virtualTable : virtualTables) {
             Table table = virtualTable.getTable();
             this.virtualTables.put(new TableName(table.keyspace(), table.name()), virtualTable);
+            systemTables.add(table);
             virtualKeyspaces.add(table.keyspace());
         }
     }
@@ -56,7 +57,7 @@ final class Planner {
                         .forEach(write -> checkNotVirtual(write.table().keyspace()));
                 yield BatchPlan.planBatch(batch, schema);
             }
-            case Statement.Describe _ -> throw createUnsupported("DESCRIBE");
+            case Statement.Describe describe -> new DescribePlan(describe, systemTables);
             case WriteStatement write -> {
                 checkNotVirtual(write.table().keyspace());
                 yield WritePlanner.planWrite(write, schema);
@@ -71,9 +72,6 @@ final class Planner {
     }
 
     private Plan planSelect(Statement.Select select, Schema schema) {
-        if (select.isJson() || select.isDistinct() || !select.groupBy().isEmpty() || select.partitionLimit() != null) {
-            throw createUnsupported("SELECT JSON, DISTINCT, GROUP BY and PER PARTITION LIMIT");
-        }
         if (!virtualKeyspaces.contains(select.table().keyspace())) {
             return new SelectPlan(select, SchemaLookup.getTable(schema, select.table()));
         }
@@ -81,7 +79,7 @@ final class Planner {
         if (virtualTable == null) {
             throw QueryException.createInvalid("table " + select.table() + " does not exist");
         }
-        return new VirtualSelectPlan(select, virtualTable);
+        return new SelectPlan(select, virtualTable);
     }
 
     private Plan planUse(String keyspace, Schema schema) {

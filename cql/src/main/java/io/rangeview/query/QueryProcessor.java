@@ -125,7 +125,9 @@ public final class QueryProcessor {
     private CompletableFuture<QueryResult> executeStatement(
             CachedStatement statement, QueryOptions options, ClientState client) {
         Statement syntax = statement.getParsedStatement().statement();
-        boolean isRead = syntax instanceof Statement.Select || syntax instanceof RoleStatement.ListRoles;
+        boolean isRead = syntax instanceof Statement.Select
+                || syntax instanceof Statement.Describe
+                || syntax instanceof RoleStatement.ListRoles;
         return runWithRefresh(() -> executeOnce(statement, options, client), isRead, 0);
     }
 

@@ -58,7 +58,7 @@ final class StatementCache {
     /** Stores a statement without a password, and returns its id. */
     byte[] addPrepared(String text, @Nullable String clientKeyspace, ParsedStatement parsedStatement, Plan plan) {
         byte[] id = computeId(text, parsedStatement.usesClientKeyspace() ? clientKeyspace : null);
-        CachedStatement statement = new CachedStatement(parsedStatement, plan.getVariables());
+        CachedStatement statement = new CachedStatement(parsedStatement, plan);
         preparedStatements.put(
                 Values.decodeUuid(id),
                 createEntry(text, statement, plan.getResultColumns().size()));

@@ -159,7 +159,10 @@ class ScanTest {
 
     private static byte[] forgePagingState(int rangeIndex, byte[] resumeKey) {
         ByteWriter writer = new ByteWriter().writeByte(1).writeVarLong(0);
-        writer.writeVarLong(rangeIndex).writeBytes(resumeKey);
+        writer.writeVarLong(rangeIndex)
+                .writeBytes(resumeKey)
+                .writeBytes(new byte[0])
+                .writeVarLong(0);
         CRC32C checksum = new CRC32C();
         checksum.update(writer.toByteArray());
         return writer.writeInt((int) checksum.getValue()).toByteArray();

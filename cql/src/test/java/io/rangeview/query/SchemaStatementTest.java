@@ -28,7 +28,8 @@ class SchemaStatementTest {
     @Test
     void reportsChangeOnlyIfTheSchemaChanged() {
         assertThat(fixture.executeQuery("DROP MATERIALIZED VIEW IF EXISTS by_reader"))
-                .isEqualTo(new QueryResult.SchemaChange(ChangeKind.DROPPED, "library", "by_reader", List.of()));
+                .isEqualTo(new QueryResult.SchemaChange(
+                        ChangeKind.DROPPED, QueryResult.ChangeTarget.TABLE, "library", "by_reader", List.of()));
         Schema schema = getSchema();
 
         for (String text : List.of(
@@ -142,7 +143,7 @@ class SchemaStatementTest {
             CREATE TABLE t (id int PRIMARY KEY) WITH CLUSTERING ORDER BY (id)  | INVALID        | CLUSTERING ORDER
             CREATE TABLE t (id int PRIMARY KEY) WITH max_staleness = 9s        | CONFIGURATION  | unknown table option
             CREATE TABLE t (id int PRIMARY KEY) WITH gc_grace_seconds = 'x'    | CONFIGURATION  | an integer
-            CREATE TABLE t (id int PRIMARY KEY) WITH default_time_to_live = 1  | INVALID        | TTL
+            CREATE TABLE t (id int PRIMARY KEY) WITH default_time_to_live = -1 | CONFIGURATION  | from 0 to 630720000
             ALTER MATERIALIZED VIEW by_reader WITH max_staleness = 0           | CONFIGURATION  | from 1s
             ALTER MATERIALIZED VIEW loans WITH comment = ''                    | INVALID        | base table
             DROP TABLE loans                                                   | INVALID        | [by_reader]

@@ -132,13 +132,13 @@ class SelectTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            * FROM loans WHERE title = 'a' ALLOW FILTERING                      | filtering
-            * FROM loans WHERE shelf = 1                                        | branch is not restricted
-            * FROM loans WHERE shelf > 1                                        | branch is not restricted
-            * FROM loans WHERE branch > 1                                       | only = and IN
-            * FROM loans WHERE branch = 1 AND slot = 1                          | shelf is not restricted
-            * FROM loans WHERE branch = 1 AND shelf > 1 AND slot < 1            | shelf is not restricted
-            * FROM loans WHERE branch = 1 AND shelf > 1 AND slot = 1            | shelf is not restricted
+            * FROM loans WHERE title = 'a'                                      | title needs ALLOW FILTERING
+            * FROM loans WHERE shelf = 1                                        | shelf needs ALLOW FILTERING
+            * FROM loans WHERE shelf > 1                                        | shelf needs ALLOW FILTERING
+            * FROM loans WHERE branch > 1                                       | branch needs ALLOW FILTERING
+            * FROM loans WHERE branch = 1 AND slot = 1                          | slot needs ALLOW FILTERING
+            * FROM loans WHERE branch = 1 AND shelf > 1 AND slot < 1            | slot needs ALLOW FILTERING
+            * FROM loans WHERE branch = 1 AND shelf > 1 AND slot = 1            | slot needs ALLOW FILTERING
             * FROM loans WHERE branch = 1 AND shelf = 1 AND shelf > 0           | another restriction
             * FROM loans WHERE branch = 1 AND branch = 2                        | another restriction
             * FROM loans WHERE branch = 1 AND shelf > 1 AND shelf >= 2          | more than one
@@ -153,10 +153,9 @@ class SelectTest {
             * FROM loans WHERE branch = 1 ORDER BY shelf ASC, slot DESC         | reverse all
             * FROM loans LIMIT 0                                                | positive
             missing FROM loans                                                  | undefined column name missing
-            title, count(*) FROM loans                                          | not aggregates
             writetime(slot) FROM loans                                          | has no WRITETIME
             writetime(title) FROM by_author                                     | WRITETIME on a view
-            * FROM system.numbers WHERE number > 1                              | other than = and IN
+            * FROM system.numbers WHERE token(number) > 1                       | on a system table
             * FROM system.missing                                               | does not exist
             """)
     void refusesSelectBeforeReading(String text, String expectedText) {

@@ -18,6 +18,9 @@ public final class QueryLimits {
     /** The most keys that the {@code IN} restrictions of one statement select, multiplied together. */
     public static final int MAX_KEY_COMBINATIONS = 10_000;
 
+    /** The most restrictions of one statement that are tested on each row. */
+    public static final int MAX_FILTER_COUNT = 256;
+
     /** The most bytes in all those keys. */
     public static final int MAX_TOTAL_KEY_BYTES = 16 << 20;
 
@@ -26,6 +29,9 @@ public final class QueryLimits {
 
     /** A larger result is refused. */
     public static final int MAX_RESULT_BYTES = 64 << 20;
+
+    /** A page that filters, groups or skips rows ends after this time, as soon as it has a row. */
+    public static final long PAGE_TIME_MILLIS = 500;
 
     /** A statement that takes many reads starts none after this time. */
     public static final long SCAN_TIMEOUT_MILLIS = 60_000;
@@ -42,6 +48,9 @@ public final class QueryLimits {
     public static final int MAX_KEYSPACE_NAME_LENGTH = 48;
     public static final int MAX_TABLE_NAME_LENGTH = 222;
     public static final int MAX_KEYSPACE_COUNT = 1000;
+
+    /** The most user types in a keyspace. */
+    public static final int MAX_USER_TYPE_COUNT = 1000;
 
     /** The most tables and views in a cluster. */
     public static final int MAX_TABLE_COUNT = 1000;

@@ -34,9 +34,20 @@ public sealed interface QueryResult {
     /** The result of {@code USE}. The caller stores {@code keyspace} in the connection's {@link ClientState}. */
     record SetKeyspace(String keyspace) implements QueryResult {}
 
-    /** @param table the table or view, or null if the keyspace itself changed */
+    /** @param name the table, view or type, or null if the keyspace itself changed */
     record SchemaChange(
-            ChangeKind kind, String keyspace, @Nullable String table, List<String> warnings) implements QueryResult {}
+            ChangeKind kind,
+            ChangeTarget target,
+            String keyspace,
+            @Nullable String name,
+            List<String> warnings) implements QueryResult {}
+
+    /** The constants have the names that the native protocol uses. A view is a table. */
+    enum ChangeTarget {
+        KEYSPACE,
+        TABLE,
+        TYPE
+    }
 
     /** The constants have the names that the native protocol uses. */
     enum ChangeKind {

@@ -8,7 +8,6 @@ import io.rangeview.query.parse.SchemaStatement.PrimaryKey;
 import io.rangeview.query.parse.TableName;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
-import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.ViewDefinition;
 import java.util.ArrayList;
@@ -18,7 +17,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of a new table or view, divided by its primary key. */
-record ColumnLayout(List<Column> partitionKey, List<Column> clusteringKey, List<Column> regularColumns) {
+record ColumnLayout(List<Column> partitionKey, List<Column> clusteringKey, List<Column> otherColumns) {
     /** Keeps the id and type of each column, and its order if it is a clustering column that no ordering names. */
     static ColumnLayout arrangeColumns(List<Column> columns, PrimaryKey primaryKey, List<Ordering> orderings) {
         int keyColumnCount =
@@ -44,14 +43,38 @@ record ColumnLayout(List<Column> partitionKey, List<Column> clusteringKey, List<
                     index < orderings.size() ? orderings.get(index).isDescending() : column.isDescending();
             clusteringKey.add(copyColumn(column, ColumnKind.CLUSTERING, isDescending));
         }
-        List<Column> regularColumns = remainingColumns.values().stream()
-                .map(column -> copyColumn(column, ColumnKind.REGULAR, false))
-                .toList();
-        return new ColumnLayout(partitionKey, clusteringKey, regularColumns);
+        List<Column> otherColumns = new ArrayList<>();
+        for (Column column : remainingColumns.values()) {
+            checkStaticColumn(column, clusteringKey);
+            otherColumns.add(column.isStatic() ? column : copyColumn(column, ColumnKind.REGULAR, false));
+        }
+        return new ColumnLayout(partitionKey, clusteringKey, otherColumns);
     }
 
-    Table createTable(int id, TableName name, Map<String, String> options, @Nullable ViewDefinition view) {
-        return new Table(id, name.keyspace(), name.name(), partitionKey, clusteringKey, regularColumns, options, view);
+    static void checkStaticColumn(Column column, List<Column> clusteringKey) {
+        if (column.isStatic() && clusteringKey.isEmpty()) {
+            throw createInvalid("column " + column.name() + " cannot be static in a table without clustering columns");
+        }
+    }
+
+    /** Creates a table without options. */
+    Table createTable(int id, TableName name, @Nullable ViewDefinition view) {
+        Table keyTable =
+                new Table(id, name.keyspace(), name.name(), partitionKey, clusteringKey, List.of(), Map.of(), view);
+        List<Column> columns = keyTable.getPrimaryKey();
+        columns.addAll(otherColumns);
+        return keyTable.withColumns(columns);
+    }
+
+    static void checkKeyType(Column column) {
+        String subject = "PRIMARY KEY column " + column.name() + " cannot have type "
+                + column.type().getCqlName();
+        if (!column.type().isOrdered()) {
+            throw createInvalid(subject + ", because a duration has no order");
+        }
+        if (column.type().isMultiCell()) {
+            throw createInvalid(subject + ", which is not frozen");
+        }
     }
 
     private static Column removeKeyColumn(Map<String, Column> remainingColumns, String name) {
@@ -59,9 +82,10 @@ record ColumnLayout(List<Column> partitionKey, List<Column> clusteringKey, List<
         if (column == null) {
             throw createInvalid("PRIMARY KEY column " + name + " is undefined or given more than once");
         }
-        if (column.type() == ScalarType.DURATION) {
-            throw createInvalid("PRIMARY KEY column " + name + " cannot have type duration, which has no order");
+        if (column.isStatic()) {
+            throw createInvalid("PRIMARY KEY column " + name + " cannot be static");
         }
+        checkKeyType(column);
         return column;
     }
 

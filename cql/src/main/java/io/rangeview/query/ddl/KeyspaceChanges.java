@@ -10,18 +10,21 @@ import io.rangeview.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
-/** {@code CREATE KEYSPACE} and {@code DROP KEYSPACE}. */
-final class KeyspaceChanges {
+/** {@code CREATE KEYSPACE}, {@code ALTER KEYSPACE} and {@code DROP KEYSPACE}. */
+public final class KeyspaceChanges {
     private static final String STRATEGY_PACKAGE = "org.apache.cassandra.locator.";
+    private static final String REPLICATION = "replication";
     private static final String CLASS_KEY = "class";
     private static final int MAX_REPLICA_COUNT = 3;
 
     private KeyspaceChanges() {}
 
     static Schema createKeyspace(Schema schema, SchemaStatement.CreateKeyspace statement) {
-        Keyspace keyspace = buildKeyspace(statement);
+        SchemaNames.checkSyntax(statement.keyspace(), QueryLimits.MAX_KEYSPACE_NAME_LENGTH);
+        Keyspace keyspace = applyOptions(new Keyspace(statement.keyspace(), Map.of(), true), statement.properties());
         if (schema.findKeyspace(keyspace.name()) != null) {
             if (statement.isConditional()) {
                 return schema;
@@ -31,6 +34,20 @@ final class KeyspaceChanges {
         List<Keyspace> keyspaces = new ArrayList<>(schema.keyspaces());
         keyspaces.add(keyspace);
         return schema.withKeyspaces(keyspaces);
+    }
+
+    static Schema alterKeyspace(Schema schema, SchemaStatement.AlterKeyspace statement) {
+        if (statement.isConditional() && schema.findKeyspace(statement.keyspace()) == null) {
+            return schema;
+        }
+        Keyspace keyspace = SchemaLookup.getKeyspace(schema, statement.keyspace());
+        return replaceKeyspace(schema, applyOptions(keyspace, statement.properties()));
+    }
+
+    static Schema replaceKeyspace(Schema schema, Keyspace newKeyspace) {
+        List<Keyspace> keyspaces = new ArrayList<>(schema.keyspaces());
+        keyspaces.replaceAll(keyspace -> keyspace.name().equals(newKeyspace.name()) ? newKeyspace : keyspace);
+        return keyspaces.equals(schema.keyspaces()) ? schema : schema.withKeyspaces(keyspaces);
     }
 
     static Schema dropKeyspace(Schema schema, SchemaStatement.DropKeyspace statement) {
@@ -49,9 +66,15 @@ final class KeyspaceChanges {
     }
 
     /** Warns if the replication options ask for another number of copies than a cluster of {@code nodeCount} keeps. */
-    static List<String> getWarnings(SchemaStatement.CreateKeyspace statement, int nodeCount) {
+    static List<String> getWarnings(List<Property> properties, int nodeCount) {
+        Optional<Property> replication = properties.stream()
+                .filter(property -> property.name().equals(REPLICATION))
+                .findAny();
+        if (replication.isEmpty()) {
+            return List.of();
+        }
         long requestedCount = 0;
-        for (String value : buildKeyspace(statement).replication().values()) {
+        for (String value : replication.get().entries().values()) {
             requestedCount += isReplicationFactor(value) ? Integer.parseInt(value) : 0;
         }
         int actualCount = Math.min(MAX_REPLICA_COUNT, nodeCount);
@@ -62,13 +85,22 @@ final class KeyspaceChanges {
                 + MAX_REPLICA_COUNT + ", nodes) copies of all data, currently " + actualCount);
     }
 
-    private static Keyspace buildKeyspace(SchemaStatement.CreateKeyspace statement) {
-        SchemaNames.checkSyntax(statement.keyspace(), QueryLimits.MAX_KEYSPACE_NAME_LENGTH);
-        Map<String, String> replication = new TreeMap<>();
-        boolean hasDurableWrites = true;
-        for (Property property : statement.properties()) {
+    /** Returns the replication map as CQL, with the class's name as short as it can be. */
+    public static String formatReplication(Keyspace keyspace) {
+        Map<String, String> replication = new TreeMap<>(keyspace.replication());
+        replication.computeIfPresent(CLASS_KEY, (_, name) -> {
+            int offset = STRATEGY_PACKAGE.length();
+            return name.startsWith(STRATEGY_PACKAGE) && name.indexOf('.', offset) < 0 ? name.substring(offset) : name;
+        });
+        return OptionText.formatMap(replication);
+    }
+
+    private static Keyspace applyOptions(Keyspace keyspace, List<Property> properties) {
+        Map<String, String> replication = new TreeMap<>(keyspace.replication());
+        boolean hasDurableWrites = keyspace.hasDurableWrites();
+        for (Property property : properties) {
             switch (property.name()) {
-                case "replication" -> replication.putAll(PropertyValues.getMap(property));
+                case REPLICATION -> replication = new TreeMap<>(PropertyValues.getMap(property));
                 case "durable_writes" -> hasDurableWrites = PropertyValues.getBoolean(property);
                 default -> throw PropertyValues.createError("unknown keyspace option " + property.name());
             }
@@ -79,7 +111,7 @@ final class KeyspaceChanges {
         }
         checkReplicationFactors(className, replication);
         replication.put(CLASS_KEY, className.contains(".") ? className : STRATEGY_PACKAGE + className);
-        return new Keyspace(statement.keyspace(), replication, hasDurableWrites);
+        return new Keyspace(keyspace.name(), replication, hasDurableWrites, keyspace.userTypes());
     }
 
     /** Drivers parse the factors of these two classes, and lose all schema metadata if one is malformed. */

@@ -13,17 +13,19 @@ final class PropertyValues {
     private PropertyValues() {}
 
     static String getText(Property property) {
-        Expression.Literal value = checkLength(property).value();
+        Expression.Literal value = property.value();
         if (value == null || value.kind() == Expression.LiteralKind.NULL) {
             throw createTypeError(property, "a single value");
         }
+        checkLength(property, OptionText.quoteText(value.text()));
         return value.text();
     }
 
     static Map<String, String> getMap(Property property) {
-        if (checkLength(property).value() != null) {
+        if (property.value() != null) {
             throw createTypeError(property, "a map");
         }
+        checkLength(property, OptionText.formatMap(property.entries()));
         return property.entries();
     }
 
@@ -43,6 +45,14 @@ final class PropertyValues {
         }
     }
 
+    static int getInteger(Property property, int minValue, int maxValue) {
+        int value = getInteger(property);
+        if (value < minValue || value > maxValue) {
+            throw createTypeError(property, "from " + minValue + " to " + maxValue);
+        }
+        return value;
+    }
+
     static double getDouble(Property property) {
         try {
             return Double.parseDouble(getText(property));
@@ -60,10 +70,10 @@ final class PropertyValues {
         return new QueryException(QueryException.Kind.CONFIGURATION, message);
     }
 
-    private static Property checkLength(Property property) {
-        if (property.sourceText().length() > MAX_VALUE_LENGTH) {
+    /** Limits the text that {@code DESCRIBE} prints, so that its output is always accepted. */
+    private static void checkLength(Property property, String canonicalText) {
+        if (canonicalText.length() > MAX_VALUE_LENGTH) {
             throw createError("option " + property.name() + " is longer than " + MAX_VALUE_LENGTH + " characters");
         }
-        return property;
     }
 }

@@ -1,67 +1,135 @@
 package io.rangeview.query.ddl;
 
-import static io.rangeview.query.api.QueryException.createUnsupported;
-
 import io.rangeview.codec.Json;
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.api.QueryResult.ChangeKind;
+import io.rangeview.query.api.QueryResult.ChangeTarget;
+import io.rangeview.query.api.QueryResult.SchemaChange;
 import io.rangeview.query.parse.SchemaStatement;
+import io.rangeview.query.parse.SchemaStatement.AlterKeyspace;
+import io.rangeview.query.parse.SchemaStatement.AlterTable;
+import io.rangeview.query.parse.SchemaStatement.AlterType;
+import io.rangeview.query.parse.SchemaStatement.AlterView;
+import io.rangeview.query.parse.SchemaStatement.Alteration;
+import io.rangeview.query.parse.SchemaStatement.CreateKeyspace;
+import io.rangeview.query.parse.SchemaStatement.CreateTable;
+import io.rangeview.query.parse.SchemaStatement.CreateType;
+import io.rangeview.query.parse.SchemaStatement.CreateView;
+import io.rangeview.query.parse.SchemaStatement.DropKeyspace;
+import io.rangeview.query.parse.SchemaStatement.DropTable;
+import io.rangeview.query.parse.SchemaStatement.DropType;
+import io.rangeview.query.parse.SchemaStatement.TableStatement;
+import io.rangeview.query.parse.SchemaStatement.Truncate;
+import io.rangeview.query.parse.SchemaStatement.TypeStatement;
 import io.rangeview.query.plan.Execution;
 import io.rangeview.query.plan.Plan;
+import io.rangeview.schema.CqlType;
 import io.rangeview.schema.Schema;
+import io.rangeview.schema.UserType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A schema statement. It is checked when it executes, against the latest schema rather than this node's copy. */
 public record SchemaPlan(SchemaStatement statement) implements Plan {
+    private static final int MIN_TYPE_BYTES = 4;
+
     @Override
     public CompletableFuture<QueryResult> executeStatement(Execution execution) {
         int nodeCount = execution.database().getMetadata().members().size();
         return execution
                 .database()
-                .changeSchema(this::applyTo)
+                .changeSchema(schema -> checkLimits(applyTo(schema)))
                 .thenApply(isChanged -> isChanged ? describeChange(nodeCount) : QueryResult.Empty.INSTANCE);
     }
 
-    /** Returns the next version of {@code schema}, or {@code schema} itself if the statement's condition is false. */
+    /** Returns the next version of {@code schema}, or {@code schema} itself if the statement changes nothing. */
     private Schema applyTo(Schema schema) {
         return switch (statement) {
-            case SchemaStatement.CreateKeyspace create -> checkLimits(KeyspaceChanges.createKeyspace(schema, create));
-            case SchemaStatement.DropKeyspace drop -> KeyspaceChanges.dropKeyspace(schema, drop);
-            case SchemaStatement.CreateTable create -> checkLimits(TableChanges.createTable(schema, create));
-            case SchemaStatement.CreateView create -> checkLimits(ViewChanges.createView(schema, create));
-            case SchemaStatement.AlterView alter -> checkLimits(ViewChanges.alterView(schema, alter));
-            case SchemaStatement.DropTable drop -> TableChanges.dropTable(schema, drop);
-            case SchemaStatement.Truncate truncate -> TableChanges.truncateTable(schema, truncate);
-            default -> throw createUnsupported("ALTER TABLE, ALTER KEYSPACE and user types");
+            case CreateKeyspace create -> KeyspaceChanges.createKeyspace(schema, create);
+            case AlterKeyspace alter -> KeyspaceChanges.alterKeyspace(schema, alter);
+            case DropKeyspace drop -> KeyspaceChanges.dropKeyspace(schema, drop);
+            case CreateTable create -> TableChanges.createTable(schema, create);
+            case AlterTable alter -> TableAlteration.alterTable(schema, alter);
+            case CreateView create -> ViewChanges.createView(schema, create);
+            case AlterView alter -> ViewChanges.alterView(schema, alter);
+            case DropTable drop -> TableChanges.dropTable(schema, drop);
+            case Truncate truncate -> TableChanges.truncateTable(schema, truncate);
+            case CreateType create -> TypeChanges.createType(schema, create);
+            case AlterType alter -> TypeChanges.alterType(schema, alter);
+            case DropType drop -> TypeChanges.dropType(schema, drop);
         };
     }
 
     private QueryResult describeChange(int nodeCount) {
+        if (statement instanceof Truncate) {
+            return QueryResult.Empty.INSTANCE;
+        }
+        ChangeKind kind = switch (statement) {
+            case CreateKeyspace _, CreateTable _, CreateView _, CreateType _ -> ChangeKind.CREATED;
+            case DropKeyspace _, DropTable _, DropType _ -> ChangeKind.DROPPED;
+            default -> ChangeKind.UPDATED;
+        };
+        String keyspace = statement.keyspace();
+        List<String> warnings = getWarnings(nodeCount);
         return switch (statement) {
-            case SchemaStatement.CreateKeyspace create ->
-                new QueryResult.SchemaChange(
-                        ChangeKind.CREATED, create.keyspace(), null, KeyspaceChanges.getWarnings(create, nodeCount));
-            case SchemaStatement.DropKeyspace drop ->
-                new QueryResult.SchemaChange(ChangeKind.DROPPED, drop.keyspace(), null, List.of());
-            case SchemaStatement.CreateTable create -> describeTableChange(ChangeKind.CREATED, create);
-            case SchemaStatement.CreateView create -> describeTableChange(ChangeKind.CREATED, create);
-            case SchemaStatement.AlterView alter -> describeTableChange(ChangeKind.UPDATED, alter);
-            case SchemaStatement.DropTable drop -> describeTableChange(ChangeKind.DROPPED, drop);
-            default -> QueryResult.Empty.INSTANCE;
+            case TableStatement table ->
+                new SchemaChange(
+                        kind, ChangeTarget.TABLE, keyspace, table.table().name(), warnings);
+            case TypeStatement type ->
+                new SchemaChange(kind, ChangeTarget.TYPE, keyspace, type.type().name(), warnings);
+            default -> new SchemaChange(kind, ChangeTarget.KEYSPACE, keyspace, null, warnings);
         };
     }
 
-    private static QueryResult describeTableChange(ChangeKind kind, SchemaStatement.TableStatement statement) {
-        return new QueryResult.SchemaChange(
-                kind, statement.keyspace(), statement.table().name(), List.of());
+    private List<String> getWarnings(int nodeCount) {
+        return switch (statement) {
+            case CreateKeyspace create -> KeyspaceChanges.getWarnings(create.properties(), nodeCount);
+            case AlterKeyspace alter -> KeyspaceChanges.getWarnings(alter.properties(), nodeCount);
+            case CreateTable create -> TableOptions.getWarnings(create.options().properties());
+            case AlterTable alter
+            when alter.alteration() instanceof Alteration.SetOptions options ->
+                TableOptions.getWarnings(options.properties());
+            default -> List.of();
+        };
     }
 
-    private static Schema checkLimits(Schema schema) {
+    /** A statement that only removes or empties is always allowed. */
+    private Schema checkLimits(Schema schema) {
+        if (statement instanceof DropKeyspace
+                || statement instanceof DropTable
+                || statement instanceof DropType
+                || statement instanceof Truncate) {
+            return schema;
+        }
         QueryLimits.checkLimit("the number of keyspaces", schema.keyspaces().size(), QueryLimits.MAX_KEYSPACE_COUNT);
         QueryLimits.checkLimit("the number of tables and views", schema.tables().size(), QueryLimits.MAX_TABLE_COUNT);
+        QueryLimits.checkLimit("the schema's size in bytes", estimateTypeBytes(schema), QueryLimits.MAX_SCHEMA_BYTES);
         QueryLimits.checkLimit("the schema's size in bytes", Json.encode(schema).length, QueryLimits.MAX_SCHEMA_BYTES);
         return schema;
+    }
+
+    /**
+     * Returns a lower bound of the encoded size, and stops above the limit. Each use of a user type is encoded with its
+     * definition, so a short statement can describe gigabytes.
+     */
+    private static long estimateTypeBytes(Schema schema) {
+        List<CqlType> pendingTypes = new ArrayList<>();
+        schema.keyspaces().forEach(keyspace -> pendingTypes.addAll(keyspace.userTypes()));
+        schema.tables().forEach(table -> table.getColumns().forEach(column -> pendingTypes.add(column.type())));
+        long byteCount = 0;
+        while (!pendingTypes.isEmpty() && byteCount <= QueryLimits.MAX_SCHEMA_BYTES) {
+            CqlType type = pendingTypes.removeLast();
+            byteCount += MIN_TYPE_BYTES;
+            if (type instanceof UserType userType) {
+                byteCount += userType.name().length()
+                        + userType.fieldNames().stream()
+                                .mapToInt(String::length)
+                                .sum();
+            }
+            pendingTypes.addAll(type.getSubtypes());
+        }
+        return byteCount;
     }
 }

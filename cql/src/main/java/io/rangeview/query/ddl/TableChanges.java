@@ -1,7 +1,6 @@
 package io.rangeview.query.ddl;
 
 import static io.rangeview.query.api.QueryException.createInvalid;
-import static io.rangeview.query.api.QueryException.createUnsupported;
 
 import io.rangeview.query.parse.SchemaStatement;
 import io.rangeview.query.parse.TableName;
@@ -14,8 +13,6 @@ import io.rangeview.schema.Table;
 import io.rangeview.schema.ViewDefinition;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 
 /** {@code CREATE TABLE}, {@code TRUNCATE}, and {@code DROP} of a table or view. */
 final class TableChanges {
@@ -25,24 +22,30 @@ final class TableChanges {
         if (!SchemaNames.checkNewTableName(schema, statement.table(), statement.isConditional())) {
             return schema;
         }
-        TypeResolver types = TypeResolver.ofKeyspace(Objects.requireNonNull(schema.findKeyspace(statement.keyspace())));
+        TypeResolver types = TypeResolver.ofKeyspace(SchemaLookup.getKeyspace(schema, statement.keyspace()));
         List<Column> columns = new ArrayList<>();
         for (SchemaStatement.ColumnDefinition definition : statement.columns()) {
-            if (definition.isStatic()) {
-                throw createUnsupported("static columns");
-            }
-            columns.add(new Column(
-                    columns.size(),
-                    definition.name(),
-                    types.resolveColumnType(definition.type()),
-                    ColumnKind.REGULAR,
-                    false));
+            columns.add(createColumn(columns.size(), definition, types));
         }
         ColumnLayout layout = ColumnLayout.arrangeColumns(
                 columns, statement.primaryKey(), statement.options().clusteringOrder());
-        Map<String, String> options =
-                TableOptionParser.parseOptions(statement.options().properties(), false);
-        return schema.withTable(layout.createTable(schema.nextTableId(), statement.table(), options, null));
+        Table table = layout.createTable(schema.nextTableId(), statement.table(), null);
+        return schema.withTable(
+                TableOptions.applyOptions(table, statement.options().properties()));
+    }
+
+    static Column createColumn(int id, SchemaStatement.ColumnDefinition definition, TypeResolver types) {
+        ColumnKind kind = definition.isStatic() ? ColumnKind.STATIC : ColumnKind.REGULAR;
+        return new Column(id, definition.name(), types.resolveColumnType(definition.type()), kind, false);
+    }
+
+    /** Returns the next version of {@code schema}, in which {@code newTables} replace the tables with their ids. */
+    static Schema replaceTables(Schema schema, List<Table> newTables) {
+        List<Table> tables = new ArrayList<>(schema.tables());
+        for (Table newTable : newTables) {
+            tables.replaceAll(table -> table.id() == newTable.id() ? newTable : table);
+        }
+        return tables.equals(schema.tables()) ? schema : schema.withTables(tables);
     }
 
     static Schema dropTable(Schema schema, SchemaStatement.DropTable statement) {

@@ -9,23 +9,24 @@ import io.rangeview.query.parse.Expression;
 import io.rangeview.query.parse.Property;
 import io.rangeview.query.parse.Relation;
 import io.rangeview.query.parse.SchemaStatement;
+import io.rangeview.query.parse.Statement;
+import io.rangeview.query.parse.StatementParser;
 import io.rangeview.query.parse.TableName;
 import io.rangeview.query.plan.SchemaLookup;
+import io.rangeview.query.restriction.FilterTypes;
 import io.rangeview.query.term.Term;
 import io.rangeview.query.term.TermCompiler;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnFilter;
+import io.rangeview.schema.CqlType;
 import io.rangeview.schema.Operator;
-import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.ViewDefinition;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 
 /** {@code CREATE MATERIALIZED VIEW} and {@code ALTER MATERIALIZED VIEW}. */
 final class ViewChanges {
@@ -43,24 +44,22 @@ final class ViewChanges {
         List<ColumnFilter> filters = statement.relations().stream()
                 .map(relation -> compileFilter(relation, compiler))
                 .toList();
-        String whereClause = CqlFormatter.formatRelations(statement.relations());
-        QueryLimits.checkLimit("the length of a view's WHERE clause", whereClause.length(), MAX_WHERE_CLAUSE_LENGTH);
 
         List<Property> properties = statement.options().properties();
         ViewDefinition definition = new ViewDefinition(
                 baseTable.id(),
                 filters,
-                whereClause,
+                formatWhereClause(statement.relations()),
                 statement.columnNames().isEmpty(),
-                TableOptionParser.parseMaxStalenessMillis(properties, TableOptionParser.DEFAULT_MAX_STALENESS_MILLIS));
+                TableOptions.DEFAULT_MAX_STALENESS_MILLIS,
+                TableOptions.parseBucketCount(properties));
+        List<Column> columns = getSelectedColumns(statement, compiler);
+        columns.forEach(ViewChanges::checkNotStatic);
         ColumnLayout layout = ColumnLayout.arrangeColumns(
-                getSelectedColumns(statement, compiler),
-                statement.primaryKey(),
-                statement.options().clusteringOrder());
-        Table view = layout.createTable(
-                schema.nextTableId(), statement.table(), TableOptionParser.parseOptions(properties, true), definition);
+                columns, statement.primaryKey(), statement.options().clusteringOrder());
+        Table view = layout.createTable(schema.nextTableId(), statement.table(), definition);
         checkPrimaryKey(view, baseTable, filters);
-        return schema.withTable(view);
+        return schema.withTable(TableOptions.applyOptions(view, properties));
     }
 
     static Schema alterView(Schema schema, SchemaStatement.AlterView statement) {
@@ -69,18 +68,38 @@ final class ViewChanges {
             return schema;
         }
         Table view = SchemaLookup.getTable(schema, name);
-        ViewDefinition definition = view.view();
-        if (definition == null) {
+        if (!view.isView()) {
             throw createInvalid(name + " is a base table, not a materialized view");
         }
-        Map<String, String> options = new TreeMap<>(view.options());
-        options.putAll(TableOptionParser.parseOptions(statement.properties(), true));
-        long maxStalenessMillis =
-                TableOptionParser.parseMaxStalenessMillis(statement.properties(), definition.maxStalenessMillis());
-        Table newView = view.withOptions(options).withView(definition.withMaxStalenessMillis(maxStalenessMillis));
-        return schema.withTables(schema.tables().stream()
-                .map(table -> table.id() == view.id() ? newView : table)
-                .toList());
+        return TableChanges.replaceTables(schema, List.of(TableOptions.applyOptions(view, statement.properties())));
+    }
+
+    /** Returns {@code view} with the column {@code oldName} renamed in its {@code WHERE} clause. */
+    static ViewDefinition renameFilterColumn(ViewDefinition view, String oldName, String newName) {
+        if (view.filters().isEmpty()) {
+            return view;
+        }
+        String query = "SELECT * FROM k.t WHERE " + view.whereClause();
+        Statement.Select select =
+                (Statement.Select) StatementParser.parseStatement(query, null).statement();
+        List<Relation> relations = new ArrayList<>(select.relations());
+        relations.replaceAll(relation -> relation.columnNames().contains(oldName)
+                ? new Relation(relation.kind(), List.of(newName), relation.operator(), relation.operand())
+                : relation);
+        return view.withFilters(view.filters(), formatWhereClause(relations));
+    }
+
+    private static String formatWhereClause(List<Relation> relations) {
+        String whereClause = CqlFormatter.formatRelations(relations);
+        QueryLimits.checkLimit("the length of a view's WHERE clause", whereClause.length(), MAX_WHERE_CLAUSE_LENGTH);
+        return whereClause;
+    }
+
+    /** A change to a static column would change the view rows of a whole partition. */
+    private static void checkNotStatic(Column column) {
+        if (column.isStatic()) {
+            throw createInvalid("a view cannot select or filter static column " + column.name());
+        }
     }
 
     private static Table getBaseTable(Schema schema, SchemaStatement.CreateView statement) {
@@ -125,16 +144,13 @@ final class ViewChanges {
     }
 
     private static ColumnFilter compileFilter(Relation relation, TermCompiler compiler) {
-        if (relation.kind() != Relation.Kind.COLUMN
-                || relation.operator() == Operator.CONTAINS
-                || relation.operator() == Operator.CONTAINS_KEY) {
-            throw createUnsupported("token(), CONTAINS, element and multi-column restrictions in a materialized view");
+        if (relation.kind() != Relation.Kind.COLUMN) {
+            throw createUnsupported("token(), element and multi-column restrictions in a materialized view");
         }
         Column column = compiler.getColumn(relation.columnNames().getFirst());
         Operator operator = relation.operator();
-        if (operator.isSlice() && column.type() == ScalarType.DURATION) {
-            throw createInvalid("column " + column.name() + " has type duration, which has no order");
-        }
+        checkNotStatic(column);
+        CqlType operandType = FilterTypes.getOperandType(column.name(), column.type(), operator);
         List<Expression> expressions = List.of(relation.operand());
         if (operator == Operator.IN || operator == Operator.IS_NOT_NULL) {
             if (!(relation.operand() instanceof Expression.Tuple tuple)) {
@@ -144,7 +160,7 @@ final class ViewChanges {
         }
         List<byte[]> operands = new ArrayList<>();
         for (Expression expression : expressions) {
-            Term term = compiler.compileTerm(expression, column.type(), column.name());
+            Term term = compiler.compileTerm(expression, operandType, column.name());
             byte[] value = term instanceof Term.Constant constant ? constant.value() : null;
             if (value == null) {
                 throw createInvalid("a view can compare column " + column.name() + " only with non-null literals");

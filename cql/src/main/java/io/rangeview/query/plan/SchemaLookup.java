@@ -2,6 +2,7 @@ package io.rangeview.query.plan;
 
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.parse.TableName;
+import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 
@@ -18,10 +19,16 @@ public final class SchemaLookup {
         return table;
     }
 
-    public static void checkKeyspaceExists(Schema schema, String keyspace) {
-        if (schema.findKeyspace(keyspace) == null) {
+    public static Keyspace getKeyspace(Schema schema, String name) {
+        Keyspace keyspace = schema.findKeyspace(name);
+        if (keyspace == null) {
             throw new QueryException.MissingMetadata(
-                    QueryException.Kind.INVALID, "keyspace " + keyspace + " does not exist");
+                    QueryException.Kind.INVALID, "keyspace " + name + " does not exist");
         }
+        return keyspace;
+    }
+
+    public static void checkKeyspaceExists(Schema schema, String name) {
+        getKeyspace(schema, name);
     }
 }

@@ -13,7 +13,8 @@ import java.util.zip.CRC32C;
  * Where the next page starts. Any node can continue from it.
  *
  * <pre>
- * version (1 byte), returned row count (varint), range index (varint), resume key (bytes), CRC-32C of all before (4)
+ * version (1 byte), returned row count (varint), range index (varint), resume key (bytes),
+ * partition key (bytes), its row count (varint), CRC-32C of all before (4)
  * </pre>
  *
  * <p>It comes from the client, and the checksum detects only accidents. It is safe to forge because it can only narrow
@@ -23,25 +24,35 @@ import java.util.zip.CRC32C;
  * @param returnedRowCount the rows of all earlier pages, which count towards {@code LIMIT}
  * @param resumeKey the start of the unread keys of range {@code rangeIndex}, or their end in a reversed scan
  */
-record PagingState(long returnedRowCount, int rangeIndex, byte[] resumeKey) {
+record PagingState(long returnedRowCount, int rangeIndex, byte[] resumeKey, PartitionProgress partition) {
     private static final int VERSION = 1;
     private static final int TABLE_ID_BYTES = Integer.BYTES;
 
-    static PagingState createAt(ScanPosition position, boolean isReversed, long returnedRowCount) {
+    static PagingState createAt(
+            ScanPosition position, boolean isReversed, long returnedRowCount, PartitionProgress partition) {
         KeyRange keys = position.remainingKeys();
         byte[] key = isReversed ? keys.end() : keys.start();
         byte[] resumeKey = Arrays.copyOfRange(key, TABLE_ID_BYTES, key.length);
-        return new PagingState(returnedRowCount, position.rangeIndex(), resumeKey);
+        return new PagingState(returnedRowCount, position.rangeIndex(), resumeKey, partition);
+    }
+
+    /** Returns the state of a table that is paged by offset. */
+    static PagingState createAtOffset(long returnedRowCount) {
+        return new PagingState(returnedRowCount, 0, new byte[0], PartitionProgress.NONE);
     }
 
     static PagingState decodeState(byte[] bytes) {
         try {
             ByteReader reader = new ByteReader(bytes);
             int version = reader.readByte();
-            PagingState state = new PagingState(reader.readVarLong(), reader.readVarInt(), reader.readBytes());
+            PagingState state = new PagingState(
+                    reader.readVarLong(),
+                    reader.readVarInt(),
+                    reader.readBytes(),
+                    new PartitionProgress(reader.readBytes(), reader.readVarLong()));
             int expectedChecksum = computeChecksum(bytes, reader.getPosition());
             boolean isIntact = reader.readInt() == expectedChecksum && !reader.hasRemaining();
-            if (!isIntact || version != VERSION || state.returnedRowCount < 0) {
+            if (!isIntact || version != VERSION || state.returnedRowCount < 0 || state.partition.rowCount() < 0) {
                 throw createError();
             }
             return state;
@@ -53,6 +64,7 @@ record PagingState(long returnedRowCount, int rangeIndex, byte[] resumeKey) {
     byte[] encodeState() {
         ByteWriter writer = new ByteWriter().writeByte(VERSION).writeVarLong(returnedRowCount);
         writer.writeVarLong(rangeIndex).writeBytes(resumeKey);
+        writer.writeBytes(partition.partitionKey()).writeVarLong(partition.rowCount());
         return writer.writeInt(computeChecksum(writer.getArray(), writer.getLength()))
                 .toByteArray();
     }
@@ -67,7 +79,7 @@ record PagingState(long returnedRowCount, int rangeIndex, byte[] resumeKey) {
                 .writeRaw(range.start(), 0, TABLE_ID_BYTES)
                 .writeRaw(resumeKey)
                 .toByteArray();
-        KeyRange remainingKeys = range.intersect(isReversed ? range.withEnd(key) : range.withStart(key));
+        KeyRange remainingKeys = ScanPosition.narrowKeys(range, key, isReversed);
         if (remainingKeys.isEmpty()) {
             throw createError();
         }

@@ -14,29 +14,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Reads key ranges in order into a {@link RowSink}, until a row limit, the sink or the last range ends the scan.
+ * Reads key ranges in order into a {@link RowSink}, until the sink or the last range ends the scan.
  *
  * <p>A small table spreads a few rows over a thousand token ranges, too many to read one after another within a
  * driver's timeout. So the scanner reads ahead, in a window that doubles whenever a read finishes its range and shrinks
- * to one when it does not. Results do not say which key a row has, so one with more rows than are still needed cannot
- * be cut, and is read again with the exact limit. The failure of a read that is never needed is ignored.
+ * to one when it does not. The failure of a read that is never needed is ignored.
  *
  * <p>Only the completion of the oldest read resumes the scan, so it runs on one thread at a time without locks.
  */
 final class RangeScanner {
-    static final long NO_ROW_LIMIT = Long.MAX_VALUE;
 
     private static final int MAX_WINDOW_SIZE = 32;
     private static final int READ_AHEAD_BYTES = 1 << 20;
     private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(QueryLimits.SCAN_TIMEOUT_MILLIS);
 
     /** What all reads of one execution have in common. {@code startNanos} is on the monotonic clock. */
-    record Source(
-            Execution execution,
-            int tableId,
-            List<ReadRequest.Selector> selectors,
-            boolean isReversed,
-            long startNanos) {}
+    record Source(CompiledSelect select, Execution execution, long startNanos) {}
 
     private record PendingRead(ScanPosition position, CompletableFuture<ReadResult> future) {}
 
@@ -45,14 +38,12 @@ final class RangeScanner {
     private final RowSink sink;
     private final Deque<PendingRead> pendingReads = new ArrayDeque<>(1);
     private final CompletableFuture<Optional<ScanPosition>> completion = new CompletableFuture<>();
-    private long remainingRowCount;
     private int nextRangeIndex;
     private int windowSize = 1;
 
-    RangeScanner(Source source, List<KeyRange> ranges, long rowLimit, RowSink sink) {
+    RangeScanner(Source source, List<KeyRange> ranges, RowSink sink) {
         this.source = source;
         this.ranges = ranges;
-        this.remainingRowCount = rowLimit;
         this.sink = sink;
     }
 
@@ -85,13 +76,18 @@ final class RangeScanner {
     }
 
     private void handleResult(ScanPosition position, ReadResult result) {
-        if (result.rowCount() > remainingRowCount) {
+        if (!sink.canAccept(result)) {
             continueRange(position);
             return;
         }
-        remainingRowCount -= result.rowCount();
-        boolean shouldContinue = sink.addResult(result) && remainingRowCount > 0;
-        KeyRange remainingKeys = result.remainingKeys();
+        RowSink.Progress progress = sink.addResult(result);
+        byte[] resumeKey = progress.resumeKey();
+        KeyRange remainingKeys = resumeKey == null
+                ? result.remainingKeys()
+                : ScanPosition.narrowKeys(
+                        position.remainingKeys(),
+                        resumeKey,
+                        source.select().order.isReversed());
         boolean isRangeFinished = remainingKeys == null || remainingKeys.isEmpty();
         int rangeIndex = position.rangeIndex() + (isRangeFinished ? 1 : 0);
         if (rangeIndex == ranges.size()) {
@@ -100,7 +96,7 @@ final class RangeScanner {
         }
         ScanPosition nextPosition = new ScanPosition(
                 rangeIndex, remainingKeys == null || isRangeFinished ? ranges.get(rangeIndex) : remainingKeys);
-        if (!shouldContinue) {
+        if (!progress.shouldContinue()) {
             completion.complete(Optional.of(nextPosition));
         } else if (isRangeFinished) {
             resizeWindow(result.rows().length);
@@ -131,14 +127,18 @@ final class RangeScanner {
                     QueryException.Kind.READ_TIMEOUT,
                     "the scan exceeded " + QueryLimits.SCAN_TIMEOUT_MILLIS + " ms; split it into token ranges");
         }
+        CompiledSelect select = source.select();
         ReadRequest request = new ReadRequest(
-                source.tableId(),
+                select.table.id(),
                 execution.schemaVersion(),
                 position.remainingKeys(),
-                source.isReversed(),
-                source.selectors(),
-                (int) Math.min(remainingRowCount, Integer.MAX_VALUE),
+                select.order.isReversed(),
+                select.layout.getSelectors(),
+                sink.getReadLimit(),
                 execution.options().isSerial());
+        if (select.includesStaticOnlyRows) {
+            request = request.withStaticOnlyRows();
+        }
         return new PendingRead(position, execution.database().read(request));
     }
 }

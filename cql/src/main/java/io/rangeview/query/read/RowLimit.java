@@ -8,22 +8,26 @@ import io.rangeview.query.term.Term;
 import io.rangeview.query.term.TermCompiler;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Values;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code LIMIT} of a {@code SELECT}; {@code term} is null if it has none. */
-record RowLimit(@Nullable Term term) {
-    static RowLimit compileLimit(@Nullable Expression limit, TermCompiler compiler) {
-        return new RowLimit(limit == null ? null : compiler.compileTerm(limit, ScalarType.INT, "[limit]"));
+/** The {@code LIMIT} or {@code PER PARTITION LIMIT} of a {@code SELECT}; {@code term} is null if it has none. */
+record RowLimit(@Nullable Term term, String clauseName) {
+    static final long NONE = Long.MAX_VALUE;
+
+    static RowLimit compileLimit(@Nullable Expression limit, String clauseName, TermCompiler compiler) {
+        String markerName = "[" + clauseName.toLowerCase(Locale.ROOT).replace(' ', '_') + "]";
+        return new RowLimit(limit == null ? null : compiler.compileTerm(limit, ScalarType.INT, markerName), clauseName);
     }
 
-    /** Returns a positive row count, which is {@link RangeScanner#NO_ROW_LIMIT} if the limit is absent or not set. */
+    /** Returns a positive row count, which is {@link #NONE} if the limit is absent or not set. */
     long evaluateLimit(Scope scope) {
         byte[] value = term == null ? QueryOptions.UNSET : term.evaluate(scope);
         if (QueryOptions.isUnset(value)) {
-            return RangeScanner.NO_ROW_LIMIT;
+            return NONE;
         }
         if (value == null || Values.decodeInteger(value) <= 0) {
-            throw QueryException.createInvalid("LIMIT must be a positive number");
+            throw QueryException.createInvalid(clauseName + " must be a positive number");
         }
         return Values.decodeInteger(value);
     }

@@ -3,7 +3,7 @@ package io.rangeview.query.read;
 import static io.rangeview.query.api.QueryException.createInvalid;
 
 import io.rangeview.query.parse.Ordering;
-import io.rangeview.query.restriction.KeyRestrictions;
+import io.rangeview.query.restriction.ReadRestrictions;
 import io.rangeview.query.term.TermCompiler;
 import io.rangeview.schema.Column;
 import java.util.ArrayList;
@@ -15,8 +15,8 @@ import java.util.List;
  * @param columns empty if the statement has no {@code ORDER BY}
  */
 record RowOrder(List<Column> columns, boolean isReversed) {
-    static RowOrder compileOrderings(List<Ordering> orderings, KeyRestrictions restrictions, TermCompiler compiler) {
-        if (!orderings.isEmpty() && !restrictions.hasPartitionKey()) {
+    static RowOrder compileOrderings(List<Ordering> orderings, ReadRestrictions restrictions, TermCompiler compiler) {
+        if (!orderings.isEmpty() && !restrictions.keys().hasPartitionKey()) {
             throw createInvalid("ORDER BY requires = or IN on the partition key");
         }
         List<Column> clusteringKey = compiler.getTable().clusteringKey();
@@ -27,7 +27,7 @@ record RowOrder(List<Column> columns, boolean isReversed) {
             Column column = compiler.getColumn(ordering.columnName());
             int index = clusteringKey.indexOf(column);
             if (index < nextIndex
-                    || !clusteringKey.subList(nextIndex, index).stream().allMatch(restrictions::isSingleValued)) {
+                    || !restrictions.singleValuedColumns().containsAll(clusteringKey.subList(nextIndex, index))) {
                 throw createInvalid("ORDER BY must list clustering columns in key order and skip only those restricted"
                         + " by =, got " + column.name());
             }

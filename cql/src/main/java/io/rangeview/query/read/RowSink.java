@@ -1,10 +1,27 @@
 package io.rangeview.query.read;
 
 import io.rangeview.table.ReadResult;
+import org.jspecify.annotations.Nullable;
 
 /** Receives the results of a scan in order. Calls never overlap. */
-@FunctionalInterface
 interface RowSink {
-    /** Takes the rows of {@code result}, and returns whether the scan should continue. */
-    boolean addResult(ReadResult result);
+    /**
+     * What a scan does after a result.
+     *
+     * @param resumeKey the start of the unread keys, or their end in a reversed scan; null to resume after the result
+     */
+    record Progress(boolean shouldContinue, byte @Nullable [] resumeKey) {
+        static final Progress CONTINUE = new Progress(true, null);
+        static final Progress STOP = new Progress(false, null);
+    }
+
+    /** Returns the most rows that the next read should return. */
+    int getReadLimit();
+
+    /** Returns false if {@code result}, which was read ahead with an earlier limit, must be read again. */
+    default boolean canAccept(ReadResult result) {
+        return true;
+    }
+
+    Progress addResult(ReadResult result);
 }

@@ -1,7 +1,6 @@
 package io.rangeview.query.read;
 
 import static io.rangeview.query.api.QueryException.createInvalid;
-import static io.rangeview.query.api.QueryException.createUnsupported;
 
 import io.rangeview.query.api.ColumnSpecification;
 import io.rangeview.query.api.QueryLimits;
@@ -17,93 +16,87 @@ import io.rangeview.table.ReadRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles the selectors of a {@code SELECT}. */
 final class SelectionCompiler implements TermCompiler.RowSource {
-    private static final Term NON_NULL_CONSTANT = new Term.Constant(ScalarType.INT, Values.encodeInt(1));
     private static final int MAX_RESULT_NAME_LENGTH = 1024;
 
     private final TermCompiler compiler;
-    private final boolean hasWriteTimes;
-    private final List<ReadRequest.Selector> inputs = new ArrayList<>();
+    private final RowLayout layout;
+    private final List<String> names = new ArrayList<>();
     private final List<Term> outputs = new ArrayList<>();
-    private final List<ColumnSpecification> columns = new ArrayList<>();
-    private int aggregateCount;
+    private final List<Aggregate> aggregates = new ArrayList<>();
 
-    private SelectionCompiler(TermCompiler compiler, boolean hasWriteTimes) {
+    private SelectionCompiler(TermCompiler compiler, RowLayout layout) {
         this.compiler = compiler;
-        this.hasWriteTimes = hasWriteTimes;
+        this.layout = layout;
     }
 
-    /** {@code hasWriteTimes} tells whether the table stores the timestamps of its cells. */
-    static Selection compileSelectors(
-            List<Statement.Selector> selectors, TermCompiler compiler, boolean hasWriteTimes) {
+    /** Adds the values that the selectors use to {@code layout}. */
+    static Selection compileSelectors(Statement.Select statement, TermCompiler compiler, RowLayout layout) {
+        List<Statement.Selector> selectors = statement.selectors();
         QueryLimits.checkLimit("the number of selectors", selectors.size(), QueryLimits.MAX_COLUMN_COUNT);
-        SelectionCompiler selection = new SelectionCompiler(compiler, hasWriteTimes);
+        SelectionCompiler selection = new SelectionCompiler(compiler, layout);
         if (selectors.isEmpty()) {
             compiler.getTable().getColumns().forEach(selection::addColumn);
         } else {
             selectors.forEach(selection::addSelector);
         }
-        return selection.buildSelection();
+        return selection.buildSelection(statement.isJson());
     }
 
     @Override
     public Term getRowValue(Column column, ReadRequest.Selector.Kind kind) {
-        if (kind == ReadRequest.Selector.Kind.TTL || kind == ReadRequest.Selector.Kind.MAX_WRITE_TIME) {
-            throw createUnsupported("the functions TTL and MAXWRITETIME");
+        return layout.getRowValue(column, kind);
+    }
+
+    @Override
+    public @Nullable Term compileAggregate(Expression.FunctionCall call, String subject) {
+        Aggregate.Kind kind = Aggregate.Kind.findByName(call.name());
+        if (kind == null) {
+            return null;
         }
-        boolean isWriteTime = kind == ReadRequest.Selector.Kind.WRITE_TIME;
-        if (isWriteTime && !hasWriteTimes) {
-            throw createUnsupported("WRITETIME on a view or system table; only base tables store timestamps");
+        if (call.arguments().size() != 1) {
+            throw createInvalid(
+                    call.name() + " takes 1 argument, got " + call.arguments().size());
         }
-        if (isWriteTime && column.isPrimaryKey()) {
-            throw createInvalid("primary key column " + column.name() + " has no WRITETIME");
+        Expression expression = call.arguments().getFirst();
+        Term argument;
+        if (isRowCount(call)) {
+            argument = new Term.Constant(ScalarType.INT, Values.encodeInt(1));
+        } else if (kind == Aggregate.Kind.COUNT && expression instanceof Expression.Literal) {
+            argument = new Term.Constant(ScalarType.INT, null);
+        } else {
+            argument = compiler.withRowSource(layout).compileTypedTerm(expression, subject);
         }
-        ReadRequest.Selector input = new ReadRequest.Selector(column.id(), isWriteTime);
-        if (!inputs.contains(input)) {
-            inputs.add(input);
-        }
-        return new Term.RowValue(isWriteTime ? ScalarType.BIGINT : column.type(), inputs.indexOf(input));
+        Aggregate aggregate = new Aggregate(kind, argument, layout.addComputedValue());
+        aggregates.add(aggregate);
+        QueryLimits.checkLimit("the number of aggregates", aggregates.size(), QueryLimits.MAX_COLUMN_COUNT);
+        return new Term.RowValue(aggregate.getResultType(), aggregate.resultIndex());
     }
 
     private void addColumn(Column column) {
+        names.add(column.name());
         outputs.add(getRowValue(column, ReadRequest.Selector.Kind.VALUE));
-        columns.add(compiler.createSpecification(column.name(), column.type()));
     }
 
     private void addSelector(Statement.Selector selector) {
-        Expression expression = selector.expression();
-        String name = selector.alias() != null ? selector.alias() : getResultName(expression);
+        String name = selector.alias() != null ? selector.alias() : getResultName(selector.expression());
         QueryLimits.checkLimit("the length of a selector without an alias", name.length(), MAX_RESULT_NAME_LENGTH);
-        TermCompiler rowCompiler = compiler.withRowSource(this);
-        if (expression instanceof Expression.FunctionCall call && call.name().equals("count")) {
-            if (call.arguments().size() != 1) {
-                throw createInvalid(
-                        "count takes 1 argument, got " + call.arguments().size());
-            }
-            aggregateCount++;
-            outputs.add(
-                    isRowCount(call)
-                            ? NON_NULL_CONSTANT
-                            : rowCompiler.compileTypedTerm(call.arguments().getFirst(), name));
-            columns.add(compiler.createSpecification(name, ScalarType.BIGINT));
-        } else {
-            outputs.add(rowCompiler.compileTypedTerm(expression, name));
-            columns.add(compiler.createSpecification(name, outputs.getLast().type()));
-        }
+        names.add(name);
+        outputs.add(compiler.withRowSource(this).compileTypedTerm(selector.expression(), name));
     }
 
-    private Selection buildSelection() {
-        boolean isAggregate = aggregateCount > 0;
-        if (isAggregate && aggregateCount < outputs.size()) {
-            throw createUnsupported("count together with selectors that are not aggregates");
-        }
-        boolean isPassThrough = !isAggregate && inputs.size() == outputs.size();
-        for (int index = 0; index < outputs.size(); index++) {
-            isPassThrough &= outputs.get(index) instanceof Term.RowValue value && value.index() == index;
-        }
-        return new Selection(List.copyOf(columns), List.copyOf(inputs), outputs, isAggregate, isPassThrough);
+    private Selection buildSelection(boolean isJson) {
+        List<ColumnSpecification> columns = isJson
+                ? List.of(compiler.createSpecification("[json]", ScalarType.TEXT))
+                : IntStream.range(0, names.size())
+                        .mapToObj(index -> compiler.createSpecification(
+                                names.get(index), outputs.get(index).type()))
+                        .toList();
+        return new Selection(names, outputs, aggregates, isJson, columns);
     }
 
     private static boolean isRowCount(Expression.FunctionCall call) {
@@ -122,12 +115,22 @@ final class SelectionCompiler implements TermCompiler.RowSource {
             case Expression.ColumnName column -> column.name();
             case Expression.FunctionCall call when isRowCount(call) -> "count";
             case Expression.FunctionCall call -> {
-                String prefix = (call.name().equals("writetime") ? "" : "system.") + call.name() + "(";
-                yield call.arguments().stream()
-                        .map(SelectionCompiler::getResultName)
-                        .collect(Collectors.joining(", ", prefix, ")"));
+                boolean isKeyword = List.of("writetime", "maxwritetime", "ttl").contains(call.name());
+                yield (isKeyword ? "" : "system.") + call.name() + "(" + getResultNames(call.arguments()) + ")";
             }
+            case Expression.Field field -> getResultName(field.value()) + "." + field.name();
+            case Expression.Element element ->
+                getResultName(element.collection()) + "[" + CqlFormatter.formatExpression(element.key()) + "]";
+            case Expression.Cast cast -> "cast(" + getResultName(cast.value()) + " as " + cast.type() + ")";
+            case Expression.Arithmetic(char operator, Expression left, Expression right) ->
+                getResultName(left) + " " + operator + " " + getResultName(right);
+            case Expression.Negation negation -> "-" + getResultName(negation.value());
+            case Expression.Tuple tuple -> "(" + getResultNames(tuple.elements()) + ")";
             default -> CqlFormatter.formatExpression(expression);
         };
+    }
+
+    private static String getResultNames(List<Expression> expressions) {
+        return expressions.stream().map(SelectionCompiler::getResultName).collect(Collectors.joining(", "));
     }
 }

@@ -11,6 +11,7 @@ import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.Operator;
+import io.rangeview.schema.TupleType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,16 +24,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tuples the alternatives, each with one term for each column; empty if there is a {@code listVariable}
  * @param listVariable the marker of {@code IN ?}
+ * @param isListOfTuples whether {@code listVariable} holds tuples, as in {@code (a, b) IN ?}
  */
 public record Equality(
         List<Column> columns,
         List<List<Term>> tuples,
-        @Nullable Term listVariable) {
-    /** Compiles a relation whose operator is {@code =} or {@code IN} and whose left side is {@code columns}. */
+        @Nullable Term listVariable,
+        boolean isListOfTuples) {
+    /** Compiles a relation whose left side is {@code columns}. Any operator but {@code IN} has one alternative. */
     public static Equality compileRelation(Relation relation, List<Column> columns, TermCompiler compiler) {
         Expression operand = relation.operand();
-        if (relation.operator() == Operator.EQUAL) {
-            return new Equality(columns, List.of(KeyTerms.compileTuple(relation, operand, columns, compiler)), null);
+        if (relation.operator() != Operator.IN) {
+            return new Equality(
+                    columns, List.of(KeyTerms.compileTuple(relation, operand, columns, compiler)), null, false);
         }
         Column firstColumn = columns.getFirst();
         if (operand instanceof Expression.Tuple list) {
@@ -41,17 +45,17 @@ public record Equality(
             for (Expression element : list.elements()) {
                 tuples.add(KeyTerms.compileTuple(relation, element, columns, compiler));
             }
-            return new Equality(columns, tuples, null);
+            return new Equality(columns, tuples, null, false);
         }
         if (!(operand instanceof Expression.Marker)) {
             throw QueryException.createInvalid("IN on " + firstColumn.name() + " needs (values) or a bind marker");
         }
-        if (relation.kind() == Relation.Kind.COLUMN_TUPLE) {
-            throw KeyTerms.createTupleMarkerError();
-        }
-        CollectionType listType = CollectionType.ofList(firstColumn.type());
-        return new Equality(
-                columns, List.of(), compiler.compileTerm(operand, listType, "in(" + firstColumn.name() + ")"));
+        boolean isMultiColumn = relation.kind() == Relation.Kind.COLUMN_TUPLE;
+        CollectionType listType =
+                CollectionType.ofList(isMultiColumn ? KeyTerms.createTupleType(columns) : firstColumn.type());
+        String name =
+                "in(" + String.join(",", columns.stream().map(Column::name).toList()) + ")";
+        return new Equality(columns, List.of(), compiler.compileTerm(operand, listType, name), isMultiColumn);
     }
 
     /** Returns whether there is exactly one alternative, whatever is bound. */
@@ -68,16 +72,19 @@ public record Equality(
         if (listVariable != null) {
             Column column = columns.getFirst();
             byte[] list = listVariable.evaluateRequired(scope, "IN on " + column.name());
-            List<byte[]> elements = ((CollectionType) listVariable.type()).decodeElements(list);
+            CollectionType listType = (CollectionType) listVariable.type();
+            List<byte[]> elements = listType.decodeElements(list);
             QueryLimits.checkLimit("the size of an IN list", elements.size(), QueryLimits.MAX_KEY_COMBINATIONS);
             for (byte[] element : elements) {
-                values.add(List.of(KeyTerms.checkLength(element, column)));
+                List<byte @Nullable []> fields =
+                        isListOfTuples ? ((TupleType) listType.getValueType()).decodeFields(element) : List.of(element);
+                values.add(KeyTerms.checkValues(fields, columns));
             }
         }
         return new ArrayList<>(values);
     }
 
-    private int compareTuples(List<byte[]> left, List<byte[]> right) {
+    int compareTuples(List<byte[]> left, List<byte[]> right) {
         for (int index = 0; index < columns.size(); index++) {
             Column column = columns.get(index);
             int order = column.type().compare(left.get(index), right.get(index));

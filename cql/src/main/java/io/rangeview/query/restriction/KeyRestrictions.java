@@ -3,7 +3,6 @@ package io.rangeview.query.restriction;
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.term.Scope;
 import io.rangeview.query.term.Term;
-import io.rangeview.schema.Column;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
@@ -45,13 +44,6 @@ public final class KeyRestrictions {
             length += equality.columns().size();
         }
         return length;
-    }
-
-    /** Returns whether all selected rows have the same value in {@code clusteringColumn}. */
-    public boolean isSingleValued(Column clusteringColumn) {
-        return clusteringPrefix.stream()
-                .anyMatch(equality ->
-                        equality.isSingleValued() && equality.columns().contains(clusteringColumn));
     }
 
     /** Returns the variable of each partition key column, or an empty list unless each has exactly one. */

@@ -2,14 +2,20 @@ package io.rangeview.query.restriction;
 
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryLimits;
+import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.parse.Expression;
 import io.rangeview.query.parse.Relation;
+import io.rangeview.query.term.Function;
 import io.rangeview.query.term.Scope;
 import io.rangeview.query.term.Term;
 import io.rangeview.query.term.TermCompiler;
 import io.rangeview.schema.Column;
+import io.rangeview.schema.TupleType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles and evaluates the values of key columns, which are never null, unset or too long. */
 public final class KeyTerms {
@@ -29,7 +35,7 @@ public final class KeyTerms {
         List<Expression> elements = List.of(operand);
         if (relation.kind() == Relation.Kind.COLUMN_TUPLE) {
             if (operand instanceof Expression.Marker) {
-                throw createTupleMarkerError();
+                return compileTupleMarker(operand, columns, compiler);
             }
             if (!(operand instanceof Expression.Tuple tuple) || tuple.elements().size() != columns.size()) {
                 throw QueryException.createInvalid(
@@ -54,11 +60,43 @@ public final class KeyTerms {
     static void appendValues(List<Term> terms, List<Column> columns, Scope scope, List<byte[]> values) {
         for (int index = 0; index < terms.size(); index++) {
             Column column = columns.get(index);
-            values.add(checkLength(terms.get(index).evaluateRequired(scope, column.name()), column));
+            values.add(checkValue(terms.get(index).evaluate(scope), column));
         }
     }
 
-    static QueryException createTupleMarkerError() {
-        return QueryException.createUnsupported("a bind marker for a tuple; use one for each column, as in (?, ?)");
+    static List<byte[]> checkValues(List<byte @Nullable []> values, List<Column> columns) {
+        List<byte[]> checkedValues = new ArrayList<>(columns.size());
+        for (int index = 0; index < columns.size(); index++) {
+            checkedValues.add(checkValue(values.get(index), columns.get(index)));
+        }
+        return checkedValues;
+    }
+
+    static TupleType createTupleType(List<Column> columns) {
+        return new TupleType(columns.stream().map(Column::type).toList());
+    }
+
+    /** The operand of a filter is checked like a key, apart from its length. */
+    private static byte[] checkValue(byte @Nullable [] value, Column column) {
+        if (value == null || QueryOptions.isUnset(value)) {
+            throw QueryException.createInvalid(
+                    "invalid " + (value == null ? "null" : "unset") + " value for " + column.name());
+        }
+        return column.isPrimaryKey() ? checkLength(value, column) : value;
+    }
+
+    /** Returns the fields of one marker that holds a value for each of {@code columns}. */
+    private static List<Term> compileTupleMarker(Expression marker, List<Column> columns, TermCompiler compiler) {
+        TupleType type = createTupleType(columns);
+        String name = columns.stream().map(Column::name).collect(Collectors.joining(",", "(", ")"));
+        List<Term> tuple = List.of(compiler.compileTerm(marker, type, name));
+        return IntStream.range(0, columns.size())
+                .mapToObj(index -> Function.createCall(
+                        name,
+                        tuple,
+                        columns.get(index).type(),
+                        (arguments, _) ->
+                                type.decodeFields(arguments.getFirst()).get(index)))
+                .toList();
     }
 }

@@ -17,7 +17,7 @@ import java.util.Map;
 
 /**
  * Compiles a {@code WHERE} clause that selects rows by key alone: the whole partition key or none of it, then a prefix
- * of the clustering columns, then a slice of the next ones. Any other clause would need filtering and is refused.
+ * of the clustering columns, then a slice of the next ones. Any other clause is refused; see {@link ReadRestrictions} for filters.
  */
 public final class RestrictionCompiler {
     private final TermCompiler compiler;
@@ -33,7 +33,7 @@ public final class RestrictionCompiler {
         this.isRead = isRead;
     }
 
-    public static KeyRestrictions compileForRead(List<Relation> relations, TermCompiler compiler) {
+    static KeyRestrictions compileForRead(List<Relation> relations, TermCompiler compiler) {
         return new RestrictionCompiler(compiler, true).compileRelations(relations);
     }
 
@@ -50,7 +50,7 @@ public final class RestrictionCompiler {
         List<Equality> partitionKey = removePrefix(table.partitionKey());
         if (!isScan && partitionKey.size() < table.partitionKey().size()) {
             Column column = table.partitionKey().get(partitionKey.size());
-            throw createFilteringError("partition key column " + column.name() + " is not restricted by = or IN");
+            throw createInvalid("partition key column " + column.name() + " is not restricted by = or IN");
         }
         List<Equality> clusteringPrefix = removePrefix(table.clusteringKey());
         KeyRestrictions restrictions =
@@ -67,35 +67,40 @@ public final class RestrictionCompiler {
         return restrictions;
     }
 
-    private void addRelation(Relation relation) {
-        List<Column> columns = new ArrayList<>(relation.columnNames().size());
-        for (String name : relation.columnNames()) {
-            columns.add(compiler.getColumn(name));
-        }
+    /** Returns the columns of {@code relation}, if a {@code WHERE} clause can have it. */
+    static List<Column> resolveColumns(Relation relation, TermCompiler compiler) {
+        List<Column> columns =
+                relation.columnNames().stream().map(compiler::getColumn).toList();
         Operator operator = relation.operator();
-        Column firstColumn = columns.getFirst();
         if (operator == Operator.NOT_EQUAL || operator == Operator.IS_NOT_NULL) {
             throw QueryException.createUnsupported(operator.getSymbol() + " outside CREATE MATERIALIZED VIEW");
         }
+        if (relation.kind() == Relation.Kind.COLUMN_TUPLE) {
+            checkConsecutiveClustering(columns, relation, compiler.getTable());
+        }
+        return columns;
+    }
+
+    private void addRelation(Relation relation) {
+        List<Column> columns = resolveColumns(relation, compiler);
+        Operator operator = relation.operator();
+        Column firstColumn = columns.getFirst();
         if (relation.kind() == Relation.Kind.COLUMN_PART
                 || operator == Operator.CONTAINS
                 || operator == Operator.CONTAINS_KEY) {
-            throw createFilteringError("the elements and fields of column " + firstColumn.name() + " are not a key");
+            throw createInvalid("the elements and fields of column " + firstColumn.name() + " are not a key");
         }
         if (relation.kind() == Relation.Kind.TOKEN) {
             addTokenRelation(relation, columns);
             return;
         }
         if (!firstColumn.isPrimaryKey()) {
-            throw createFilteringError("column " + firstColumn.name() + " is not in the primary key");
-        }
-        if (relation.kind() == Relation.Kind.COLUMN_TUPLE) {
-            checkConsecutiveClustering(columns, relation);
+            throw createInvalid("column " + firstColumn.name() + " is not in the primary key");
         }
         if (!operator.isSlice()) {
             addEquality(Equality.compileRelation(relation, columns, compiler));
         } else if (table.partitionKey().contains(firstColumn)) {
-            throw createFilteringError("partition key column " + firstColumn.name() + " allows only = and IN");
+            throw createInvalid("partition key column " + firstColumn.name() + " allows only = and IN");
         } else {
             List<Term> terms = KeyTerms.compileTuple(relation, relation.operand(), columns, compiler);
             Bound bound = new Bound(columns, terms, operator.isInclusive());
@@ -106,7 +111,7 @@ public final class RestrictionCompiler {
     private void addEquality(Equality equality) {
         for (Column column : equality.columns()) {
             if (equalitiesByColumn.put(column, equality) != null) {
-                throw createConflictError(column);
+                throw createConflictError(column.name());
             }
         }
     }
@@ -138,7 +143,7 @@ public final class RestrictionCompiler {
         return prefix;
     }
 
-    private void checkConsecutiveClustering(List<Column> columns, Relation relation) {
+    private static void checkConsecutiveClustering(List<Column> columns, Relation relation, Table table) {
         List<Column> clusteringKey = table.clusteringKey();
         int start = clusteringKey.indexOf(columns.getFirst());
         int end = start + columns.size();
@@ -152,7 +157,7 @@ public final class RestrictionCompiler {
     private void checkSliceStart(Column column, int prefixLength) {
         int index = table.clusteringKey().indexOf(column);
         if (index < prefixLength) {
-            throw createConflictError(column);
+            throw createConflictError(column.name());
         }
         if (index > prefixLength) {
             throw createGapError(prefixLength);
@@ -161,17 +166,10 @@ public final class RestrictionCompiler {
 
     private QueryException createGapError(int prefixLength) {
         String name = table.clusteringKey().get(prefixLength).name();
-        return createFilteringError("clustering column " + name + " is not restricted by = or IN, but a later one is");
+        return createInvalid("clustering column " + name + " is not restricted by = or IN, but a later one is");
     }
 
-    private static QueryException createConflictError(Column column) {
-        return createInvalid("column " + column.name() + " has another restriction besides = or IN");
-    }
-
-    private QueryException createFilteringError(String cause) {
-        return isRead
-                ? QueryException.createUnsupported("filtering, even with ALLOW FILTERING: " + cause
-                        + "; query a materialized view that has the restricted columns as its key")
-                : createInvalid(cause);
+    static QueryException createConflictError(String columnName) {
+        return createInvalid("column " + columnName + " has another restriction besides = or IN");
     }
 }

@@ -17,8 +17,12 @@ record Slice(@Nullable Bound lowerBound, @Nullable Bound upperBound) {
         boolean setsLowerBound = !operator.isUpperBound();
         boolean setsUpperBound = !operator.isLowerBound();
         if ((setsLowerBound && lowerBound != null) || (setsUpperBound && upperBound != null)) {
-            throw QueryException.createInvalid(subject + " has more than one lower or upper bound");
+            throw createRepeatedBoundError(subject);
         }
         return new Slice(setsLowerBound ? bound : lowerBound, setsUpperBound ? bound : upperBound);
+    }
+
+    static QueryException createRepeatedBoundError(String subject) {
+        return QueryException.createInvalid(subject + " has more than one lower or upper bound");
     }
 }

@@ -4,9 +4,13 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.coordinator.Database;
 import io.rangeview.query.api.VirtualTable;
+import io.rangeview.query.ddl.RecordedOption;
+import io.rangeview.query.ddl.TableOptions;
+import io.rangeview.schema.CqlType;
 import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
+import io.rangeview.schema.UserType;
 import io.rangeview.schema.ViewDefinition;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -53,9 +57,15 @@ final class SchemaTables {
                 .buildTable(this::readTableRows));
         tables.add(defineRelationTable("views", "view_name")
                 .addRegular("uuid", "base_table_id")
-                .addRegular("text", "base_table_name", "where_clause")
+                .addRegular("text", "base_table_name", "where_clause", TableOptions.MAX_STALENESS)
+                .addRegular("int", TableOptions.BUCKETS)
                 .addRegular("boolean", "include_all_columns")
                 .buildTable(this::readViewRows));
+        tables.add(defineTable("types")
+                .addClustering("text", "type_name")
+                .addRegular(TEXT_LIST, "field_names", "field_types")
+                .enableRefresh(database)
+                .buildTable(this::readTypeRows));
         tables.add(ColumnsTable.defineTable(KEYSPACE)
                 .enableRefresh(database)
                 .buildTable(() -> ColumnsTable.describeColumns(listTables(database.getMetadata()))));
@@ -73,10 +83,6 @@ final class SchemaTables {
                 defineTable("triggers")
                         .addClustering("text", "table_name", "trigger_name")
                         .addRegular(TEXT_MAP, "options")
-                        .buildEmptyTable(),
-                defineTable("types")
-                        .addClustering("text", "type_name")
-                        .addRegular(TEXT_LIST, "field_names", "field_types")
                         .buildEmptyTable(),
                 defineTable("functions")
                         .addClustering("text", "function_name")
@@ -96,15 +102,17 @@ final class SchemaTables {
         return new SystemTableBuilder(KEYSPACE, name).addPartitionKey("text", "keyspace_name");
     }
 
-    /** Defines what {@code tables} and {@code views} share. The Java driver fails without a {@code caching} column. */
+    /** Defines what {@code tables} and {@code views} share. */
     private SystemTableBuilder defineRelationTable(String name, String nameColumn) {
-        return defineTable(name)
+        SystemTableBuilder builder = defineTable(name)
                 .addClustering("text", nameColumn)
                 .addRegular("uuid", "id")
-                .addRegular("text", "comment")
-                .addRegular(TEXT_MAP, "caching")
-                .addRegular("frozen<map<text, blob>>", "extensions")
-                .enableRefresh(database);
+                .addRegular("int", TableOptions.DEFAULT_TIME_TO_LIVE)
+                .addRegular("frozen<map<text, blob>>", "extensions");
+        for (RecordedOption option : RecordedOption.values()) {
+            builder.addRegular(option.getTypeName(), option.getCqlName());
+        }
+        return builder.enableRefresh(database);
     }
 
     private List<SystemRow> readKeyspaceRows() {
@@ -115,6 +123,22 @@ final class SchemaTables {
                         .putText("keyspace_name", name)
                         .putBoolean("durable_writes", true)
                         .putTextMap("replication", REPLICATION))
+                .toList();
+    }
+
+    private List<SystemRow> readTypeRows() {
+        return database.getMetadata().schema().keyspaces().stream()
+                .flatMap(keyspace -> keyspace.userTypes().stream())
+                .sorted(Comparator.comparing(UserType::keyspace).thenComparing(UserType::name))
+                .map(type -> new SystemRow()
+                        .putText("keyspace_name", type.keyspace())
+                        .putText("type_name", type.name())
+                        .putTextList("field_names", type.fieldNames())
+                        .putTextList(
+                                "field_types",
+                                type.fieldTypes().stream()
+                                        .map(CqlType::getCqlName)
+                                        .toList()))
                 .toList();
     }
 
@@ -141,6 +165,8 @@ final class SchemaTables {
                         .putUuid("base_table_id", computeTableUuid(metadata, baseTable))
                         .putText("base_table_name", baseTable.name())
                         .putBoolean("include_all_columns", view.includesAllColumns())
+                        .putText(TableOptions.MAX_STALENESS, TableOptions.formatMaxStaleness(view))
+                        .putInt(TableOptions.BUCKETS, view.bucketCount())
                         .putText("where_clause", view.whereClause()));
             }
         }
@@ -152,21 +178,19 @@ final class SchemaTables {
     }
 
     private static SystemRow describeRelation(ClusterMetadata metadata, Table table) {
-        return new SystemRow()
+        SystemRow row = new SystemRow()
                 .putText("keyspace_name", table.keyspace())
                 .putUuid("id", computeTableUuid(metadata, table))
-                .putText("comment", unquoteLiteral(table.options().getOrDefault("comment", "")))
-                .putTextMap("caching", Map.of("keys", "ALL", "rows_per_partition", "NONE"))
+                .putInt(TableOptions.DEFAULT_TIME_TO_LIVE, table.defaultTtlSeconds())
                 .putTextMap("extensions", Map.of());
+        for (RecordedOption option : RecordedOption.values()) {
+            row.putBytes(option.getCqlName(), option.encodeValue(table));
+        }
+        return row;
     }
 
     private static UUID computeTableUuid(ClusterMetadata metadata, Table table) {
         String name = metadata.identity().clusterId() + " table " + table.id();
         return UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8));
-    }
-
-    private static String unquoteLiteral(String literal) {
-        boolean isQuoted = literal.length() >= 2 && literal.startsWith("'") && literal.endsWith("'");
-        return isQuoted ? literal.substring(1, literal.length() - 1).replace("''", "'") : literal;
     }
 }

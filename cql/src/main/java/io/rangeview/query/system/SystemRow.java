@@ -39,12 +39,14 @@ final class SystemRow {
     }
 
     SystemRow putTextSet(String column, Collection<?> elements) {
-        List<byte[]> encodedElements = elements.stream()
-                .map(String::valueOf)
-                .sorted()
-                .map(Values::encodeText)
-                .toList();
-        return putBytes(column, Values.encodeElements(encodedElements));
+        return putTextList(
+                column, elements.stream().map(String::valueOf).sorted().toList());
+    }
+
+    SystemRow putTextList(String column, List<String> elements) {
+        return putBytes(
+                column,
+                Values.encodeElements(elements.stream().map(Values::encodeText).toList()));
     }
 
     SystemRow putTextMap(String column, Map<String, String> entries) {

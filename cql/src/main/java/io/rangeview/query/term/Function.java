@@ -29,7 +29,7 @@ public record Function(
     }
 
     /** Returns a call of a function that takes the types of {@code arguments}. */
-    static Term createCall(String name, List<Term> arguments, CqlType resultType, Body body) {
+    public static Term createCall(String name, List<Term> arguments, CqlType resultType, Body body) {
         List<CqlType> parameterTypes = arguments.stream().map(Term::type).toList();
         return new Term.Call(new Function(name, parameterTypes, resultType, body), arguments);
     }

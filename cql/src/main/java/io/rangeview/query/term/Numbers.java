@@ -113,7 +113,7 @@ public final class Numbers {
         };
     }
 
-    static BigDecimal checkScale(BigDecimal decimal) {
+    public static BigDecimal checkScale(BigDecimal decimal) {
         if (Math.abs((long) decimal.scale()) > MAX_EXPANDED_SCALE) {
             throw new ArithmeticException(
                     "the scale " + decimal.scale() + " is beyond the limit of " + MAX_EXPANDED_SCALE);

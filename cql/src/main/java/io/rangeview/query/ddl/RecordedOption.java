@@ -1,0 +1,93 @@
+package io.rangeview.query.ddl;
+
+import io.rangeview.query.parse.Property;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table option of Cassandra 3 to 5 that has no effect. The schema records it for {@code DESCRIBE} and for drivers,
+ * which see Cassandra's default where a table does not set it.
+ */
+public enum RecordedOption {
+    ADDITIONAL_WRITE_POLICY(Kind.TEXT, "'99p'"),
+    ALLOW_AUTO_SNAPSHOT(Kind.BOOLEAN, "true"),
+    BLOOM_FILTER_FP_CHANCE(Kind.DOUBLE, "0.01"),
+    CACHING(Kind.MAP, "{'keys': 'ALL', 'rows_per_partition': 'NONE'}"),
+    CDC(Kind.BOOLEAN, "false"),
+    COMMENT(Kind.TEXT, "''"),
+    COMPACTION(Kind.MAP, "{'class': 'org.apache.cassandra.db.compaction.SizeTieredCompactionStrategy'}"),
+    COMPRESSION(Kind.MAP, "{'chunk_length_in_kb': '16', 'class': 'org.apache.cassandra.io.compress.LZ4Compressor'}"),
+    CRC_CHECK_CHANCE(Kind.DOUBLE, "1.0"),
+    DCLOCAL_READ_REPAIR_CHANCE(Kind.DOUBLE, "0.0"),
+    GC_GRACE_SECONDS(Kind.INT, "864000"),
+    INCREMENTAL_BACKUPS(Kind.BOOLEAN, "true"),
+    MAX_INDEX_INTERVAL(Kind.INT, "2048"),
+    MEMTABLE(Kind.TEXT, "'default'"),
+    MEMTABLE_FLUSH_PERIOD_IN_MS(Kind.INT, "0"),
+    MIN_INDEX_INTERVAL(Kind.INT, "128"),
+    READ_REPAIR(Kind.TEXT, "'BLOCKING'"),
+    READ_REPAIR_CHANCE(Kind.DOUBLE, "0.0"),
+    SPECULATIVE_RETRY(Kind.TEXT, "'99p'");
+
+    private enum Kind {
+        TEXT,
+        BOOLEAN,
+        INT,
+        DOUBLE,
+        MAP
+    }
+
+    private final Kind kind;
+    private final String defaultText;
+
+    RecordedOption(Kind kind, String defaultText) {
+        this.kind = kind;
+        this.defaultText = defaultText;
+    }
+
+    static @Nullable RecordedOption findByName(String cqlName) {
+        for (RecordedOption option : values()) {
+            if (option.getCqlName().equals(cqlName)) {
+                return option;
+            }
+        }
+        return null;
+    }
+
+    public String getCqlName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Returns the CQL type of the option's column in {@code system_schema}. */
+    public String getTypeName() {
+        return kind == Kind.MAP ? "frozen<map<text, text>>" : kind.name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Returns the option's value in {@code table}, encoded as {@link #getTypeName}. */
+    public byte[] encodeValue(Table table) {
+        String text = table.options().getOrDefault(getCqlName(), defaultText);
+        return switch (kind) {
+            case TEXT -> Values.encodeText(OptionText.parseStrings(text).getFirst());
+            case BOOLEAN -> Values.encodeBoolean(Boolean.parseBoolean(text));
+            case INT -> Values.encodeInt(Integer.parseInt(text));
+            case DOUBLE -> Values.encodeDouble(Double.parseDouble(text));
+            case MAP ->
+                Values.encodeMap(OptionText.parseStrings(text).stream()
+                        .map(Values::encodeText)
+                        .toList());
+        };
+    }
+
+    /** Checks the value of {@code property}, and returns its canonical text. */
+    String formatValue(Property property) {
+        return switch (kind) {
+            case TEXT -> OptionText.quoteText(PropertyValues.getText(property));
+            case BOOLEAN -> String.valueOf(PropertyValues.getBoolean(property));
+            case INT -> String.valueOf(PropertyValues.getInteger(property));
+            case DOUBLE -> String.valueOf(PropertyValues.getDouble(property));
+            case MAP -> OptionText.formatMap(PropertyValues.getMap(property));
+        };
+    }
+}

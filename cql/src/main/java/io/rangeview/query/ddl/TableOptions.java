@@ -1,0 +1,138 @@
+package io.rangeview.query.ddl;
+
+import static io.rangeview.query.api.QueryException.createInvalid;
+
+import io.rangeview.query.parse.Expression;
+import io.rangeview.query.parse.Property;
+import io.rangeview.query.term.Literals;
+import io.rangeview.schema.DurationValue;
+import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.ViewDefinition;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Applies the {@code WITH} clause of a table or view, and writes it back. */
+public final class TableOptions {
+    public static final String DEFAULT_TIME_TO_LIVE = "default_time_to_live";
+    public static final String MAX_STALENESS = "max_staleness";
+    public static final String BUCKETS = "buckets";
+
+    static final long DEFAULT_MAX_STALENESS_MILLIS = 8000;
+
+    private static final int MAX_TTL_SECONDS = 630_720_000;
+    private static final int MAX_BUCKET_COUNT = 64;
+    private static final Duration LOWEST_MAX_STALENESS = Duration.ofSeconds(1);
+    private static final Duration HIGHEST_MAX_STALENESS = Duration.ofDays(365);
+
+    private TableOptions() {}
+
+    /** Returns the CQL text of each option that was set or differs from its default, by name. */
+    public static Map<String, String> formatOptions(Table table) {
+        Map<String, String> options = new TreeMap<>(table.options());
+        if (table.defaultTtlSeconds() != 0) {
+            options.put(DEFAULT_TIME_TO_LIVE, String.valueOf(table.defaultTtlSeconds()));
+        }
+        ViewDefinition view = table.view();
+        if (view != null && view.maxStalenessMillis() != DEFAULT_MAX_STALENESS_MILLIS) {
+            options.put(MAX_STALENESS, OptionText.quoteText(formatMaxStaleness(view)));
+        }
+        if (view != null && view.bucketCount() != 1) {
+            options.put(BUCKETS, String.valueOf(view.bucketCount()));
+        }
+        return options;
+    }
+
+    public static String formatMaxStaleness(ViewDefinition view) {
+        long millis = view.maxStalenessMillis();
+        return millis % 1000 == 0 ? millis / 1000 + "s" : millis + "ms";
+    }
+
+    static Table applyOptions(Table table, List<Property> properties) {
+        Table newTable = table;
+        for (Property property : properties) {
+            newTable = applyOption(newTable, property);
+        }
+        return newTable;
+    }
+
+    /** Returns the number of buckets of a new view. Its keys depend on it, so {@link #applyOptions} cannot change it. */
+    static int parseBucketCount(List<Property> properties) {
+        for (Property property : properties) {
+            if (property.name().equals(BUCKETS)) {
+                return PropertyValues.getInteger(property, 1, MAX_BUCKET_COUNT);
+            }
+        }
+        return 1;
+    }
+
+    static List<String> getWarnings(List<Property> properties) {
+        for (Property property : properties) {
+            if (property.name().equals(RecordedOption.CDC.getCqlName()) && PropertyValues.getBoolean(property)) {
+                return List.of("cdc = true has no effect: there is no change data capture");
+            }
+        }
+        return List.of();
+    }
+
+    private static Table applyOption(Table table, Property property) {
+        return switch (property.name()) {
+            case DEFAULT_TIME_TO_LIVE -> applyDefaultTtl(table, property);
+            case MAX_STALENESS ->
+                table.withView(getView(table, property).withMaxStalenessMillis(parseMaxStalenessMillis(property)));
+            case BUCKETS -> {
+                if (getView(table, property).bucketCount() != PropertyValues.getInteger(property)) {
+                    throw createInvalid("the buckets of a view cannot change; create another view");
+                }
+                yield table;
+            }
+            // Schema dumps have these. They name internals of Cassandra, so they are not recorded.
+            case "extensions", "id" -> table;
+            default -> recordOption(table, property);
+        };
+    }
+
+    private static Table applyDefaultTtl(Table table, Property property) {
+        int ttlSeconds = PropertyValues.getInteger(property, 0, MAX_TTL_SECONDS);
+        if (table.isView() && ttlSeconds != 0) {
+            throw createInvalid("the default_time_to_live of a view must be 0; its rows expire with the base table's");
+        }
+        return table.withDefaultTtlSeconds(ttlSeconds);
+    }
+
+    private static Table recordOption(Table table, Property property) {
+        RecordedOption option = RecordedOption.findByName(property.name());
+        if (option == null) {
+            throw PropertyValues.createError("unknown table option " + property.name());
+        }
+        Map<String, String> options = new TreeMap<>(table.options());
+        options.put(property.name(), option.formatValue(property));
+        return table.withOptions(options);
+    }
+
+    private static ViewDefinition getView(Table table, Property property) {
+        ViewDefinition view = table.view();
+        if (view == null) {
+            throw PropertyValues.createError("unknown table option " + property.name() + "; only a view has it");
+        }
+        return view;
+    }
+
+    private static long parseMaxStalenessMillis(Property property) {
+        String text = PropertyValues.getText(property);
+        Expression.Literal literal =
+                new Expression.Literal(Expression.LiteralKind.DURATION, text.matches("[0-9]+") ? text + "s" : text);
+        byte[] encodedValue = Literals.encodeLiteral(literal, ScalarType.DURATION, MAX_STALENESS);
+        DurationValue value = DurationValue.decodeValue(Objects.requireNonNull(encodedValue));
+        Duration duration = Duration.ofDays(value.days()).plusNanos(value.nanos());
+        if (value.months() != 0
+                || duration.compareTo(LOWEST_MAX_STALENESS) < 0
+                || duration.compareTo(HIGHEST_MAX_STALENESS) > 0) {
+            throw PropertyValues.createTypeError(property, "a duration from 1s to 365d, without months or years");
+        }
+        return duration.toMillis();
+    }
+}

@@ -1,0 +1,157 @@
+package io.rangeview.query.read;
+
+import static io.rangeview.query.api.QueryException.createInvalid;
+
+import io.rangeview.query.term.Numbers;
+import io.rangeview.query.term.Term;
+import io.rangeview.schema.CqlType;
+import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.Values;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call of an aggregate function. It ignores nulls, and its results are Cassandra's: {@code sum} and {@code avg} have
+ * the type of their argument, so an integer sum wraps around and an integer average is truncated.
+ *
+ * @param resultIndex the index of the result in a group's row
+ */
+record Aggregate(Kind kind, Term argument, int resultIndex) {
+    enum Kind {
+        COUNT,
+        MIN,
+        MAX,
+        SUM,
+        AVG;
+
+        static @Nullable Kind findByName(String name) {
+            return Arrays.stream(values())
+                    .filter(kind -> kind.getCqlName().equals(name))
+                    .findFirst()
+                    .orElse(null);
+        }
+
+        String getCqlName() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** The state of an aggregate over the rows of one group. */
+    interface Accumulator {
+        void addValue(byte[] value);
+
+        byte @Nullable [] computeResult();
+    }
+
+    Aggregate {
+        CqlType type = argument.type();
+        boolean isValid = switch (kind) {
+            case COUNT -> true;
+            case MIN, MAX -> type.isOrdered();
+            case SUM, AVG -> Numbers.isNumeric(type);
+        };
+        if (!isValid) {
+            throw createInvalid(kind.getCqlName() + " cannot take type " + type.getCqlName());
+        }
+    }
+
+    CqlType getResultType() {
+        return kind == Kind.COUNT ? ScalarType.BIGINT : argument.type();
+    }
+
+    Accumulator createAccumulator() {
+        return switch (kind) {
+            case COUNT -> new Count();
+            case MIN, MAX -> new Extreme(argument.type(), kind == Kind.MAX);
+            case SUM, AVG -> new Sum((ScalarType) argument.type(), kind == Kind.AVG);
+        };
+    }
+
+    private static final class Count implements Accumulator {
+        private long count;
+
+        @Override
+        public void addValue(byte[] value) {
+            count++;
+        }
+
+        @Override
+        public byte[] computeResult() {
+            return Values.encodeBigint(count);
+        }
+    }
+
+    private static final class Extreme implements Accumulator {
+        private final Comparator<byte[]> order;
+        private byte @Nullable [] extreme;
+
+        Extreme(CqlType type, boolean isMaximum) {
+            Comparator<byte[]> ascendingOrder = type::compare;
+            this.order = isMaximum ? ascendingOrder.reversed() : ascendingOrder;
+        }
+
+        @Override
+        public void addValue(byte[] value) {
+            if (extreme == null || order.compare(value, extreme) < 0) {
+                extreme = value;
+            }
+        }
+
+        @Override
+        public byte @Nullable [] computeResult() {
+            return extreme;
+        }
+    }
+
+    /** A sum or an average. Both are 0 for no values. */
+    private static final class Sum implements Accumulator {
+        private final ScalarType type;
+        private final boolean isAverage;
+        private final DoubleSummaryStatistics floatingPointSum = new DoubleSummaryStatistics();
+        private BigInteger integerSum = BigInteger.ZERO;
+
+        /** The sum, or the running average, which Cassandra rounds to the scale of the values at each step. */
+        private BigDecimal decimalResult = BigDecimal.ZERO;
+
+        private long count;
+
+        Sum(ScalarType type, boolean isAverage) {
+            this.type = type;
+            this.isAverage = isAverage;
+        }
+
+        @Override
+        public void addValue(byte[] value) {
+            count++;
+            switch (Numbers.decodeNumber(type, value)) {
+                case Long integer -> integerSum = integerSum.add(BigInteger.valueOf(integer));
+                case BigInteger integer -> integerSum = integerSum.add(integer);
+                case BigDecimal decimal -> addDecimal(Numbers.checkScale(decimal));
+                case Number number -> floatingPointSum.accept(number.doubleValue());
+            }
+        }
+
+        @Override
+        public byte[] computeResult() {
+            Number result = switch (type) {
+                case FLOAT, DOUBLE -> isAverage ? floatingPointSum.getAverage() : floatingPointSum.getSum();
+                case DECIMAL -> decimalResult;
+                default -> isAverage && count > 0 ? integerSum.divide(BigInteger.valueOf(count)) : integerSum;
+            };
+            return Numbers.encodeNumber(type, result);
+        }
+
+        private void addDecimal(BigDecimal decimal) {
+            BigDecimal increment = isAverage
+                    ? decimal.subtract(decimalResult).divide(BigDecimal.valueOf(count), RoundingMode.HALF_EVEN)
+                    : decimal;
+            decimalResult = decimalResult.add(increment);
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package io.rangeview.query.read;
+
+import static io.rangeview.query.api.QueryException.createInvalid;
+import static io.rangeview.query.api.QueryException.createUnsupported;
+
+import io.rangeview.query.api.ColumnSpecification;
+import io.rangeview.query.parse.Statement;
+import io.rangeview.query.restriction.ReadRestrictions;
+import io.rangeview.query.restriction.ReadRestrictions.Filtering;
+import io.rangeview.query.term.TermCompiler;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnKind;
+import io.rangeview.schema.Table;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The clauses of a {@code SELECT}, checked against one table. Immutable once constructed. */
+final class CompiledSelect {
+    final Table table;
+    final RowLayout layout;
+    final Selection selection;
+    final ReadRestrictions restrictions;
+    final Grouping grouping;
+    final RowOrder order;
+    final RowLimit partitionLimit;
+    final RowLimit limit;
+    final boolean isDistinct;
+    final List<ColumnSpecification> variables;
+
+    /** Whether every row that is read is one result row, so that reads can have exact limits and need no keys. */
+    final boolean keepsEveryRow;
+
+    /** Whether the rows that are read are also encoded as the result rows, so that they need no decoding. */
+    final boolean isPassThrough;
+
+    /** As in Cassandra, a restriction of a clustering column excludes partitions that have only static values. */
+    final boolean includesStaticOnlyRows;
+
+    /** Null if the statement never has to tell rows apart. */
+    final @Nullable RowKeyLayout keyLayout;
+
+    /** The indexes of the {@code ORDER BY} columns if the rows of several partitions may need sorting, otherwise empty. */
+    final int[] sortIndexes;
+
+    CompiledSelect(Statement.Select statement, Table table, boolean isStored) {
+        if (!isStored && !statement.orderings().isEmpty()) {
+            throw createUnsupported("ORDER BY on a system table");
+        }
+        TermCompiler compiler = new TermCompiler(table);
+        Filtering filtering = statement.allowsFiltering() ? Filtering.ALLOWED : Filtering.REFUSED;
+        this.table = table;
+        layout = new RowLayout(isStored && !table.isView());
+        selection = SelectionCompiler.compileSelectors(statement, compiler, layout);
+        List<Column> selectedColumns = List.copyOf(layout.getColumns());
+        restrictions = ReadRestrictions.compileRelations(
+                statement.relations(), isStored ? filtering : Filtering.ONLY, compiler, compiler.withRowSource(layout));
+        grouping = Grouping.compileGroupBy(statement.groupBy(), selection, restrictions, compiler);
+        order = RowOrder.compileOrderings(statement.orderings(), restrictions, compiler);
+        partitionLimit = RowLimit.compileLimit(statement.partitionLimit(), "PER PARTITION LIMIT", compiler);
+        limit = RowLimit.compileLimit(statement.limit(), "LIMIT", compiler);
+        isDistinct = statement.isDistinct();
+        variables = compiler.getVariables();
+        includesStaticOnlyRows = table.hasStaticColumns() && !restrictions.restrictsColumnOfKind(ColumnKind.CLUSTERING);
+        keepsEveryRow =
+                restrictions.filters().isEmpty() && grouping.kind() == Grouping.Kind.NONE && !limitsPartitions();
+        boolean mayNeedSorting = grouping.kind() != Grouping.Kind.ALL_ROWS
+                && !isDistinct
+                && !restrictions.singleValuedColumns().containsAll(table.partitionKey());
+        sortIndexes = layout.addColumns(mayNeedSorting ? order.columns() : List.of());
+        isPassThrough =
+                keepsEveryRow && selection.isPassThrough(layout.getSelectors().size());
+        keyLayout = createKeyLayout(statement, table, grouping, keepsEveryRow, layout);
+        checkCombinations(selectedColumns);
+    }
+
+    boolean limitsPartitions() {
+        return isDistinct || partitionLimit.term() != null;
+    }
+
+    private static @Nullable RowKeyLayout createKeyLayout(
+            Statement.Select statement, Table table, Grouping grouping, boolean keepsEveryRow, RowLayout layout) {
+        if (statement.isDistinct()) {
+            return new RowKeyLayout(table, 0, layout);
+        }
+        boolean needsKeys = !keepsEveryRow && grouping.kind() != Grouping.Kind.ALL_ROWS;
+        return needsKeys ? new RowKeyLayout(table, table.clusteringKey().size(), layout) : null;
+    }
+
+    private void checkCombinations(List<Column> selectedColumns) {
+        if (partitionLimit.term() != null && (isDistinct || grouping.kind() == Grouping.Kind.ALL_ROWS)) {
+            throw createInvalid(
+                    "PER PARTITION LIMIT cannot be used with DISTINCT, or with an aggregate without GROUP BY");
+        }
+        if (!isDistinct) {
+            return;
+        }
+        if (restrictions.restrictsColumnOfKind(ColumnKind.CLUSTERING)
+                || restrictions.restrictsColumnOfKind(ColumnKind.REGULAR)
+                || grouping.clusteringCount() > 0) {
+            throw createInvalid("DISTINCT can restrict and group by only partition key and static columns");
+        }
+        for (Column column : selectedColumns) {
+            if (column.kind() != ColumnKind.PARTITION_KEY && !column.isStatic()) {
+                throw createInvalid("DISTINCT can select only partition key and static columns, got " + column.name());
+            }
+        }
+        if (!restrictions.keys().hasPartitionKey() && !selectedColumns.containsAll(table.partitionKey())) {
+            throw createInvalid("DISTINCT must select the whole partition key, or restrict it by = or IN");
+        }
+    }
+}

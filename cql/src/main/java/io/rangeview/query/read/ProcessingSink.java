@@ -1,0 +1,66 @@
+package io.rangeview.query.read;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.table.ReadResult;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes the rows of a scan through a {@link RowProcessor}.
+ *
+ * <p>How many rows a page needs is unknown, so reads start at its size and double. When the rest of a partition is not
+ * needed, the scan seeks past it, and the next read is sized by the rows that were needed.
+ */
+final class ProcessingSink implements RowSink {
+    private static final int MIN_READ_LIMIT = 16;
+
+    /** Bounds the time for which one result occupies an event loop. */
+    private static final int MAX_READ_LIMIT = 8192;
+
+    private final CompiledSelect select;
+    private final RowProcessor processor;
+    private final RowOutput output;
+    private int readLimit;
+
+    ProcessingSink(CompiledSelect select, RowProcessor processor, RowOutput output) {
+        this.select = select;
+        this.processor = processor;
+        this.output = output;
+        this.readLimit = select.limitsPartitions() ? MIN_READ_LIMIT : clampReadLimit(output.getRemainingRowCount());
+    }
+
+    @Override
+    public int getReadLimit() {
+        return readLimit;
+    }
+
+    @Override
+    public Progress addResult(ReadResult result) {
+        output.addWarnings(result.warnings());
+        ByteReader reader = new ByteReader(result.rows());
+        List<byte @Nullable []> lastRow = null;
+        long oldSkippedRowCount = processor.getSkippedRowCount();
+        for (int index = 0; index < result.rowCount(); index++) {
+            lastRow = select.layout.readRow(reader);
+            if (!processor.addRow(lastRow)) {
+                KeyRange rowKeys = processor.getKeyLayout().getRowKeys(lastRow);
+                return new Progress(false, select.order.isReversed() ? rowKeys.end() : rowKeys.start());
+            }
+        }
+        boolean shouldContinue = processor.hasOpenGroup() || !(output.isFull() || output.isDue());
+        if (result.remainingKeys() == null) {
+            return shouldContinue ? Progress.CONTINUE : Progress.STOP;
+        }
+        readLimit = clampReadLimit(2L * (result.rowCount() - (processor.getSkippedRowCount() - oldSkippedRowCount)));
+        if (lastRow == null || !processor.isPartitionFinished()) {
+            return new Progress(shouldContinue, null);
+        }
+        KeyRange partitionKeys = processor.getKeyLayout().getPartitionKeys(lastRow);
+        return new Progress(shouldContinue, select.order.isReversed() ? partitionKeys.start() : partitionKeys.end());
+    }
+
+    private static int clampReadLimit(long rowCount) {
+        return Math.clamp(rowCount, MIN_READ_LIMIT, MAX_READ_LIMIT);
+    }
+}

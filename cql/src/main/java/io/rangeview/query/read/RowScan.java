@@ -1,0 +1,46 @@
+package io.rangeview.query.read;
+
+import io.rangeview.schema.KeyRange;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One scan of key ranges into a {@link RowOutput}, through a {@link RowProcessor} if the statement needs one. */
+final class RowScan {
+    private final RangeScanner.Source source;
+    private final RowOutput output;
+    private final @Nullable RowProcessor processor;
+
+    RowScan(RangeScanner.Source source, PartitionProgress progress, RowOutput output) {
+        CompiledSelect select = source.select();
+        this.source = source;
+        this.output = output;
+        this.processor = select.keepsEveryRow
+                ? null
+                : new RowProcessor(select, source.execution().scope(), progress, output);
+    }
+
+    /** Scans from {@code start}, or from the first key. The result is the position of the unread keys, if any. */
+    CompletableFuture<Optional<ScanPosition>> scanRanges(List<KeyRange> ranges, @Nullable ScanPosition start) {
+        CompiledSelect select = source.select();
+        RowSink sink = processor == null
+                ? new CopyingSink(select.layout, output)
+                : new ProcessingSink(select, processor, output);
+        CompletableFuture<Optional<ScanPosition>> scan = ranges.isEmpty()
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : new RangeScanner(source, ranges, sink)
+                        .scanFrom(start == null ? new ScanPosition(0, ranges.getFirst()) : start);
+        return processor == null
+                ? scan
+                : scan.thenApply(end -> {
+                    Objects.requireNonNull(processor).finishRows();
+                    return end;
+                });
+    }
+
+    PartitionProgress getPartitionProgress() {
+        return processor == null ? PartitionProgress.NONE : processor.getPartitionProgress();
+    }
+}

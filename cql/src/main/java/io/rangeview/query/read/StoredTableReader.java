@@ -1,0 +1,85 @@
+package io.rangeview.query.read;
+
+import io.rangeview.query.api.QueryOptions;
+import io.rangeview.query.api.QueryResult;
+import io.rangeview.query.plan.Execution;
+import io.rangeview.query.restriction.KeyRestrictions;
+import io.rangeview.query.term.Scope;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RangeLayout;
+import io.rangeview.schema.RowKeys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads a base table or view as a list of key ranges, one page at a time. */
+record StoredTableReader(CompiledSelect select) {
+    CompletableFuture<QueryResult> readPage(Execution execution) {
+        KeyRestrictions keys = select.restrictions.keys();
+        Scope scope = execution.scope();
+        if (!keys.hasPartitionKey()) {
+            return scanRanges(execution, evaluateScanRanges(execution));
+        }
+        List<List<KeyRange>> partitions = keys.evaluateRowRanges(scope, keys.evaluatePartitionKeys(scope));
+        if (keys.hasTokenBounds()) {
+            KeyRange tokenKeys = keys.evaluateTokenRange(scope);
+            partitions.removeIf(ranges ->
+                    ranges.isEmpty() || !tokenKeys.contains(ranges.getFirst().start()));
+        }
+        if (select.order.isReversed()) {
+            partitions.replaceAll(List::reversed);
+        }
+        if (partitions.size() == 1) {
+            return scanRanges(execution, partitions.getFirst());
+        }
+        if (select.sortIndexes.length > 0) {
+            return new SortingReader(select, execution).readPartitions(partitions);
+        }
+        return scanRanges(execution, partitions.stream().flatMap(List::stream).toList());
+    }
+
+    /** Splits the selected tokens at the boundaries of token ranges, so that the parts can be read concurrently. */
+    private List<KeyRange> evaluateScanRanges(Execution execution) {
+        KeyRange keys = select.restrictions.keys().evaluateTokenRange(execution.scope());
+        RangeLayout layout = execution.database().getMetadata().getLayout();
+        List<KeyRange> ranges = new ArrayList<>();
+        for (int range = layout.getRange(RowKeys.getToken(keys.start())); range < layout.rangeCount(); range++) {
+            KeyRange part =
+                    RowKeys.getKeyRange(select.table.id(), layout, range).intersect(keys);
+            if (part.isEmpty()) {
+                break;
+            }
+            ranges.add(part);
+        }
+        return ranges;
+    }
+
+    private CompletableFuture<QueryResult> scanRanges(Execution execution, List<KeyRange> ranges) {
+        // An aggregate of all rows has one result row, so it is never paged.
+        QueryOptions options =
+                select.grouping.kind() == Grouping.Kind.ALL_ROWS ? QueryOptions.DEFAULT : execution.options();
+        long rowLimit = select.limit.evaluateLimit(execution.scope());
+        byte[] encodedState = options.pagingState();
+        PagingState state = encodedState == null || ranges.isEmpty() ? null : PagingState.decodeState(encodedState);
+        long remainingRowCount = state == null ? rowLimit : state.getRemainingRowCount(rowLimit);
+        boolean isPaged = options.pageSize() > 0;
+        long pageRowLimit = isPaged ? Math.min(remainingRowCount, options.pageSize()) : remainingRowCount;
+        boolean isReversed = select.order.isReversed();
+
+        PageBuilder page = new PageBuilder(select, execution, pageRowLimit, isPaged);
+        RowScan scan = new RowScan(
+                new RangeScanner.Source(select, execution, page.getStartNanos()),
+                state == null ? PartitionProgress.NONE : state.partition(),
+                page);
+        return scan.scanRanges(ranges, state == null ? null : state.getPosition(ranges, isReversed))
+                .thenApply(end -> {
+                    if (end.isEmpty() || page.getRowCount() == remainingRowCount) {
+                        return page.buildResult(null);
+                    }
+                    long returnedRowCount = rowLimit - remainingRowCount + page.getRowCount();
+                    return page.buildResult(
+                            PagingState.createAt(end.get(), isReversed, returnedRowCount, scan.getPartitionProgress()));
+                })
+                .whenComplete((_, _) -> page.releaseMemory());
+    }
+}

@@ -1,0 +1,86 @@
+package io.rangeview.query.read;
+
+import static io.rangeview.query.api.QueryException.createUnsupported;
+
+import io.rangeview.query.api.QueryOptions;
+import io.rangeview.query.api.QueryResult;
+import io.rangeview.query.api.VirtualTable;
+import io.rangeview.query.plan.Execution;
+import io.rangeview.query.term.Scope;
+import io.rangeview.schema.Column;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a {@link VirtualTable}. Every restriction is a filter, with or without {@code ALLOW FILTERING}, and pages are offsets. */
+record VirtualTableReader(CompiledSelect select, VirtualTable table) {
+    VirtualTableReader {
+        if (select.restrictions.keys().hasTokenBounds()) {
+            throw createUnsupported("token() restrictions on a system table");
+        }
+    }
+
+    CompletableFuture<QueryResult> readPage(Execution execution) {
+        return table.refresh().thenApply(_ -> buildPage(execution));
+    }
+
+    private QueryResult buildPage(Execution execution) {
+        List<List<byte @Nullable []>> rows = selectRows(execution.scope());
+        QueryOptions options = execution.options();
+        byte[] state = options.pagingState();
+        int offset = state == null
+                ? 0
+                : (int) Math.min(PagingState.decodeState(state).returnedRowCount(), rows.size());
+        boolean isPaged = options.pageSize() > 0;
+        PageBuilder page = new PageBuilder(select, execution, isPaged ? options.pageSize() : RowLimit.NONE, isPaged);
+        try {
+            while (offset < rows.size() && !page.isFull()) {
+                page.addRow(rows.get(offset++));
+            }
+            return page.buildResult(offset < rows.size() ? PagingState.createAtOffset(offset) : null);
+        } finally {
+            page.releaseMemory();
+        }
+    }
+
+    /** Returns the rows of all pages. */
+    private List<List<byte @Nullable []>> selectRows(Scope scope) {
+        RowList output = new RowList(select.limit.evaluateLimit(scope), new ArrayList<>());
+        RowProcessor processor = new RowProcessor(select, scope, PartitionProgress.NONE, output);
+        List<Map<String, byte[]>> rows = new ArrayList<>(table.readRows());
+        if (select.limitsPartitions() || select.grouping.kind() == Grouping.Kind.KEY_PREFIX) {
+            rows.sort(this::comparePrimaryKeys);
+        }
+        for (Map<String, byte[]> row : rows) {
+            processor.addRow(select.layout.convertRow(row));
+        }
+        processor.finishRows();
+        return output.rows();
+    }
+
+    private int comparePrimaryKeys(Map<String, byte[]> left, Map<String, byte[]> right) {
+        for (Column column : select.table.getPrimaryKey()) {
+            Comparator<byte @Nullable []> order = Comparator.nullsFirst(column.type()::compare);
+            int comparison = order.compare(left.get(column.name()), right.get(column.name()));
+            if (comparison != 0) {
+                return comparison;
+            }
+        }
+        return 0;
+    }
+
+    private record RowList(long rowLimit, List<List<byte @Nullable []>> rows) implements RowOutput {
+        @Override
+        public void addRow(List<byte @Nullable []> row) {
+            rows.add(row);
+        }
+
+        @Override
+        public long getRemainingRowCount() {
+            return rowLimit - rows.size();
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package io.rangeview.query.restriction;
+
+import static io.rangeview.query.api.QueryException.createInvalid;
+
+import io.rangeview.query.api.QueryLimits;
+import io.rangeview.query.parse.Expression;
+import io.rangeview.query.parse.Relation;
+import io.rangeview.query.term.TermCompiler;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnKind;
+import io.rangeview.schema.Operator;
+import io.rangeview.schema.Table;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The {@code WHERE} clause of a {@code SELECT}: the restrictions that select key ranges, and filters for the others.
+ *
+ * @param restrictedColumns the columns of all restrictions except those of the token
+ * @param singleValuedColumns the columns that have the same value in all selected rows, whatever is bound
+ */
+public record ReadRestrictions(
+        KeyRestrictions keys, List<RowFilter> filters, Set<Column> restrictedColumns, Set<Column> singleValuedColumns) {
+    /** Whether restrictions may become filters. */
+    public enum Filtering {
+        REFUSED,
+        ALLOWED,
+        /** For a table that is not stored by key. */
+        ONLY
+    }
+
+    /** {@code rowCompiler} reads columns, and {@code compiler} does not. */
+    public static ReadRestrictions compileRelations(
+            List<Relation> relations, Filtering filtering, TermCompiler compiler, TermCompiler rowCompiler) {
+        checkConflicts(relations, compiler);
+        List<Relation> keyRelations = new ArrayList<>();
+        List<RowFilter> filters = new ArrayList<>();
+        Set<Column> restrictedColumns = new HashSet<>();
+        Set<Column> singleValuedColumns = new HashSet<>();
+        Set<String> keyStarts = filtering == Filtering.ONLY ? Set.of() : findKeyStarts(relations, compiler.getTable());
+        for (Relation relation : relations) {
+            if (relation.kind() == Relation.Kind.TOKEN) {
+                keyRelations.add(relation);
+                continue;
+            }
+            List<Column> columns =
+                    relation.columnNames().stream().map(compiler::getColumn).toList();
+            restrictedColumns.addAll(columns);
+            if (hasSingleValue(relation)) {
+                singleValuedColumns.addAll(columns);
+            }
+            if (isComparison(relation) && keyStarts.contains(columns.getFirst().name())) {
+                keyRelations.add(relation);
+            } else if (filtering == Filtering.REFUSED) {
+                throw createInvalid("the restriction of " + String.join(", ", relation.columnNames())
+                        + " needs ALLOW FILTERING, which reads every candidate row; a key restriction has = or IN on"
+                        + " the whole partition key and on a prefix of the clustering columns, and may slice the next");
+            } else {
+                QueryLimits.checkLimit("the number of filters", filters.size() + 1L, QueryLimits.MAX_FILTER_COUNT);
+                filters.add(RowFilter.compileRelation(relation, compiler, rowCompiler));
+            }
+        }
+        KeyRestrictions keys = RestrictionCompiler.compileForRead(keyRelations, compiler);
+        return new ReadRestrictions(keys, filters, restrictedColumns, singleValuedColumns);
+    }
+
+    public boolean restrictsColumnOfKind(ColumnKind kind) {
+        return restrictedColumns.stream().anyMatch(column -> column.kind() == kind);
+    }
+
+    /** Returns the columns whose comparisons select key ranges: a prefix with equalities, and the column after it. */
+    private static Set<String> findKeyStarts(List<Relation> relations, Table table) {
+        Set<String> equalityNames = new HashSet<>();
+        for (Relation relation : relations) {
+            if (isComparison(relation) && !relation.operator().isSlice()) {
+                equalityNames.addAll(relation.columnNames());
+            }
+        }
+        Set<String> names = new HashSet<>();
+        for (Column column : table.getPrimaryKey()) {
+            names.add(column.name());
+            if (!equalityNames.contains(column.name())) {
+                return column.kind() == ColumnKind.PARTITION_KEY ? Set.of() : names;
+            }
+        }
+        return names;
+    }
+
+    /** Returns whether {@code relation} compares whole columns with values. */
+    private static boolean isComparison(Relation relation) {
+        boolean hasWholeColumns =
+                relation.kind() == Relation.Kind.COLUMN || relation.kind() == Relation.Kind.COLUMN_TUPLE;
+        Operator operator = relation.operator();
+        return hasWholeColumns && (operator == Operator.EQUAL || operator == Operator.IN || operator.isSlice());
+    }
+
+    private static boolean hasSingleValue(Relation relation) {
+        boolean isShortList = relation.operator() == Operator.IN
+                && relation.operand() instanceof Expression.Tuple list
+                && list.elements().size() == 1;
+        return isComparison(relation) && (relation.operator() == Operator.EQUAL || isShortList);
+    }
+
+    /** A column has either one equality, or at most one bound at each end. */
+    private static void checkConflicts(List<Relation> relations, TermCompiler compiler) {
+        Map<String, List<Operator>> operatorsByColumn = new HashMap<>();
+        for (Relation relation : relations) {
+            RestrictionCompiler.resolveColumns(relation, compiler);
+            if (!isComparison(relation)) {
+                continue;
+            }
+            Operator operator = relation.operator();
+            for (String name : operator.isSlice() ? relation.columnNames().subList(0, 1) : relation.columnNames()) {
+                List<Operator> operators = operatorsByColumn.computeIfAbsent(name, _ -> new ArrayList<>());
+                for (Operator other : operators) {
+                    if (!operator.isSlice() || !other.isSlice()) {
+                        throw RestrictionCompiler.createConflictError(name);
+                    }
+                    if (operator.isLowerBound() == other.isLowerBound()) {
+                        throw Slice.createRepeatedBoundError("column " + name);
+                    }
+                }
+                operators.add(operator);
+            }
+        }
+    }
+}
