@@ -1,14 +1,18 @@
-// Uses a three-node cluster through the Node driver with its default settings. Usage: node check-driver.js ADDRESS
+// Runs the checks that DriverIT names on standard input, through the Node driver with its default settings.
+// Usage: node check-driver.js ADDRESS CLUSTER_DIRECTORY
 'use strict';
 
 const assert = require('node:assert/strict');
+const { readFileSync } = require('node:fs');
+const { createInterface } = require('node:readline');
 const { setTimeout: sleep } = require('node:timers/promises');
-const { Client, types } = require('cassandra-driver');
+const { Client, auth, errors, types } = require('cassandra-driver');
 
 const NODE_COUNT = 3;
 const ROW_COUNT = 25;
-const VIEW_BUILD_TIMEOUT_MILLIS = 60_000;
+const TIMEOUT_MILLIS = 60_000;
 const PREPARED = { prepare: true };
+const [address, clusterDirectory] = process.argv.slice(2);
 
 async function createSchema(client) {
   const statements = [
@@ -55,13 +59,13 @@ async function readViewIds(client) {
   return ids;
 }
 
-async function waitUntilViewIsBuilt(client) {
-  const deadline = Date.now() + VIEW_BUILD_TIMEOUT_MILLIS;
+async function retryUntilSuccess(action) {
+  const deadline = Date.now() + TIMEOUT_MILLIS;
   for (;;) {
     try {
-      return await readViewIds(client);
+      return await action();
     } catch (error) {
-      if (error.code !== types.responseErrorCodes.unavailableException || Date.now() > deadline) {
+      if (error instanceof assert.AssertionError || Date.now() > deadline) {
         throw error;
       }
       await sleep(100);
@@ -70,7 +74,7 @@ async function waitUntilViewIsBuilt(client) {
 }
 
 async function checkViewPaging(client) {
-  await waitUntilViewIsBuilt(client);
+  await retryUntilSuccess(() => readViewIds(client));
   const ids = Array.from({ length: ROW_COUNT }, (_, index) => ROW_COUNT - index);
   await Promise.all(ids.map((id) => client.execute('UPDATE market.items SET owner = ? WHERE id = ?', ['ana', id], PREPARED)));
   assert.deepEqual(await readViewIds(client), ids);
@@ -81,20 +85,57 @@ async function checkErrors(client) {
   await assert.rejects(client.execute('SELECT * FROM market.absent'), { code: types.responseErrorCodes.invalid });
 }
 
-async function runChecks(address) {
-  const client = new Client({ contactPoints: [address], localDataCenter: 'datacenter1' });
+async function checkLogin(client) {
+  const refusedClient = createClient('incorrect');
+  await assert.rejects(refusedClient.connect(), (error) =>
+    Object.values(error.innerErrors).every((cause) => cause instanceof errors.AuthenticationError));
+  await refusedClient.shutdown();
+  await client.connect();
+}
+
+async function writeAndReadView(client, id, options) {
+  await retryUntilSuccess(() => client.execute('UPDATE market.items SET owner = ? WHERE id = ?', ['ana', id], options));
+  assert.equal((await retryUntilSuccess(() => readViewIds(client)))[0], id);
+}
+
+async function checkWithoutContactPoint(client) {
+  await writeAndReadView(client, ROW_COUNT + 1, PREPARED);
+}
+
+async function checkRestartedContactPoint(client) {
+  await writeAndReadView(client, ROW_COUNT + 2, { ...PREPARED, host: client.hosts.get(`${address}:9042`) });
+}
+
+function createClient(password) {
+  return new Client({
+    contactPoints: [address],
+    localDataCenter: 'datacenter1',
+    authProvider: new auth.PlainTextAuthProvider('admin', password),
+    sslOptions: { ca: readFileSync(`${clusterDirectory}/ca.crt`), rejectUnauthorized: true },
+  });
+}
+
+async function runChecks() {
+  const checks = {
+    login: [checkLogin],
+    statements: [createSchema, checkMetadata, checkErrors, checkValues, checkViewPaging],
+    node_down: [checkWithoutContactPoint],
+    node_restarted: [checkRestartedContactPoint],
+  };
+  const client = createClient(readFileSync(`${clusterDirectory}/admin-password`, 'utf8').trim());
   try {
-    await client.connect();
-    for (const check of [createSchema, checkMetadata, checkErrors, checkValues, checkViewPaging]) {
-      await check(client);
-      console.log(`${check.name} passed`);
+    for await (const name of createInterface({ input: process.stdin })) {
+      for (const check of checks[name]) {
+        await check(client);
+      }
+      console.log(`${name} passed`);
     }
   } finally {
     await client.shutdown();
   }
 }
 
-runChecks(process.argv[2]).catch((error) => {
+runChecks().catch((error) => {
   console.error(error);
-  process.exitCode = 1;
+  process.exit(1);
 });
