@@ -9,8 +9,9 @@ exit_with_error() {
 }
 
 # Succeeds if directory $1 is a JDK of the required version. Reads its release file and starts no JVM.
+# A release archive has no pom.xml, and needs no compiler.
 is_required_jdk() {
-  [[ -x $1/bin/java && -x $1/bin/javac && -r $1/release ]] &&
+  [[ -x $1/bin/java && -r $1/release && (-x $1/bin/javac || ! -f $project_directory/pom.xml) ]] &&
     grep -Eq "^JAVA_VERSION=\"${REQUIRED_JAVA_VERSION}[.\"+-]" "$1/release"
 }
 

@@ -47,6 +47,9 @@ public final class RangeviewCommand {
             description = "Show this help and exit.")
     boolean isHelpRequested;
 
+    @Option(names = "--version", versionHelp = true, description = "Show the version and exit.")
+    boolean isVersionRequested;
+
     @Option(names = "--stack-trace", scope = ScopeType.INHERIT, description = "Print the stack trace of a failure.")
     boolean isStackTraceRequested;
 
@@ -57,7 +60,11 @@ public final class RangeviewCommand {
 
     static CommandLine createCommandLine() {
         var command = new RangeviewCommand();
-        return new CommandLine(command)
+        var commandLine = new CommandLine(command);
+        commandLine
+                .getCommandSpec()
+                .version("rangeview " + RangeviewCommand.class.getPackage().getImplementationVersion());
+        return commandLine
                 .registerConverter(AddressPrefix.class, createConverter(AddressPrefix::new))
                 .registerConverter(CpuList.class, createConverter(CpuList::parseList))
                 .registerConverter(QualifiedName.class, createConverter(QualifiedName::parseName))
