@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.datastax.oss.driver.api.core.CqlSession;
 import io.rangeview.cli.shell.CqlShell;
 import io.rangeview.cli.shell.InteractiveConsole;
+import io.rangeview.cli.transfer.InputText;
 import java.io.Console;
 import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
+import java.io.InputStream;
+import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -72,19 +74,25 @@ final class ShellCommand extends BaseCommand {
     private List<String> readScripts() throws IOException {
         List<String> scripts = new ArrayList<>();
         if (file != null) {
-            try {
-                scripts.add(Files.readString(file).replaceFirst("^\\uFEFF", ""));
-            } catch (CharacterCodingException exception) {
-                throw new CommandException(file + " is not valid UTF-8", exception);
-            }
+            scripts.add(readScript(Files.newInputStream(file), file.toString()));
         }
         scripts.addAll(statements);
         boolean hasTerminal = Optional.ofNullable(System.console())
                 .filter(Console::isTerminal)
                 .isPresent();
         if (scripts.isEmpty() && !hasTerminal) {
-            scripts.add(new String(System.in.readAllBytes(), UTF_8));
+            scripts.add(readScript(System.in, "standard input"));
         }
         return scripts;
+    }
+
+    private static String readScript(InputStream input, String sourceName) throws IOException {
+        try (Reader reader = InputText.openReader(input, UTF_8)) {
+            String script = reader.readAllAsString();
+            if (InputText.hasInvalidBytes(script)) {
+                throw new CommandException(sourceName + " is not valid UTF-8");
+            }
+            return script;
+        }
     }
 }

@@ -4,11 +4,14 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
 import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.metadata.Metadata;
 import io.rangeview.cli.console.FailureMessages;
 import io.rangeview.cli.shell.StatementSplitter.Statement;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 
 /** Executes CQL statements and the shell's own commands, and prints their results. */
 public final class CqlShell {
@@ -19,6 +22,8 @@ public final class CqlShell {
               DESCRIBE NAME         print the definition of a keyspace, table or view
               HELP                  show this text
               EXIT                  leave the shell (also QUIT or Ctrl-D)""";
+
+    private static final Duration COMPLETION_TIMEOUT = Duration.ofSeconds(2);
 
     private final CqlSession session;
     private final PrintWriter output;
@@ -66,6 +71,17 @@ public final class CqlShell {
                 + session.getKeyspace().map(name -> ":" + name.asCql(true)).orElse("") + "> ";
     }
 
+    /** Loads the schema, and uses the last one if that fails. */
+    NameCompleter createCompleter() {
+        Metadata metadata = session.refreshSchemaAsync()
+                .toCompletableFuture()
+                .exceptionally(_ -> session.getMetadata())
+                .completeOnTimeout(session.getMetadata(), COMPLETION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        return new NameCompleter(
+                metadata.getKeyspaces().values(), session.getKeyspace().orElse(null));
+    }
+
     private void executeStatement(String text) {
         String[] words = text.split("\\s+", 2);
         String argument = words.length > 1 ? words[1] : "";
@@ -74,6 +90,10 @@ public final class CqlShell {
             case "HELP" -> output.println(HELP_TEXT);
             case "CONSISTENCY" -> updateConsistencyLevel(argument);
             case "DESCRIBE", "DESC" -> output.println(SchemaDescriber.describeTarget(session, argument));
+            case "COPY" ->
+                throw new IllegalArgumentException("COPY is a cqlsh command; use rangeview import or export");
+            case "SOURCE" ->
+                throw new IllegalArgumentException("SOURCE is a cqlsh command; use rangeview shell -f FILE");
             default -> {
                 SimpleStatement statement = SimpleStatement.newInstance(text).setConsistencyLevel(consistencyLevel);
                 ResultPrinter.printResult(session.execute(statement), output, errorOutput);

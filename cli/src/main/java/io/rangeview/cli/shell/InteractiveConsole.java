@@ -1,5 +1,6 @@
 package io.rangeview.cli.shell;
 
+import io.rangeview.cli.console.TextTable;
 import io.rangeview.cli.shell.StatementSplitter.Statement;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -10,6 +11,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import org.jline.reader.Candidate;
 import org.jline.reader.EOFError;
 import org.jline.reader.EndOfFileException;
 import org.jline.reader.LineReader;
@@ -22,7 +24,7 @@ import org.jline.reader.impl.history.DefaultHistory;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
 
-/** Reads statements from the terminal, with line editing and a history file. */
+/** Reads statements from the terminal, with line editing, completion and a history file. */
 public final class InteractiveConsole {
     private static final Pattern SHELL_COMMAND =
             Pattern.compile("(?:EXIT|QUIT|HELP|CONSISTENCY|DESC|DESCRIBE)\\b", Pattern.CASE_INSENSITIVE);
@@ -35,6 +37,8 @@ public final class InteractiveConsole {
             LineReaderBuilder builder = LineReaderBuilder.builder()
                     .terminal(terminal)
                     .parser(InteractiveConsole::parseInput)
+                    .completer((_, line, candidates) -> addCandidates(shell, line, candidates))
+                    .option(LineReader.Option.CASE_INSENSITIVE, true)
                     .history(new PasswordFilteringHistory())
                     .variable(LineReader.SECONDARY_PROMPT_PATTERN, "%P > ")
                     .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true);
@@ -42,12 +46,14 @@ public final class InteractiveConsole {
                 builder.variable(LineReader.HISTORY_FILE, historyFile);
             }
             LineReader reader = builder.build();
-            terminal.writer().println("End statements with a semicolon. Type HELP for help, EXIT to leave.");
+            terminal.writer().println("End statements with a semicolon. Tab completes, HELP helps, EXIT leaves.");
             while (!shell.isExitRequested()) {
                 try {
                     shell.executeScript(reader.readLine(shell.getPrompt()));
                 } catch (CqlShell.StatementException failure) {
-                    terminal.writer().println("error: " + failure.getMessage());
+                    terminal.writer()
+                            .println("error: "
+                                    + TextTable.escapeControlCharacters(String.valueOf(failure.getMessage())));
                 } catch (UserInterruptException _) {
                     terminal.writer().println("Input discarded. Type EXIT to leave.");
                 } catch (EndOfFileException _) {
@@ -69,7 +75,19 @@ public final class InteractiveConsole {
         if (context == ParseContext.ACCEPT_LINE && !isInputComplete(input)) {
             throw new EOFError(-1, cursor, "the statement has no final semicolon");
         }
-        return new DefaultParser().parse(input, cursor, ParseContext.COMPLETE);
+        DefaultParser parser = new DefaultParser() {
+            @Override
+            public boolean isDelimiterChar(CharSequence buffer, int offset) {
+                return NameCompleter.DELIMITERS.indexOf(buffer.charAt(offset)) >= 0;
+            }
+        };
+        return parser.quoteChars(new char[0]).escapeChars(new char[0]).parse(input, cursor, ParseContext.COMPLETE);
+    }
+
+    private static void addCandidates(CqlShell shell, ParsedLine line, List<Candidate> candidates) {
+        shell.createCompleter()
+                .listCandidates(line.line(), line.cursor() - line.wordCursor())
+                .forEach(word -> candidates.add(new Candidate(word)));
     }
 
     /** Creates the file readable by its owner only. Returns false if history cannot be saved there. */

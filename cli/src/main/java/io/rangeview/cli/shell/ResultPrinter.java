@@ -51,7 +51,7 @@ final class ResultPrinter {
     private static Object[] formatRow(Row row) {
         Object[] values = new Object[row.size()];
         for (int index = 0; index < values.length; index++) {
-            Object value = row.getObject(index);
+            Object value = row.isNull(index) ? null : row.getObject(index);
             values[index] = TextTable.escapeControlCharacters(
                     switch (value) {
                         case null -> "null";

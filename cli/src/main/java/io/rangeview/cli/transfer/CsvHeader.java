@@ -2,6 +2,7 @@ package io.rangeview.cli.transfer;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import io.rangeview.cli.transfer.CsvRecords.CsvRecord;
+import io.rangeview.cli.transfer.CsvRecords.Field;
 import io.rangeview.cli.transfer.TableLayout.TableColumn;
 import io.rangeview.cli.value.NameMatcher;
 import java.io.StringReader;
@@ -18,8 +19,15 @@ import java.util.stream.IntStream;
  * @param lineNumber 0 if the options name the columns
  * @param columnIndexes for each field, the index of its column in the table, or -1
  * @param isPadded whether spaces follow the separators, as in {@code id, name}
+ * @param isQuoted whether all names are quoted, as by a program that also quotes the empty field of a null
  */
-record CsvHeader(char separator, long lineNumber, List<String> names, List<Integer> columnIndexes, boolean isPadded) {
+record CsvHeader(
+        char separator,
+        long lineNumber,
+        List<String> names,
+        List<Integer> columnIndexes,
+        boolean isPadded,
+        boolean isQuoted) {
     static final int SAMPLE_LENGTH = 1 << 19;
 
     private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
@@ -28,16 +36,16 @@ record CsvHeader(char separator, long lineNumber, List<String> names, List<Integ
     /** {@code sample} is the start of the file. Throws {@link TransferException} unless the header fits the table. */
     static CsvHeader findHeader(String sample, TableLayout table, InputOptions options) {
         List<String> givenNames = options.columnNames();
+        List<Field> givenFields =
+                givenNames.stream().map(name -> new Field(name, false)).toList();
         NameMatcher matcher = table.createMatcher();
         List<CsvHeader> candidates = new ArrayList<>();
         for (char separator : options.separator() == null ? SEPARATORS : List.of(options.separator())) {
             for (CsvRecord record : readFirstRecords(sample, separator)) {
-                List<String> names =
-                        record.fields().stream().map(CsvRecords.Field::text).toList();
                 if (givenNames.isEmpty()) {
-                    candidates.add(createHeader(separator, record.lineNumber(), names, matcher));
-                } else if (names.size() == givenNames.size()) {
-                    candidates.add(createHeader(separator, 0, givenNames, matcher));
+                    candidates.add(createHeader(separator, record.lineNumber(), record.fields(), matcher));
+                } else if (record.fields().size() == givenNames.size()) {
+                    candidates.add(createHeader(separator, 0, givenFields, matcher));
                 }
             }
         }
@@ -65,12 +73,19 @@ record CsvHeader(char separator, long lineNumber, List<String> names, List<Integ
         return records;
     }
 
-    private static CsvHeader createHeader(char separator, long lineNumber, List<String> names, NameMatcher matcher) {
+    private static CsvHeader createHeader(char separator, long lineNumber, List<Field> fields, NameMatcher matcher) {
+        List<String> names = fields.stream().map(Field::text).toList();
         List<Integer> columnIndexes = names.stream()
                 .map(name -> matcher.findIndex(FormulaEscaping.unescapeText(name)))
                 .toList();
         boolean isPadded = names.size() > 1 && names.stream().skip(1).allMatch(name -> name.startsWith(" "));
-        return new CsvHeader(separator, lineNumber, names, columnIndexes, isPadded);
+        return new CsvHeader(
+                separator,
+                lineNumber,
+                names,
+                columnIndexes,
+                isPadded,
+                fields.stream().allMatch(Field::isQuoted));
     }
 
     private long countMatches() {

@@ -19,7 +19,7 @@ import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.SequenceReader;
 import org.jspecify.annotations.Nullable;
 
-/** Reads CSV as in RFC 4180. An empty field is null, and a quoted empty field is the empty text. */
+/** Reads CSV as in RFC 4180. An empty field is null, and a quoted empty field is the empty text unless the file quotes everything. */
 final class CsvSource implements RowSource {
     /**
      * A last line that no file can hold. The parser accepts an unclosed quote and reads the rest of the file into that
@@ -100,9 +100,9 @@ final class CsvSource implements RowSource {
         boolean isHeader = record.fields().size() == header.names().size();
         for (int index = 0; index < record.fields().size() && (isEmpty || isHeader); index++) {
             Field field = record.fields().get(index);
-            isEmpty &= field.isBlank();
+            isEmpty &= field.isBlank() || (header.isQuoted() && field.text().isEmpty());
             isHeader = isHeader
-                    && !field.isQuoted()
+                    && field.isQuoted() == header.isQuoted()
                     && field.text().equals(header.names().get(index));
         }
         return !isEmpty && !isHeader;
@@ -134,7 +134,7 @@ final class CsvSource implements RowSource {
     private void convertField(Field field, int columnIndex, InputRow row) {
         TableColumn column = table.columns().get(columnIndex);
         String text = header.isPadded() && !field.isQuoted() ? field.text().strip() : field.text();
-        if ((text.isEmpty() && !field.isQuoted()) || text.equals(options.nullText())) {
+        if ((text.isEmpty() && (!field.isQuoted() || header.isQuoted())) || text.equals(options.nullText())) {
             row.setValue(columnIndex, null);
         } else if (InputText.hasInvalidBytes(text)) {
             row.reject(InputText.INVALID_BYTES_MESSAGE);

@@ -14,6 +14,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import io.rangeview.schema.Values;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,14 +25,15 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts text and JSON to the native protocol's encoding. It accepts what {@link ValueFormatter} and Cassandra's
- * {@code SELECT JSON} write. An invalid value throws {@link IllegalArgumentException}.
+ * Converts text and JSON to the native protocol's encoding. It accepts what {@link ValueFormatter}, {@code SELECT
+ * JSON} and cqlsh write. An invalid value throws {@link IllegalArgumentException}.
  */
 public final class ValueParser {
     private static final Set<String> NULL_TEXTS = Set.of("", "null", "NULL", "Null", "\\N");
     private static final int MAX_NULL_TEXT_LENGTH = 16;
 
     private final JsonFactory jsonFactory = JsonFactory.builder()
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNumberLength(NumberParser.MAX_LENGTH)
@@ -88,6 +90,18 @@ public final class ValueParser {
     }
 
     private byte @Nullable [] parseComposite(String text, DataType type) {
+        try {
+            return parseJson(text, type);
+        } catch (IllegalArgumentException failure) {
+            String json = CqlLiterals.convertToJson(text);
+            if (json == null) {
+                throw failure;
+            }
+            return parseJson(json, type);
+        }
+    }
+
+    private byte @Nullable [] parseJson(String text, DataType type) {
         try (JsonParser parser = createJsonParser(text)) {
             JsonToken token = parser.nextToken();
             if (token == null || !token.isStructStart()) {

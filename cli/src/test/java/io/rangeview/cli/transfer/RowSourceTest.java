@@ -53,6 +53,7 @@ class RowSourceTest {
                 "id|driver_name|weight\n1|Åsa|1.5\n2||NULL\n",
                 "Drivers, May 2030\n\nid,driver_name,weight\n\n1,Åsa,1.5\n,,\n  \n2,,\n\n",
                 "id, driver_name, weight\n1, \"Åsa\", 1.5\n2, , \n",
+                "\"id\",\"driver_name\",\"weight\"\n\"1\",\"Åsa\",\"1.5\"\n\"\",\"\",\"\"\n\"2\",\"\",\"\"\n",
                 "id,driver_name,weight,,\n1,Åsa,1.5,,\n2,,\n",
                 "id,driver_name,weight\n1,Åsa,1.5\nid,driver_name,weight\n2,,\n"
             })

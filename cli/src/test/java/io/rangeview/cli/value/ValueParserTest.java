@@ -60,6 +60,10 @@ class ValueParserTest {
             list<int> | [3, "1"]                         | [3,1]
             map<int, text>  | {"1": "it's"}              | {1:'it''s'}
             tuple<int, text> | [null, 7]                 | (NULL,'7')
+            list<text> | ['it''s', '']                   | ['it''s','']
+            map<int, text>  | {-1: 'a'}                  | {-1:'a'}
+            tuple<int, text> | (1, 'a')                  | (1,'a')
+            address   | {street: 'a', zip: null}         | {street:'a',zip:NULL}
             address   | {"Zip": 1, "street": ""}         | {street:'',zip:1}
             """)
     void parsesCommonSpellings(String typeName, String text, String expectedLiteral) {
