@@ -1,5 +1,7 @@
 package io.rangeview.storage;
 
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -8,14 +10,17 @@ import org.jspecify.annotations.Nullable;
  * fraction of random memtable inserts. See journal/write-buffer.md.
  *
  * <p>A read consults three layers: the active buffer, the previous one and RocksDB. When the active buffer is full, old
- * or asked to flush, it becomes the previous one, and this store's thread writes it to RocksDB as one atomic batch and
- * flushes that. It then stays as a cache for point reads.
+ * or asked to flush, it becomes the previous one, and this store's thread writes it to RocksDB and
+ * flushes that atomically. It then stays as a cache for point reads.
  *
  * <p>Invariant: RocksDB holds all buffers before the previous one, and nothing of the active one.
  */
 final class BufferedStore implements Store, AutoCloseable {
     /** Bounds the writes that the Raft log and the feeds must repeat after a crash. */
     private static final long MAX_BUFFER_AGE_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    /** A number of {@link #write} calls, and the bytes that they added to the buffers. */
+    record WriteVolume(long writeCount, long byteCount) {}
 
     private record Layers(WriteBuffer active, WriteBuffer previous, boolean isPreviousDurable) {}
 
@@ -32,6 +37,8 @@ final class BufferedStore implements Store, AutoCloseable {
     private long activeBufferNumber = 1;
     private long durableBufferNumber;
     private long firstWriteNanos;
+    private long writeCount;
+    private long rotatedBytes;
 
     /** Takes over {@code database}. The two buffers take up to {@code bufferBytes} of heap each. */
     BufferedStore(RocksStore database, long bufferBytes, String threadName) {
@@ -56,6 +63,7 @@ final class BufferedStore implements Store, AutoCloseable {
                 firstWriteNanos = System.nanoTime();
             }
             layers.active().write(writes);
+            writeCount++;
         }
     }
 
@@ -113,14 +121,26 @@ final class BufferedStore implements Store, AutoCloseable {
 
     @Override
     public boolean isNearWriteStall() {
-        Layers currentLayers = layers;
-        return database.isNearWriteStall()
-                || (!currentLayers.isPreviousDurable() && currentLayers.active().getByteCount() >= bufferBytes / 4 * 3);
+        return getBacklog() == Backlog.NEAR_STALL;
     }
 
     @Override
     public long getDiskBytes() {
         return database.getDiskBytes();
+    }
+
+    Backlog getBacklog() {
+        Layers currentLayers = layers;
+        double fillFraction = (double) currentLayers.active().getByteCount() / bufferBytes;
+        Backlog flushBacklog = currentLayers.isPreviousDurable() ? Backlog.NONE : Backlog.classify(fillFraction);
+        return Collections.max(List.of(flushBacklog, database.getCompactionBacklog()));
+    }
+
+    /** Returns what the store has taken since it was opened. */
+    WriteVolume getWriteVolume() {
+        synchronized (monitor) {
+            return new WriteVolume(writeCount, rotatedBytes + layers.active().getByteCount());
+        }
     }
 
     /** Updates the statistics, and starts the flush of an old buffer. */
@@ -158,6 +178,7 @@ final class BufferedStore implements Store, AutoCloseable {
     }
 
     private void rotateBuffers() {
+        rotatedBytes += layers.active().getByteCount();
         WriteBuffer oldestBuffer = layers.previous();
         layers = new Layers(new WriteBuffer(chunkPool), layers.active(), false);
         oldestBuffer.retire();
@@ -183,7 +204,7 @@ final class BufferedStore implements Store, AutoCloseable {
     private void flushUntilClosed() {
         try {
             for (WriteBuffer buffer = takeBuffer(); buffer != null; buffer = takeBuffer()) {
-                database.writeDurably(buffer::copyTo, buffer.getByteCount());
+                database.writeDurably(buffer::copyTo);
                 synchronized (monitor) {
                     layers = new Layers(layers.active(), buffer, true);
                     durableBufferNumber++;

@@ -4,7 +4,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.rocksdb.AbstractEventListener;
 import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BackgroundErrorReason;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -15,9 +17,15 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
+import org.rocksdb.Status;
 import org.rocksdb.TablePropertiesCollectorFactory;
 
-/** The tuning of one RocksDB instance, and the owner of its native option objects. See journal/row-layout.md. */
+/**
+ * The tuning of one RocksDB instance, and the owner of its native option objects. See journal/row-layout.md.
+ *
+ * <p>Invariant: RocksDB never flushes by itself, as that could make a part of a {@link WriteBuffer} durable. Its triggers
+ * are a full memtable, the recovery from a background error and the shutdown, and each is turned off here.
+ */
 final class RocksOptions implements AutoCloseable {
     /** How a store is read. */
     enum Role {
@@ -31,17 +39,24 @@ final class RocksOptions implements AutoCloseable {
     static final long SOFT_PENDING_COMPACTION_BYTES = 64L << 30;
 
     private static final long MIB = 1 << 20;
+    private static final long UNREACHABLE_MEMTABLE_BYTES = 8L << 30;
 
     private final List<AbstractNativeReference> nativeObjects = new ArrayList<>();
     private final Role role;
     private final Cache cache;
+    private final FlushPacer pacer;
     private final long bufferBytes;
 
-    /** {@code bufferBytes} is the size of the largest batch, which a memtable holds only until it is flushed. */
-    RocksOptions(Role role, Cache cache, long bufferBytes) {
+    /** {@code bufferBytes} is the size of a full {@link WriteBuffer}. */
+    RocksOptions(Role role, Cache cache, FlushPacer pacer, long bufferBytes) {
+        this.pacer = pacer;
         this.role = role;
         this.cache = cache;
         this.bufferBytes = bufferBytes;
+    }
+
+    FlushPacer getPacer() {
+        return pacer;
     }
 
     DBOptions createDatabaseOptions(boolean isCreationAllowed) {
@@ -51,6 +66,11 @@ final class RocksOptions implements AutoCloseable {
                 .setCreateMissingColumnFamilies(isCreationAllowed)
                 // Without a WAL, only an atomic flush keeps the families at the same write after a crash.
                 .setAtomicFlush(true)
+                .setAvoidFlushDuringShutdown(true)
+                .setMaxBgErrorResumeCount(0)
+                .setListeners(List.of(own(new RecoveryVeto())))
+                .setRateLimiter(pacer.getFileLimiter())
+                .setWritableFileMaxBufferSize(256 << 10)
                 .setAllowConcurrentMemtableWrite(false)
                 .setMaxBackgroundJobs(jobCount)
                 .setMaxFileOpeningThreads(2)
@@ -93,7 +113,7 @@ final class RocksOptions implements AutoCloseable {
         // The deletion collector exists only on Options, so the family's options are copied from one.
         Options options = own(new Options())
                 .setCompressionType(CompressionType.NO_COMPRESSION)
-                .setWriteBufferSize(2 * bufferBytes)
+                .setWriteBufferSize(UNREACHABLE_MEMTABLE_BYTES)
                 .setArenaBlockSize(256 << 10)
                 .setLevel0SlowdownWritesTrigger(LEVEL_0_SLOWDOWN_FILE_COUNT)
                 .setLevel0StopWritesTrigger(LEVEL_0_SLOWDOWN_FILE_COUNT + 16)
@@ -144,5 +164,17 @@ final class RocksOptions implements AutoCloseable {
     private <T extends AbstractNativeReference> T own(T nativeObject) {
         nativeObjects.add(nativeObject);
         return nativeObject;
+    }
+
+    /** Leaves a full disk to the node, which stops and reopens its stores. */
+    private static final class RecoveryVeto extends AbstractEventListener {
+        RecoveryVeto() {
+            super(EnabledEventCallback.ON_ERROR_RECOVERY_BEGIN);
+        }
+
+        @Override
+        public boolean onErrorRecoveryBegin(BackgroundErrorReason reason, Status error) {
+            return false;
+        }
     }
 }

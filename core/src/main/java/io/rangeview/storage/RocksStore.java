@@ -16,8 +16,6 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 
 /**
  * The durable layer of a {@link BufferedStore}: one RocksDB instance. Its directory also holds the file {@code FORMAT}, which is written once the
@@ -33,12 +31,12 @@ final class RocksStore implements StoreReader, AutoCloseable {
     private final RocksOptions options;
     private final RocksDB database;
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
-    private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+
     private final ReadOptions readOptions = new ReadOptions();
     private final StampedLock usageLock = new StampedLock();
     private final Set<RocksHandle> openHandles = ConcurrentHashMap.newKeySet();
     private volatile boolean isClosed;
-    private volatile boolean isNearWriteStall;
+    private volatile Backlog compactionBacklog = Backlog.NONE;
     private volatile long diskBytes;
 
     /** Opens or creates the store, and takes over {@code options}. */
@@ -53,15 +51,16 @@ final class RocksStore implements StoreReader, AutoCloseable {
         }
     }
 
-    /** Stores what {@code source} passes to its sink, about {@code byteCount} bytes, atomically, and flushes it. */
-    void writeDurably(Consumer<WriteSink> source, long byteCount) {
+    /**
+     * Stores what {@code source} passes to its sink, and flushes it. Nothing else flushes (see {@link RocksOptions}), so
+     * a crash keeps all of it or none. After a failure, the caller must write no more.
+     */
+    void writeDurably(Consumer<WriteSink> source) {
         long stamp = beginUse();
-        try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
-            // One batch, because RocksDB may flush between two, for example when it recovers from a full disk.
-            try (WriteBatch batch = new WriteBatch(Math.toIntExact(byteCount))) {
-                source.accept(new BatchSink(batch));
-                database.write(writeOptions, batch);
-            }
+        try (MemtableWriter writer = new MemtableWriter(directory, database, families, options.getPacer());
+                FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
+            source.accept(writer);
+            writer.writeBatch();
             database.flush(flushOptions, families);
         } catch (RocksDBException exception) {
             throw RocksErrors.translate(directory, exception);
@@ -84,17 +83,17 @@ final class RocksStore implements StoreReader, AutoCloseable {
         return use(() -> register(new RocksSnapshot()));
     }
 
-    boolean isNearWriteStall() {
-        return isNearWriteStall;
+    Backlog getCompactionBacklog() {
+        return compactionBacklog;
     }
 
     long getDiskBytes() {
         return diskBytes;
     }
 
-    /** Updates {@link #isNearWriteStall} and {@link #getDiskBytes}. */
+    /** Updates {@link #getCompactionBacklog} and {@link #getDiskBytes}. */
     void refreshStatistics() {
-        isNearWriteStall = use(this::readIsNearWriteStall);
+        compactionBacklog = use(this::readCompactionBacklog);
         diskBytes = use(() -> database.getAggregatedLongProperty("rocksdb.total-sst-files-size")
                 + database.getLongProperty(getHandle(Family.LARGE_CELLS), "rocksdb.total-blob-file-size"));
     }
@@ -152,22 +151,20 @@ final class RocksStore implements StoreReader, AutoCloseable {
     }
 
     private void closeOptions() {
-        writeOptions.close();
+
         readOptions.close();
         options.close();
     }
 
-    private boolean readIsNearWriteStall() throws RocksDBException {
+    private Backlog readCompactionBacklog() throws RocksDBException {
+        double stallFraction = 0;
         for (ColumnFamilyHandle family : families) {
-            long level0FileCount = Long.parseLong(database.getProperty(family, "rocksdb.num-files-at-level0"));
-
-            long pendingBytes = database.getLongProperty(family, "rocksdb.estimate-pending-compaction-bytes");
-            if (level0FileCount >= RocksOptions.LEVEL_0_SLOWDOWN_FILE_COUNT - 4
-                    || pendingBytes >= RocksOptions.SOFT_PENDING_COMPACTION_BYTES / 4 * 3) {
-                return true;
-            }
+            double level0FileCount = Long.parseLong(database.getProperty(family, "rocksdb.num-files-at-level0"));
+            double pendingBytes = database.getLongProperty(family, "rocksdb.estimate-pending-compaction-bytes");
+            stallFraction = Math.max(stallFraction, level0FileCount / RocksOptions.LEVEL_0_SLOWDOWN_FILE_COUNT);
+            stallFraction = Math.max(stallFraction, pendingBytes / RocksOptions.SOFT_PENDING_COMPACTION_BYTES);
         }
-        return false;
+        return Backlog.classify(stallFraction);
     }
 
     private RocksCursor openCursor(Family family, @Nullable Snapshot snapshot, Scan scan) {
@@ -208,41 +205,6 @@ final class RocksStore implements StoreReader, AutoCloseable {
             throw new StorageException("the store in " + directory + " is closed");
         }
         return stamp;
-    }
-
-    private final class BatchSink implements WriteSink {
-        private final WriteBatch batch;
-
-        BatchSink(WriteBatch batch) {
-            this.batch = batch;
-        }
-
-        @Override
-        public void put(Family family, byte[] key, byte[] value) {
-            try {
-                batch.put(getHandle(family), key, value);
-            } catch (RocksDBException exception) {
-                throw RocksErrors.translate(directory, exception);
-            }
-        }
-
-        @Override
-        public void delete(Family family, byte[] key) {
-            try {
-                batch.delete(getHandle(family), key);
-            } catch (RocksDBException exception) {
-                throw RocksErrors.translate(directory, exception);
-            }
-        }
-
-        @Override
-        public void deleteRange(Family family, byte[] start, byte[] end) {
-            try {
-                batch.deleteRange(getHandle(family), start, end);
-            } catch (RocksDBException exception) {
-                throw RocksErrors.translate(directory, exception);
-            }
-        }
     }
 
     private final class RocksSnapshot implements StoreSnapshot, RocksHandle {

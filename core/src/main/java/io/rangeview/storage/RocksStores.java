@@ -22,12 +22,17 @@ public final class RocksStores implements AutoCloseable {
     private static final Duration STATISTICS_INTERVAL = Duration.ofMillis(200);
 
     private final Cache cache;
+    private final FlushPacer pacer;
     private final BufferedStore baseStore;
     private final BufferedStore viewStore;
     private final ScheduledExecutorService statisticsThread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("store-statistics").daemon().factory());
 
-    private RocksStores(Cache cache, BufferedStore baseStore, BufferedStore viewStore) {
+    private boolean isClosed;
+    private BufferedStore.WriteVolume lastVolume = new BufferedStore.WriteVolume(0, 0);
+
+    private RocksStores(Cache cache, FlushPacer pacer, BufferedStore baseStore, BufferedStore viewStore) {
+        this.pacer = pacer;
         this.cache = cache;
         this.baseStore = baseStore;
         this.viewStore = viewStore;
@@ -52,15 +57,17 @@ public final class RocksStores implements AutoCloseable {
         RocksLibrary.load();
         Cache cache = new LRUCache(memoryBytes / 2, 3, false, 0.5);
         long bufferBytes = Math.min(memoryBytes / 8, MAX_BUFFER_BYTES);
+        FlushPacer pacer = new FlushPacer();
         BufferedStore baseStore = null;
         try {
-            baseStore = openStore(dataDirectory, RocksOptions.Role.BASE, cache, bufferBytes);
-            BufferedStore viewStore = openStore(dataDirectory, RocksOptions.Role.VIEW, cache, bufferBytes);
-            return new RocksStores(cache, baseStore, viewStore);
+            baseStore = openStore(dataDirectory, RocksOptions.Role.BASE, cache, pacer, bufferBytes);
+            BufferedStore viewStore = openStore(dataDirectory, RocksOptions.Role.VIEW, cache, pacer, bufferBytes);
+            return new RocksStores(cache, pacer, baseStore, viewStore);
         } catch (RuntimeException exception) {
             if (baseStore != null) {
                 baseStore.close();
             }
+            pacer.close();
             cache.close();
             throw exception;
         }
@@ -76,16 +83,24 @@ public final class RocksStores implements AutoCloseable {
 
     /** Flushes and closes both stores. Workers that still use them get a {@link StorageException}. */
     @Override
-    public void close() {
+    public synchronized void close() {
         statisticsThread.close();
+        if (isClosed) {
+            return;
+        }
+        isClosed = true;
+        pacer.removeLimit();
         viewStore.close();
         baseStore.close();
+        pacer.close();
         cache.close();
     }
 
-    private static BufferedStore openStore(Path dataDirectory, RocksOptions.Role role, Cache cache, long bufferBytes) {
+    private static BufferedStore openStore(
+            Path dataDirectory, RocksOptions.Role role, Cache cache, FlushPacer pacer, long bufferBytes) {
         String name = role.name().toLowerCase(Locale.ROOT);
-        RocksStore database = new RocksStore(dataDirectory.resolve(name), new RocksOptions(role, cache, bufferBytes));
+        RocksStore database =
+                new RocksStore(dataDirectory.resolve(name), new RocksOptions(role, cache, pacer, bufferBytes));
         return new BufferedStore(database, bufferBytes, name + "-flush");
     }
 
@@ -93,8 +108,21 @@ public final class RocksStores implements AutoCloseable {
         try {
             baseStore.handleTick();
             viewStore.handleTick();
+            updatePacer();
         } catch (StorageException exception) {
             LOGGER.warn("Cannot read the store statistics", exception);
         }
+    }
+
+    private void updatePacer() {
+        BufferedStore.WriteVolume base = baseStore.getWriteVolume();
+        BufferedStore.WriteVolume view = viewStore.getWriteVolume();
+        BufferedStore.WriteVolume volume = new BufferedStore.WriteVolume(
+                base.writeCount() + view.writeCount(), base.byteCount() + view.byteCount());
+        pacer.updateRate(
+                (volume.byteCount() - lastVolume.byteCount()) * 1000.0 / STATISTICS_INTERVAL.toMillis(),
+                volume.writeCount() > lastVolume.writeCount(),
+                baseStore.getBacklog() != Backlog.NONE || viewStore.getBacklog() != Backlog.NONE);
+        lastVolume = volume;
     }
 }

@@ -1,6 +1,7 @@
 package io.rangeview.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.schema.KeyRange;
 import java.nio.ByteBuffer;
@@ -18,6 +19,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,18 +38,21 @@ final class BufferedStoreTest {
     Path directory;
 
     private Cache cache;
+    private FlushPacer pacer;
 
     private record Version(StoreSnapshot snapshot, NavigableMap<byte[], byte[]> expected) {}
 
     @BeforeEach
-    void createCache() {
+    void createNativeObjects() {
         RocksLibrary.load();
         cache = new LRUCache(1 << 20);
+        pacer = new FlushPacer();
     }
 
     @AfterEach
-    void closeCache() {
+    void closeNativeObjects() {
         cache.close();
+        pacer.close();
     }
 
     @ParameterizedTest
@@ -77,6 +82,36 @@ final class BufferedStoreTest {
         try (BufferedStore store = openStore(bufferBytes)) {
             assertThat(scan(store, new byte[0], END_KEY, false)).isEqualTo(format(expected));
         }
+    }
+
+    @Test
+    void partlyCopiedBufferNeverBecomesDurable() {
+        Consumer<WriteSink> failingSource = sink -> {
+            for (int index = 0; index < 100; index++) {
+                sink.put(Family.ROWS, new byte[] {(byte) index}, new byte[1 << 20]);
+            }
+            throw new StorageException("injected failure");
+        };
+        try (RocksStore database = openDatabase()) {
+            assertThatThrownBy(() -> database.writeDurably(failingSource)).hasMessage("injected failure");
+            assertThat(database.get(Family.ROWS, new byte[] {0})).isNotNull();
+        }
+
+        try (RocksStore database = openDatabase()) {
+            assertThat(scan(database, new byte[0], END_KEY, false)).isEmpty();
+        }
+    }
+
+    @Test
+    void pacerFollowsIncomingWritesAndBacklog() {
+        pacer.updateRate(100e6, true, false);
+        assertThat(pacer.getBytesPerSecond()).isEqualTo(300_000_000);
+        pacer.updateRate(100e6, true, true);
+        assertThat(pacer.getFileLimiter().getBytesPerSecond()).isEqualTo(600_000_000);
+        pacer.updateRate(1, true, false);
+        assertThat(pacer.getBytesPerSecond()).isBetween(300_000_000L, 599_999_999L);
+        pacer.updateRate(0, false, false);
+        assertThat(pacer.getBytesPerSecond()).isGreaterThan(10_000_000_000L);
     }
 
     @Test
@@ -143,8 +178,11 @@ final class BufferedStoreTest {
     }
 
     private BufferedStore openStore(long bufferBytes) {
-        RocksOptions options = new RocksOptions(RocksOptions.Role.VIEW, cache, 1 << 20);
-        return new BufferedStore(new RocksStore(directory, options), bufferBytes, "test-flush");
+        return new BufferedStore(openDatabase(), bufferBytes, "test-flush");
+    }
+
+    private RocksStore openDatabase() {
+        return new RocksStore(directory, new RocksOptions(RocksOptions.Role.VIEW, cache, pacer, 1 << 20));
     }
 
     private static WriteSet createWrites(SplittableRandom random, NavigableMap<byte[], byte[]> expected) {

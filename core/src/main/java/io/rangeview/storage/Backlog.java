@@ -1,0 +1,21 @@
+package io.rangeview.storage;
+
+/** How far flushes or compactions lag behind the writes of a store, in ascending order. */
+enum Backlog {
+    NONE,
+    /** They should run faster. */
+    GROWING,
+    /** Writes will soon block. */
+    NEAR_STALL;
+
+    private static final double GROWING_FRACTION = 0.45;
+    private static final double NEAR_STALL_FRACTION = 0.85;
+
+    /** Classifies a backlog that blocks writes at a {@code stallFraction} of 1. */
+    static Backlog classify(double stallFraction) {
+        if (stallFraction >= NEAR_STALL_FRACTION) {
+            return NEAR_STALL;
+        }
+        return stallFraction >= GROWING_FRACTION ? GROWING : NONE;
+    }
+}
