@@ -7,12 +7,12 @@ import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.cluster.RangePlacement;
+import io.rangeview.runtime.Clock;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
-import io.rangeview.schema.Tokens;
 import io.rangeview.schema.ViewBuckets;
 import io.rangeview.table.ConditionResult;
 import io.rangeview.table.Counters;
@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
@@ -43,6 +44,8 @@ public final class ClusterDatabase implements Database {
     private final List<ShardCoordinator> coordinators;
     private final Counters counters;
     private final RangeLayout layout;
+    private final Clock clock;
+    private final WriteRouter writeRouter;
     private final SchemaChanger schemaChanger;
     private final Set<Long> reachableNodeIds = ConcurrentHashMap.newKeySet();
 
@@ -53,6 +56,9 @@ public final class ClusterDatabase implements Database {
         this.coordinators = coordinators;
         this.counters = firstShard.getCounters();
         this.layout = firstShard.getLayout();
+        this.clock = firstShard.getRuntime().clock();
+        this.writeRouter = new WriteRouter(layout, this::getCoordinator);
+        coordinators.forEach(coordinator -> coordinator.setPartSender(writeRouter));
         this.schemaChanger = new SchemaChanger(metadataService, version -> awaitSchema(version, 0));
         reachableNodeIds.add(nodeId);
         reachableNodeIds.addAll(firstShard.getTransport().getReachablePeers());
@@ -107,32 +113,23 @@ public final class ClusterDatabase implements Database {
 
     @Override
     public CompletableFuture<Void> write(PartitionWrite write) {
-        byte[] encodedWrite = write.toBytes();
-        if (encodedWrite.length > PartitionWrite.MAX_BYTES) {
-            return CompletableFuture.failedFuture(new RequestException(
-                    RequestException.Kind.INVALID,
-                    "The write has " + encodedWrite.length + " bytes; the limit is " + PartitionWrite.MAX_BYTES));
-        }
-        int range = layout.getRange(Tokens.computeToken(Tokens.serializePartitionKey(write.partitionKey())));
-        CompletableFuture<Void> future = new CompletableFuture<>();
-        getCoordinator(range).submitWrite(range, write, encodedWrite, future);
-        return future;
+        return writeRouter.write(write);
     }
 
     @Override
     public CompletableFuture<ConditionResult> writeIf(PartitionWrite write) {
-        return CompletableFuture.failedFuture(
-                new RequestException(RequestException.Kind.INVALID, "Conditional writes are not supported"));
+        return writeRouter.writeIf(write);
     }
 
     @Override
     public CompletableFuture<Void> writeBatch(List<PartitionWrite> writes) {
-        return CompletableFuture.failedFuture(
-                new RequestException(RequestException.Kind.INVALID, "Logged batches are not supported"));
+        return writeRouter.writeBatch(writes);
     }
 
     @Override
-    public CompletableFuture<ReadResult> read(ReadRequest request) {
+    public CompletableFuture<ReadResult> read(ReadRequest plannedRequest) {
+        ReadRequest request =
+                plannedRequest.withNowSeconds(TimeUnit.MICROSECONDS.toSeconds(clock.getWallClockMicros()));
         Table table = getMetadata().schema().findTable(request.tableId());
         if (table == null) {
             return CompletableFuture.failedFuture(RequestException.createStaleSchema(request.tableId()));

@@ -4,6 +4,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
+import io.rangeview.table.EncodedWrite;
 import io.rangeview.table.ReadRequest;
 import io.rangeview.table.changelog.WriteId;
 
@@ -19,11 +20,11 @@ sealed interface RangeRequest extends Encodable {
      *
      * @param messageNumber rises with each write message of a shard, so that a duplicate of a refused one is ignored
      */
-    record Write(WriteId id, long messageNumber, long schemaVersion, byte[] encodedWrite) implements RangeRequest {
+    record Write(WriteId id, long messageNumber, EncodedWrite write) implements RangeRequest {
         @Override
         public void writeTo(ByteWriter writer) {
             id.writeTo(writer.writeByte(WRITE_TAG));
-            writer.writeVarLong(messageNumber).writeVarLong(schemaVersion).writeBytes(encodedWrite);
+            write.writeTo(writer.writeVarLong(messageNumber));
         }
     }
 
@@ -55,8 +56,7 @@ sealed interface RangeRequest extends Encodable {
     static RangeRequest readFrom(ByteReader reader) {
         int tag = reader.readByte();
         return switch (tag) {
-            case WRITE_TAG ->
-                new Write(WriteId.readFrom(reader), reader.readVarLong(), reader.readVarLong(), reader.readBytes());
+            case WRITE_TAG -> new Write(WriteId.readFrom(reader), reader.readVarLong(), EncodedWrite.readFrom(reader));
             case BASE_READ_TAG -> new BaseRead(ReadRequest.readFrom(reader));
             case VIEW_READ_TAG -> new ViewRead(ReadRequest.readFrom(reader), reader.readBoolean());
             case SCHEMA_BARRIER_TAG -> new SchemaBarrier(reader.readVarLong());

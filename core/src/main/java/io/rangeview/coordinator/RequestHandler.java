@@ -41,12 +41,12 @@ final class RequestHandler {
         sampler.countRequest(request);
         switch (request) {
             case RangeRequest.Write write -> {
-                if (isNewMessage(senderId, write)) {
+                // A part of a batch has to be applied, so a duplicate of a refused one does no harm.
+                if (write.id().isBatchPart() || isNewMessage(senderId, write)) {
                     withReplica(
                             range,
                             callback,
-                            replica -> replica.getProposer()
-                                    .proposeWrite(write.id(), write.schemaVersion(), write.encodedWrite(), callback));
+                            replica -> replica.getProposer().proposeWrite(write.id(), write.write(), callback));
                 }
             }
             case RangeRequest.BaseRead(ReadRequest read) ->

@@ -5,8 +5,10 @@ import io.rangeview.codec.DecodingException;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.ViewBuckets;
+import io.rangeview.table.EncodedWrite;
 import io.rangeview.table.PartitionWrite;
 import io.rangeview.table.ReadRequest;
+import io.rangeview.table.WriteKind;
 import io.rangeview.table.statistics.Access;
 import io.rangeview.table.statistics.PartitionId;
 import io.rangeview.table.statistics.PartitionSampler;
@@ -27,7 +29,7 @@ final class RequestSampler {
 
     void countRequest(RangeRequest request) {
         if (request instanceof RangeRequest.Write write && writes.countAccess()) {
-            writes.addSample(findPartition(write.encodedWrite()));
+            writes.addSample(findPartition(write.write()));
         } else if (request instanceof RangeRequest.BaseRead baseRead && tableReads.countAccess()) {
             tableReads.addSample(findPartition(baseRead.read().keys()));
         } else if (request instanceof RangeRequest.ViewRead viewRead && viewReads.countAccess()) {
@@ -37,9 +39,12 @@ final class RequestSampler {
         }
     }
 
-    private static @Nullable PartitionId findPartition(byte[] encodedWrite) {
+    private static @Nullable PartitionId findPartition(EncodedWrite encodedWrite) {
+        if (encodedWrite.kind() == WriteKind.BATCH_LOG) {
+            return null;
+        }
         try {
-            PartitionWrite write = PartitionWrite.readFrom(new ByteReader(encodedWrite));
+            PartitionWrite write = PartitionWrite.readFrom(new ByteReader(encodedWrite.payload()));
             return PartitionId.fromPartitionKey(write.tableId(), write.partitionKey());
         } catch (DecodingException _) {
             // The replica refuses a malformed write, whether or not it was sampled.

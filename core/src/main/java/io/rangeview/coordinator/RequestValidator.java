@@ -2,18 +2,15 @@ package io.rangeview.coordinator;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
-import io.rangeview.schema.Column;
-import io.rangeview.schema.ColumnKind;
-import io.rangeview.schema.InvalidValueException;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
-import io.rangeview.schema.Tokens;
+import io.rangeview.table.EncodedWrite;
+import io.rangeview.table.LoggedBatch;
 import io.rangeview.table.PartitionWrite;
 import io.rangeview.table.ReadRequest;
-import io.rangeview.table.RowOperation;
-import java.util.List;
+import io.rangeview.table.WriteKind;
 
 /**
  * Checks a request from another node against the schema. The query layer checks a client's input, so a failure here means
@@ -49,71 +46,47 @@ final class RequestValidator {
     }
 
     private static void validateWrite(RangeRequest.Write request, int range, RangeLayout layout, Schema schema) {
-        PartitionWrite write = PartitionWrite.readFrom(new ByteReader(request.encodedWrite()));
-        require(write.schemaVersion() == request.schemaVersion(), "it states two schema versions");
-        Table table = schema.findTable(write.tableId());
-        if (table == null) {
-            // Either the table was dropped, and apply refuses the write, or the leader refuses the newer version.
-            require(
-                    write.tableId() < schema.nextTableId() || write.schemaVersion() > schema.version(),
-                    "its table does not exist");
+        EncodedWrite encodedWrite = request.write();
+        WriteKind kind = encodedWrite.kind();
+        require(request.id().isBatchPart() == (kind == WriteKind.BATCH_PART), "its id does not suit its kind");
+        ByteReader reader = new ByteReader(encodedWrite.payload());
+        if (kind == WriteKind.BATCH_LOG) {
+            LoggedBatch batch = LoggedBatch.readFrom(reader);
+            require(batch.parts().size() <= LoggedBatch.MAX_PARTS, "its batch has too many parts");
+            require(batch.getSchemaVersion() == encodedWrite.schemaVersion(), "it states two schema versions");
+            batch.parts().forEach(part -> validatePartitionWrite(part, kind, schema));
             return;
         }
-        require(!table.isView(), "it writes to a view");
-        validateValues(table.partitionKey(), write.partitionKey());
-        long token = Tokens.computeToken(Tokens.serializePartitionKey(write.partitionKey()));
-        require(layout.getRange(token) == range, "its partition is in another range");
-        for (RowOperation operation : write.operations()) {
-            validateOperation(table, operation);
+        PartitionWrite write = PartitionWrite.readFrom(reader);
+        require(write.schemaVersion() == encodedWrite.schemaVersion(), "it states two schema versions");
+        validatePartitionWrite(write, kind, schema);
+        require(layout.getRange(write.computeToken()) == range, "its partition is in another range");
+    }
+
+    private static void validatePartitionWrite(PartitionWrite write, WriteKind kind, Schema schema) {
+        require((write.conditions() != null) == (kind == WriteKind.CONDITIONAL), "its conditions do not suit its kind");
+        require(!write.partitionKey().isEmpty(), "it has no partition key");
+        if (write.schemaVersion() > schema.version()) {
+            // It may name tables, columns and fields that this node does not know yet. A leader without them refuses
+            // it.
+            return;
+        }
+        Table table = schema.findTable(write.tableId());
+        if (table == null) {
+            // The table was dropped, and apply refuses the write.
+            require(write.tableId() < schema.nextTableId(), "its table does not exist");
+        } else {
+            new WriteValidator(table).validateWrite(write);
         }
     }
 
-    private static void validateOperation(Table table, RowOperation operation) {
-        switch (operation) {
-            case RowOperation.Upsert upsert -> {
-                validateValues(table.clusteringKey(), upsert.clustering());
-                upsert.assignments().forEach(assignment -> validateAssignment(table, assignment));
-            }
-            case RowOperation.DeleteRow(List<byte[]> clustering) -> validateValues(table.clusteringKey(), clustering);
-            case RowOperation.Timestamped timestamped -> validateOperation(table, timestamped.operation());
-            case RowOperation.DeleteRange _ ->
-                require(!table.clusteringKey().isEmpty(), "it deletes a range of a table without clustering columns");
-        }
-    }
-
-    private static void validateAssignment(Table table, RowOperation.Assignment assignment) {
-        Column column = table.findColumn(assignment.columnId());
-        if (column == null || column.kind() != ColumnKind.REGULAR) {
-            throw createFailure("column id " + assignment.columnId() + " is not a regular column");
-        }
-        byte[] value = assignment.value();
-        if (value != null) {
-            validateValue(column, value);
-        }
-    }
-
-    private static void validateValues(List<Column> columns, List<byte[]> values) {
-        require(values.size() == columns.size(), "a key has the wrong number of values");
-        for (int index = 0; index < columns.size(); index++) {
-            validateValue(columns.get(index), values.get(index));
-        }
-    }
-
-    private static void validateValue(Column column, byte[] value) {
-        try {
-            column.type().validate(value);
-        } catch (InvalidValueException exception) {
-            throw createFailure("column " + column.name() + ": " + exception.getMessage());
-        }
-    }
-
-    private static void require(boolean condition, String problem) {
+    static void require(boolean condition, String problem) {
         if (!condition) {
             throw createFailure(problem);
         }
     }
 
-    private static DecodingException createFailure(String problem) {
+    static DecodingException createFailure(String problem) {
         return new DecodingException("invalid range request: " + problem);
     }
 }

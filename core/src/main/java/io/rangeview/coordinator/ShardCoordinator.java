@@ -5,9 +5,9 @@ import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Table;
 import io.rangeview.table.Counters;
-import io.rangeview.table.PartitionWrite;
 import io.rangeview.table.Reply;
 import io.rangeview.table.RequestException;
+import io.rangeview.table.replica.PartSender;
 import io.rangeview.table.replica.ReplicaHost;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.view.gate.ViewReader;
@@ -86,14 +86,19 @@ public final class ShardCoordinator {
         return admission;
     }
 
+    /** Lets this shard's leaders deliver logged batches. Any thread may call this. */
+    void setPartSender(PartSender partSender) {
+        getLoop().execute(() -> context.setPartSender(partSender));
+    }
+
     /** Any thread may call this. */
-    void submitWrite(int range, PartitionWrite write, byte[] encodedWrite, CompletableFuture<Void> future) {
+    void submitWrite(int range, WriteRequest<?> request) {
         submitCall(
                 range,
                 admission.getLimiter(true),
-                ConcurrencyLimiter.countPermits(encodedWrite.length),
-                () -> sequencer.createOperation(range, write, encodedWrite, future),
-                future);
+                ConcurrencyLimiter.countPermits(request.write().payload().length),
+                () -> sequencer.createOperation(range, request),
+                request.future());
     }
 
     /** Any thread may call this. */

@@ -1,11 +1,9 @@
 package io.rangeview.coordinator;
 
-import io.rangeview.table.PartitionWrite;
 import io.rangeview.table.ReadResult;
 import io.rangeview.table.RequestException;
 import io.rangeview.table.changelog.WriteId;
 import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,20 +25,13 @@ final class WriteSequencer {
 
         private final RangeWrites rangeWrites;
         private final long sequence;
-        private final int tableId;
-        private final long schemaVersion;
-        private final byte[] encodedWrite;
-        private final CompletableFuture<Void> future;
+        private final WriteRequest<?> request;
         private boolean isFinished;
 
-        WriteOperation(
-                RangeWrites rangeWrites, PartitionWrite write, byte[] encodedWrite, CompletableFuture<Void> future) {
+        WriteOperation(RangeWrites rangeWrites, WriteRequest<?> request) {
             this.rangeWrites = rangeWrites;
             this.sequence = rangeWrites.nextSequence++;
-            this.tableId = write.tableId();
-            this.schemaVersion = write.schemaVersion();
-            this.encodedWrite = encodedWrite;
-            this.future = future;
+            this.request = request;
         }
 
         @Override
@@ -50,30 +41,32 @@ final class WriteSequencer {
 
         @Override
         public int getWeightBytes() {
-            return encodedWrite.length + OVERHEAD_BYTES;
+            return request.write().payload().length + OVERHEAD_BYTES;
         }
 
         @Override
         public int getTableId() {
-            return tableId;
+            return request.tableId();
         }
 
         @Override
         public RangeRequest createRequest(int earlierAttemptCount) {
-            WriteId id = new WriteId(sessionId, sequence, rangeWrites.operations.getFirst().sequence);
-            return new RangeRequest.Write(id, ++messageCount, schemaVersion, encodedWrite);
+            WriteId id = request.partId() != null
+                    ? request.partId()
+                    : new WriteId(sessionId, sequence, rangeWrites.operations.getFirst().sequence);
+            return new RangeRequest.Write(id, ++messageCount, request.write());
         }
 
         @Override
         public void complete(@Nullable ReadResult result) {
             markFinished();
-            future.complete(null);
+            request.complete(result);
         }
 
         @Override
         public void fail(RequestException failure) {
             markFinished();
-            future.completeExceptionally(failure);
+            request.future().completeExceptionally(failure);
         }
 
         private void markFinished() {
@@ -88,10 +81,9 @@ final class WriteSequencer {
         this.sessionId = sessionId;
     }
 
-    Call.Operation createOperation(
-            int range, PartitionWrite write, byte[] encodedWrite, CompletableFuture<Void> future) {
+    Call.Operation createOperation(int range, WriteRequest<?> request) {
         RangeWrites rangeWrites = writesByRange.computeIfAbsent(range, _ -> new RangeWrites());
-        WriteOperation operation = new WriteOperation(rangeWrites, write, encodedWrite, future);
+        WriteOperation operation = new WriteOperation(rangeWrites, request);
         rangeWrites.operations.addLast(operation);
         return operation;
     }

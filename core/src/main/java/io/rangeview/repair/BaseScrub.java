@@ -5,6 +5,7 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.table.apply.RangeSchema;
 import io.rangeview.table.apply.RangeState;
+import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.CheckedRead;
 import io.rangeview.table.replica.RangeScan;
@@ -105,6 +106,9 @@ final class BaseScrub {
     }
 
     private static boolean hasExpiredTombstone(byte[] key, byte[] record, long nowMicros) {
+        if (InternalTables.isInternal(RowKeys.getTableId(key))) {
+            return false;
+        }
         if (RowKeys.isPartitionHeaderKey(key)) {
             return PartitionHeader.decode(record).tombstones().stream()
                     .anyMatch(tombstone -> tombstone.stamp().isExpired(nowMicros));

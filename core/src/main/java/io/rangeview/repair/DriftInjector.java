@@ -109,7 +109,8 @@ public final class DriftInjector {
     private static byte[] changeValue(Row row, Cell cell) {
         cell.payload()[cell.payload().length - 1] ^= 1;
         ByteWriter writer = new ByteWriter();
-        CellSection.write(row.cells(), writer);
+        CellSection section = CellSection.readFrom(new ByteReader(row.record()));
+        new CellSection(section.isStatic(), section.expiry(), row.cells()).writeTo(writer);
         return writer.writeRaw(row.record(), writer.getLength(), row.record().length - writer.getLength())
                 .toByteArray();
     }

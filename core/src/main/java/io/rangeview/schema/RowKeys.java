@@ -11,10 +11,11 @@ import java.util.List;
  * <pre>
  * partition prefix   table id (4 bytes), token with the sign bit inverted (8), length (varint), serialized partition key
  * partition header   partition prefix, 0x00
+ * static cells       partition prefix, 0x01
  * row                partition prefix, 0x01, the comparable encoding of each clustering value
  * </pre>
  *
- * No row key is a prefix of another.
+ * No row key is a prefix of another. A table without clustering columns has no static cells.
  */
 public final class RowKeys {
     /** The length of the table id and the token. */
@@ -57,6 +58,17 @@ public final class RowKeys {
 
     public static byte[] getPartitionHeaderKey(byte[] partitionPrefix) {
         return appendTag(partitionPrefix, HEADER_TAG);
+    }
+
+    /** Returns the key of the static cells of the partition whose prefix {@code key} starts with. */
+    public static byte[] getStaticRowKey(byte[] key) {
+        return appendTag(getPartitionPrefix(key), ROW_TAG);
+    }
+
+    /** Returns the keys of the rows, without the static cells, of the partition whose prefix {@code key} starts with. */
+    public static KeyRange getClusteredRowKeys(byte[] key) {
+        byte[] staticRowKey = getStaticRowKey(key);
+        return KeyRange.ofPrefix(staticRowKey).withStart(KeyRange.getSuccessor(staticRowKey));
     }
 
     /** Returns whether {@code key}, a row key or a partition header key, is the latter. */

@@ -3,6 +3,7 @@ package io.rangeview.table;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
+import io.rangeview.schema.Tokens;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,15 @@ public record PartitionWrite(
     public PartitionWrite withConditions(Conditions newConditions) {
         return new PartitionWrite(
                 tableId, schemaVersion, partitionKey, operations, WriteTimestamp.NONE, isRefusable, newConditions);
+    }
+
+    /** Returns this write as a part of a logged batch, which no timestamp refuses. */
+    public PartitionWrite toBatchPart(WriteTimestamp newTimestamp) {
+        return new PartitionWrite(tableId, schemaVersion, partitionKey, operations, newTimestamp, false);
+    }
+
+    public long computeToken() {
+        return Tokens.computeToken(Tokens.serializePartitionKey(partitionKey));
     }
 
     @Override

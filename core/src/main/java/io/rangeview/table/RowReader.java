@@ -5,7 +5,6 @@ import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
-import io.rangeview.table.row.RowProjector;
 import java.util.List;
 
 /** Answers a {@link ReadRequest} from a snapshot of a base or view store. It blocks on the disk. */

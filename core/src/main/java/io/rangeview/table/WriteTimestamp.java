@@ -7,6 +7,7 @@ import io.rangeview.codec.Encodable;
 /**
  * The timestamp that a client gave a write, and where it came from.
  *
+ * @param micros for {@link Source#NONE}, 0, or in a part of a logged batch the time at which the batch was logged
  * @param writerId for {@link Source#DRIVER}, a non-zero hash of the driver's {@code CLIENT_ID}, else of the connection
  */
 public record WriteTimestamp(Source source, long micros, long writerId) implements Encodable {

@@ -6,13 +6,17 @@ import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.Schema;
-import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.Counters;
+import io.rangeview.table.EncodedWrite;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.PartitionWrite;
+import io.rangeview.table.ReadRequest;
+import io.rangeview.table.ReadResult;
+import io.rangeview.table.RowReader;
+import io.rangeview.table.WriteKind;
 import io.rangeview.table.apply.AppliedBatch;
 import io.rangeview.table.apply.BatchApplier;
 import io.rangeview.table.apply.Command;
@@ -20,98 +24,92 @@ import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.changelog.WriteId;
+import io.rangeview.table.changelog.WriteOutcome;
+import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.RowMutation;
-import java.util.Arrays;
-import java.util.EnumMap;
-import java.util.Iterator;
+import io.rangeview.table.row.RowStorage;
+import io.rangeview.table.row.ValueLoader;
+import io.rangeview.table.row.ViewFunction;
+import io.rangeview.table.row.ViewRow;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
-/** One base range on sorted maps. It applies encoded log entries as a replica does, and decodes what they produce. */
-final class AppliedRange implements StoreReader {
-    private static final long LEADER_TIME_MICROS = QueryFixture.NOW.toEpochMilli() * 1000;
+/** All base rows in one range, changed and read by the production code, without Raft. Each read computes its view. */
+final class AppliedRange {
+    private static final RangeKeyspace KEYSPACE = new RangeKeyspace(new RangeLayout(1), 0);
 
-    private final Map<Family, NavigableMap<byte[], byte[]>> families = new EnumMap<>(Family.class);
-    private final RangeState state = new RangeState(new RangeKeyspace(new RangeLayout(1), 0), 0, AppliedPosition.EMPTY);
+    private final SortedMapStore store = new SortedMapStore();
+    private final RangeState state = new RangeState(KEYSPACE, 0, AppliedPosition.EMPTY);
+    private long nowMicros = QueryFixture.NOW.toEpochMilli() * 1000;
     private long viewDeltaCount;
+    private long writeCount;
 
-    void applySchema(Schema schema) {
-        if (schema.version() > state.getSchema().getSchema().version()) {
-            applyCommand(Command.encodeSetSchema(LEADER_TIME_MICROS, schema));
-        }
-    }
-
-    void applyWrite(PartitionWrite write) {
-        long sequence = state.getPosition().index();
-        applyCommand(Command.encodeWrite(LEADER_TIME_MICROS, new WriteId(1, sequence, sequence), write.toBytes()));
-        while (state.hasPendingDeletes()) {
-            applyCommand(Command.encodeContinueDelete(LEADER_TIME_MICROS));
-        }
+    void advanceTime(Duration duration) {
+        nowMicros += TimeUnit.MICROSECONDS.convert(duration);
     }
 
     long getViewDeltaCount() {
         return viewDeltaCount;
     }
 
-    @Override
-    public byte[] get(Family family, byte[] key) {
-        return getRecords(family).get(key);
+    void applySchema(Schema schema) {
+        applyCommand(Command.encodeSetSchema(nowMicros, schema));
+        while (state.getPendingWork().getSummary().hasSweeps()) {
+            applyCommand(Command.encodeContinueSweep(nowMicros));
+        }
     }
 
-    @Override
-    public StoreIterator openIterator(Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
-        NavigableMap<byte[], byte[]> records = getRecords(family).subMap(start, true, end, false);
-        Iterator<Map.Entry<byte[], byte[]>> entries =
-                (isReversed ? records.descendingMap() : records).entrySet().iterator();
-        return new StoreIterator() {
-            private Map.Entry<byte[], byte[]> current;
-
-            @Override
-            public boolean next() {
-                current = entries.hasNext() ? entries.next() : null;
-                return current != null;
-            }
-
-            @Override
-            public byte[] getKey() {
-                return current.getKey();
-            }
-
-            @Override
-            public byte[] getValue() {
-                return current.getValue();
-            }
-
-            @Override
-            public void close() {}
-        };
+    /** Returns the rows on which the write's conditions failed, or null. Throws the write's failure. */
+    ReadResult applyWrite(WriteKind kind, PartitionWrite write) {
+        WriteId id = new WriteId(1, writeCount, writeCount++);
+        List<WriteOutcome> outcomes =
+                applyCommand(Command.encodeWrite(++nowMicros, id, EncodedWrite.create(kind, write)));
+        while (outcomes.isEmpty()) {
+            outcomes = applyCommand(Command.encodeContinueDelete(nowMicros));
+        }
+        if (outcomes.getFirst().failure() != null) {
+            throw outcomes.getFirst().failure();
+        }
+        return outcomes.getFirst().currentRows();
     }
 
-    private void applyCommand(byte[] command) {
+    ReadResult readRows(ReadRequest request, int maxRowCount, List<String> warnings) {
+        ViewFunction view = state.getSchema().findView(request.tableId());
+        ReadRequest shortRequest = request.createBucketRead(
+                        request.keys(), Math.min(request.rowLimit(), maxRowCount), 1)
+                .withNowSeconds(TimeUnit.MICROSECONDS.toSeconds(nowMicros));
+        return RowReader.readRows(view == null ? store : computeView(view), shortRequest, warnings);
+    }
+
+    private List<WriteOutcome> applyCommand(byte[] command) {
         Entry entry = new Entry(state.getPosition().index() + 1, 1, EntryType.COMMAND, command);
         WriteSet writes = new WriteSet();
-        AppliedBatch batch =
-                new BatchApplier(this, state, new FaultInjector(), new Counters()).applyEntries(List.of(entry), writes);
-        for (WriteSet.Operation operation : writes.getOperations()) {
-            switch (operation) {
-                case WriteSet.Put(Family family, byte[] key, byte[] value) ->
-                    getRecords(family).put(key, value);
-                case WriteSet.Delete(Family family, byte[] key) ->
-                    getRecords(family).remove(key);
-                case WriteSet.DeleteRange(Family family, byte[] start, byte[] end) ->
-                    getRecords(family).subMap(start, end).clear();
-            }
-        }
+        AppliedBatch batch = new BatchApplier(store, state, new FaultInjector(), new Counters())
+                .applyEntries(List.of(entry), writes);
+        store.write(writes);
+        // What a replica sends must decode.
         ChangeLogRecord.decode(batch.record().toBytes());
         batch.deltas()
                 .forEach(delta ->
                         RowMutation.readFrom(new ByteReader(delta.mutation().toBytes())));
         viewDeltaCount += batch.deltas().size();
+        return batch.outcomes();
     }
 
-    private NavigableMap<byte[], byte[]> getRecords(Family family) {
-        return families.computeIfAbsent(family, _ -> new TreeMap<>(Arrays::compareUnsigned));
+    private StoreReader computeView(ViewFunction view) {
+        WriteSet writes = new WriteSet();
+        try (StoreIterator rows = RowStorage.scanRows(store, KEYSPACE.getRowKeys(view.getBaseTableId()))) {
+            while (rows.next()) {
+                ValueLoader loader = ValueLoader.forStoredRow(store, rows.getKey());
+                ViewRow row = view.deriveRow(rows.getKey(), BaseRow.decodeLiveCells(rows.getValue()), loader);
+                if (row != null) {
+                    RowMutation.createPut(row, List.of(), loader).addTo(writes);
+                }
+            }
+        }
+        SortedMapStore viewStore = new SortedMapStore();
+        viewStore.write(writes);
+        return viewStore;
     }
 }

@@ -7,6 +7,9 @@ import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.schema.Values;
+import io.rangeview.table.PartitionWrite;
+import io.rangeview.table.RequestException;
+import io.rangeview.table.WriteKind;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -57,7 +60,7 @@ class ApplyPropertyTest {
                 executeStatement(fixture, text);
                 try {
                     range.applySchema(fixture.database.getMetadata().schema());
-                    fixture.database.writes.forEach(range::applyWrite);
+                    fixture.database.writes.forEach(write -> applyUnlessRefused(range, write));
                 } catch (RuntimeException exception) {
                     throw new AssertionError(
                             "-Dfuzz.seed=" + SEED + ", schema " + schemaIndex + ": " + text, exception);
@@ -69,6 +72,14 @@ class ApplyPropertyTest {
         }
         assertThat(appliedCount).isGreaterThan(SCHEMA_COUNT * STATEMENTS_PER_SCHEMA / 5);
         assertThat(viewDeltaCount).isGreaterThan(appliedCount / 5);
+    }
+
+    private static void applyUnlessRefused(AppliedRange range, PartitionWrite write) {
+        try {
+            range.applyWrite(WriteKind.PLAIN, write);
+        } catch (RequestException refusal) {
+            assertThat(refusal.getMessage()).isNotBlank();
+        }
     }
 
     private void executeStatement(QueryFixture fixture, String text) {

@@ -4,6 +4,7 @@ import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.changelog.RowChange;
 import io.rangeview.table.changelog.SegmentChange;
+import io.rangeview.table.internal.ExpiryIndex;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Hashes;
 import io.rangeview.table.row.LargeCells;
@@ -39,16 +40,20 @@ final class ChangeRecorder {
         return rowChanges;
     }
 
-    void recordPartition(PartitionEditor partition, long leaderTimeMicros) {
+    void recordPartition(PartitionEditor partition) {
         byte[] oldHeaderRecord = partition.getOldHeaderRecord();
         byte[] headerRecord = partition.getHeader().encode();
         if (!Arrays.equals(oldHeaderRecord, headerRecord)) {
-            RowMutation mutation = new RowMutation(partition.getHeaderKey(), headerRecord, List.of(), List.of());
-            recordMutation(mutation, oldHeaderRecord, List.of());
+            recordInternal(partition.getHeaderKey(), oldHeaderRecord, headerRecord);
         }
         for (RowEditor row : partition.getRows()) {
-            recordRow(row, partition.getViews(), leaderTimeMicros);
+            recordRow(row, partition.getViews());
         }
+    }
+
+    /** Replaces a record that has no cells, and so no view rows. Null stands for no record. */
+    void recordInternal(byte[] key, byte @Nullable [] oldRecord, byte @Nullable [] record) {
+        recordMutation(new RowMutation(key, record, List.of(), List.of()), oldRecord, List.of());
     }
 
     List<ViewDelta> getDeltas() {
@@ -59,9 +64,9 @@ final class ChangeRecorder {
         return deltaBytes;
     }
 
-    private void recordRow(RowEditor editor, List<ViewFunction> views, long leaderTimeMicros) {
+    private void recordRow(RowEditor editor, List<ViewFunction> views) {
         BaseRow oldRow = editor.getOldRow();
-        BaseRow newRow = editor.buildRow(leaderTimeMicros);
+        BaseRow newRow = editor.buildRow();
         byte[] record = newRow.encode();
         if (Arrays.equals(editor.getOldRecord(), record)) {
             return;
@@ -75,6 +80,21 @@ final class ChangeRecorder {
         RowMutation mutation =
                 RowMutation.createUpdate(editor.getKey(), record, oldRow.cells(), newRow.cells(), editor);
         recordMutation(mutation, editor.getOldRecord(), segmentChanges);
+        recordExpiry(editor.getKey(), oldRow.getFirstExpirySeconds(), newRow.getFirstExpirySeconds());
+    }
+
+    private void recordExpiry(byte[] rowKey, long oldSeconds, long newSeconds) {
+        if (oldSeconds == newSeconds) {
+            return;
+        }
+        if (oldSeconds != 0) {
+            recordInternal(
+                    ExpiryIndex.encodeKey(state.getKeyspace(), oldSeconds, rowKey), ExpiryIndex.encodeRecord(), null);
+        }
+        if (newSeconds != 0) {
+            recordInternal(
+                    ExpiryIndex.encodeKey(state.getKeyspace(), newSeconds, rowKey), null, ExpiryIndex.encodeRecord());
+        }
     }
 
     /** Covers the five cases: no view row, inserted, deleted, updated in place, and moved to another key. */

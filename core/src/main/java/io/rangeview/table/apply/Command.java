@@ -5,7 +5,10 @@ import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Json;
 import io.rangeview.schema.Schema;
+import io.rangeview.table.EncodedWrite;
+import io.rangeview.table.LoggedBatch;
 import io.rangeview.table.PartitionWrite;
+import io.rangeview.table.WriteKind;
 import io.rangeview.table.changelog.WriteId;
 import java.util.List;
 
@@ -18,12 +21,21 @@ public sealed interface Command {
     int SET_SCHEMA_TAG = 2;
     int CONTINUE_DELETE_TAG = 3;
     int PURGE_TAG = 4;
+    int EXPIRE_TAG = 5;
+    int CONTINUE_SWEEP_TAG = 6;
+    int FINISH_BATCH_TAG = 7;
     int MAX_HEADER_BYTES = 48;
 
     long leaderTimeMicros();
 
-    /** A client's write. */
-    record Write(long leaderTimeMicros, WriteId id, PartitionWrite write) implements Command {}
+    /** A write to one partition. */
+    record Write(long leaderTimeMicros, WriteId id, WriteKind kind, PartitionWrite write) implements Command {}
+
+    /** Commits a logged batch. It is encoded as a {@link Write} of kind {@link WriteKind#BATCH_LOG}. */
+    record LogBatch(long leaderTimeMicros, WriteId id, LoggedBatch batch) implements Command {}
+
+    /** States that every part of the batch that was logged at {@code batchIndex} is applied. */
+    record FinishBatch(long leaderTimeMicros, long batchIndex) implements Command {}
 
     /** Makes {@code schema} the range's schema from this index on, unless it already has a later one. */
     record SetSchema(long leaderTimeMicros, Schema schema) implements Command {}
@@ -31,14 +43,26 @@ public sealed interface Command {
     /** The next step of the oldest unfinished range delete. */
     record ContinueDelete(long leaderTimeMicros) implements Command {}
 
+    /** The next step of removing a dropped column from the stored rows. */
+    record ContinueSweep(long leaderTimeMicros) implements Command {}
+
+    /** Removes expired values from the first rows of the expiry index. */
+    record ExpireRows(long leaderTimeMicros) implements Command {}
+
     /** Removes the expired tombstones of the records at {@code keys}. */
     record PurgeTombstones(long leaderTimeMicros, List<byte[]> keys) implements Command {}
 
-    /** Encodes a {@link Write} whose {@link PartitionWrite} is already encoded. */
-    static byte[] encodeWrite(long leaderTimeMicros, WriteId id, byte[] encodedWrite) {
-        ByteWriter writer = new ByteWriter(MAX_HEADER_BYTES + encodedWrite.length);
+    /** Encodes a {@link Write} or {@link LogBatch}. */
+    static byte[] encodeWrite(long leaderTimeMicros, WriteId id, EncodedWrite write) {
+        ByteWriter writer = new ByteWriter(MAX_HEADER_BYTES + write.payload().length);
         id.writeTo(writer.writeByte(WRITE_TAG).writeLong(leaderTimeMicros));
-        return writer.writeRaw(encodedWrite).toByteArray();
+        return writer.writeEnum(write.kind()).writeRaw(write.payload()).toByteArray();
+    }
+
+    static byte[] encodeFinishBatch(long leaderTimeMicros, long batchIndex) {
+        return startCommand(FINISH_BATCH_TAG, leaderTimeMicros)
+                .writeVarLong(batchIndex)
+                .toByteArray();
     }
 
     static byte[] encodeSetSchema(long leaderTimeMicros, Schema schema) {
@@ -49,6 +73,14 @@ public sealed interface Command {
 
     static byte[] encodeContinueDelete(long leaderTimeMicros) {
         return startCommand(CONTINUE_DELETE_TAG, leaderTimeMicros).toByteArray();
+    }
+
+    static byte[] encodeContinueSweep(long leaderTimeMicros) {
+        return startCommand(CONTINUE_SWEEP_TAG, leaderTimeMicros).toByteArray();
+    }
+
+    static byte[] encodeExpireRows(long leaderTimeMicros) {
+        return startCommand(EXPIRE_TAG, leaderTimeMicros).toByteArray();
     }
 
     static byte[] encodePurgeTombstones(long leaderTimeMicros, List<byte[]> keys) {
@@ -62,12 +94,23 @@ public sealed interface Command {
         int tag = reader.readByte();
         long leaderTimeMicros = reader.readLong();
         return switch (tag) {
-            case WRITE_TAG -> new Write(leaderTimeMicros, WriteId.readFrom(reader), PartitionWrite.readFrom(reader));
+            case WRITE_TAG -> decodeWrite(leaderTimeMicros, reader);
+            case FINISH_BATCH_TAG -> new FinishBatch(leaderTimeMicros, reader.readVarLong());
             case SET_SCHEMA_TAG -> new SetSchema(leaderTimeMicros, Json.decode(reader.readBytes(), Schema.class));
             case CONTINUE_DELETE_TAG -> new ContinueDelete(leaderTimeMicros);
+            case CONTINUE_SWEEP_TAG -> new ContinueSweep(leaderTimeMicros);
+            case EXPIRE_TAG -> new ExpireRows(leaderTimeMicros);
             case PURGE_TAG -> new PurgeTombstones(leaderTimeMicros, reader.readList(ByteReader::readBytes));
             default -> throw new DecodingException("unknown command tag " + tag);
         };
+    }
+
+    private static Command decodeWrite(long leaderTimeMicros, ByteReader reader) {
+        WriteId id = WriteId.readFrom(reader);
+        WriteKind kind = WriteKind.readFrom(reader);
+        return kind == WriteKind.BATCH_LOG
+                ? new LogBatch(leaderTimeMicros, id, LoggedBatch.readFrom(reader))
+                : new Write(leaderTimeMicros, id, kind, PartitionWrite.readFrom(reader));
     }
 
     private static ByteWriter startCommand(int tag, long leaderTimeMicros) {

@@ -2,10 +2,9 @@ package io.rangeview.table.apply;
 
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
-import io.rangeview.schema.Table;
 import io.rangeview.table.PartitionWrite;
-import io.rangeview.table.RequestException;
 import io.rangeview.table.RowOperation;
+import io.rangeview.table.WriteTimestamp;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.PartitionHeader;
 import io.rangeview.table.row.Stamp;
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionEditor {
     static final int MAX_DELETED_ROWS_PER_ENTRY = 512;
-    private static final long MAX_DELETED_BYTES_PER_ENTRY = 8 << 20;
+    static final long MAX_DELETED_BYTES_PER_ENTRY = 8 << 20;
     private static final int MAX_RANGE_TOMBSTONES = 10_000;
     private static final long MAX_RANGE_TOMBSTONE_KEY_BYTES = 8 << 20;
     private static final long MAX_ROW_BYTES = 16 << 20;
@@ -33,43 +32,54 @@ final class PartitionEditor {
     private static final long MAX_KEY_BYTES_PER_ENTRY = 16 << 20;
 
     private final RowBuffer buffer;
-    private final Table table;
-    private final List<ViewFunction> views;
+    private final BaseTable table;
     private final byte[] partitionPrefix;
+    private final long leaderTimeMicros;
     private final NavigableMap<byte[], RowEditor> rows = new TreeMap<>(Arrays::compareUnsigned);
-    private final List<KeyRange> unfinishedDeletes = new ArrayList<>(0);
-    private final List<byte[]> upsertedKeys = new ArrayList<>(1);
+    private final List<PendingDelete.Remainder> unfinishedDeletes = new ArrayList<>(0);
+    private final List<UpsertedRow> upsertedRows = new ArrayList<>(1);
     private final byte @Nullable [] oldHeaderRecord;
     private PartitionHeader header;
+    private boolean isLoggedPart;
     private int deletedRowCount;
     private long deletedBytes;
-    private long upsertedRowBytes;
+    private long namedRowBytes;
     private long keyBytes;
 
-    PartitionEditor(RowBuffer buffer, Table table, List<ViewFunction> views, byte[] partitionPrefix) {
+    private record UpsertedRow(RowEditor row, WriteOrder order) {}
+
+    PartitionEditor(RowBuffer buffer, BaseTable table, byte[] partitionPrefix, long leaderTimeMicros) {
         this.buffer = buffer;
         this.table = table;
-        this.views = views;
         this.partitionPrefix = partitionPrefix;
-        this.oldHeaderRecord = table.clusteringKey().isEmpty() ? null : buffer.getRecord(getHeaderKey());
+        this.leaderTimeMicros = leaderTimeMicros;
+        this.oldHeaderRecord = table.getTable().clusteringKey().isEmpty() ? null : buffer.getRecord(getHeaderKey());
         this.header = PartitionHeader.decode(oldHeaderRecord);
     }
 
     /**
      * Applies the operations of {@code write}.
      *
+     * @param isLoggedPart whether it belongs to a batch that was checked and logged. Rows may have changed since the
+     *     check, so the limits are half as high again, and a list index that no longer exists is skipped
      * @throws RequestException if the write is refused
      */
-    void applyWrite(PartitionWrite write, WriteOrder order) {
+    void applyWrite(PartitionWrite write, boolean isLoggedPart) {
+        this.isLoggedPart = isLoggedPart;
+        WriteOrder order = new WriteOrder(write.timestamp(), leaderTimeMicros, write.isRefusable());
         for (RowOperation operation : write.operations()) {
-            switch (operation) {
-                case RowOperation.Upsert upsert -> applyUpsert(write.partitionKey(), upsert, order);
-                case RowOperation.DeleteRow(List<byte[]> clustering) ->
-                    getNamedRow(clustering).applyRowDelete(order);
-                case RowOperation.DeleteRange(KeyRange keys) -> applyRangeDelete(keys, order);
-                case RowOperation.Timestamped _ ->
-                    throw new RequestException(RequestException.Kind.INVALID, "Statement timestamps are not supported");
+            applyOperation(write.partitionKey(), operation, order);
+        }
+        long totalBytes = 0;
+        for (RowEditor row : rows.values()) {
+            long rowBytes = row.buildRow().getValueBytes();
+            if (rowBytes > row.getOldRow().getValueBytes()) {
+                checkLimit("the size of a row in bytes", rowBytes, MAX_ROW_BYTES);
             }
+            totalBytes += rowBytes;
+        }
+        if (!upsertedRows.isEmpty()) {
+            checkUpsertedBytes(totalBytes);
         }
     }
 
@@ -78,12 +88,11 @@ final class PartitionEditor {
         List<byte[]> rowKeys = buffer.listKeys(keys, MAX_DELETED_ROWS_PER_ENTRY - deletedRowCount + 1);
         for (byte[] rowKey : rowKeys) {
             if (deletedRowCount == MAX_DELETED_ROWS_PER_ENTRY || deletedBytes >= MAX_DELETED_BYTES_PER_ENTRY) {
-                unfinishedDeletes.add(keys.withStart(rowKey));
+                unfinishedDeletes.add(new PendingDelete.Remainder(keys.withStart(rowKey), order.withoutRefusal()));
                 break;
             }
             deletedRowCount++;
-            RowEditor row = getRow(rowKey);
-            deletedBytes += row.getOldRow().getValueBytes() + countKeyBytes(row);
+            deletedBytes += countRowBytes(getRow(rowKey));
         }
         WriteOrder rowOrder = unfinishedDeletes.isEmpty() ? order : order.withoutRefusal();
         for (RowEditor row : rows.subMap(keys.start(), keys.end()).values()) {
@@ -92,45 +101,45 @@ final class PartitionEditor {
     }
 
     /**
-     * Refuses the applied write if it stored a cell that a later step of {@code pending} would remove. A step cannot
+     * Returns whether the applied write stored a cell that a later step of {@code remainders} would remove. A step cannot
      * tell such a cell from one that a client with a fast clock wrote before the delete (invariant I3).
      *
-     * @throws RequestException if the write is refused
+     * @param areOfThisWrite whether the deletes are this write's own
      */
-    void checkSurvival(PendingDelete pending, WriteOrder order) {
-        Stamp stamp = order.createValueStamp();
-        if (!pending.order().overrides(stamp)
-                || !order.withoutRefusal().overridesTombstone(pending.order().createTombstoneStamp())) {
-            return;
-        }
-        for (byte[] rowKey : upsertedKeys) {
-            if (pending.remainingKeys().stream().anyMatch(keys -> keys.contains(rowKey))) {
-                throw new RequestException(
-                        RequestException.Kind.OVERLOADED,
-                        "The write to " + table.getQualifiedName() + " was not applied: an earlier delete of more than "
-                                + MAX_DELETED_ROWS_PER_ENTRY + " rows has not reached this row yet. Retry the write");
+    boolean conflictsWithDeletes(List<PendingDelete.Remainder> remainders, boolean areOfThisWrite) {
+        for (PendingDelete.Remainder remainder : remainders) {
+            Stamp tombstone = remainder.order().createTombstoneStamp();
+            for (UpsertedRow upsert : upsertedRows) {
+                if (remainder.keys().contains(upsert.row().getKey())
+                        && remainder
+                                .order()
+                                .overrides(upsert.order().createValueStamp(0).toStored())
+                        && upsert.order().withoutRefusal().beats(areOfThisWrite ? tombstone : tombstone.toStored())) {
+                    return true;
+                }
             }
         }
+        return false;
     }
 
-    /** Removes the expired tombstones of the row or header at {@code key}. */
-    void purgeTombstones(byte[] key, long leaderTimeMicros) {
-        if (RowKeys.isPartitionHeaderKey(key)) {
-            header = new PartitionHeader(listUnexpiredTombstones(leaderTimeMicros));
-        } else {
-            getRow(key);
+    /** Rewrites the row or header at {@code key} without what has expired or was dropped, and returns its size. */
+    long refreshRecord(byte[] key) {
+        if (!RowKeys.isPartitionHeaderKey(key)) {
+            return countRowBytes(getRow(key));
         }
+        header = new PartitionHeader(listUnexpiredTombstones());
+        return (long) key.length + (oldHeaderRecord == null ? 0 : oldHeaderRecord.length);
     }
 
     List<ViewFunction> getViews() {
-        return views;
+        return table.getViews();
     }
 
     Collection<RowEditor> getRows() {
         return rows.values();
     }
 
-    List<KeyRange> getUnfinishedDeletes() {
+    List<PendingDelete.Remainder> getUnfinishedDeletes() {
         return unfinishedDeletes;
     }
 
@@ -146,29 +155,45 @@ final class PartitionEditor {
         return header;
     }
 
-    private void applyUpsert(List<byte[]> partitionKey, RowOperation.Upsert upsert, WriteOrder order) {
-        RowEditor row = getNamedRow(upsert.clustering());
-        upsertedKeys.add(row.getKey());
-        row.addKeyCells(table.partitionKey(), partitionKey);
-        row.addKeyCells(table.clusteringKey(), upsert.clustering());
-        row.applyUpsert(upsert, order, header.listCoveringStamps(row.getKey()));
-        long rowBytes = row.buildRow(order.leaderTimeMicros()).getValueBytes();
-        upsertedRowBytes += rowBytes;
-        checkLimit("the size of a row in bytes", rowBytes, MAX_ROW_BYTES);
-        checkLimit(
-                "the total size in bytes of the rows that one write updates",
-                upsertedRowBytes,
-                MAX_UPSERTED_ROW_BYTES_PER_ENTRY);
+    private void applyOperation(List<byte[]> partitionKey, RowOperation operation, WriteOrder order) {
+        switch (operation) {
+            case RowOperation.Upsert upsert -> applyUpsert(partitionKey, upsert, order);
+            case RowOperation.DeleteRow(List<byte[]> clustering)
+            when table.isStaticClustering(clustering) ->
+                applyRangeDelete(KeyRange.ofPrefix(encodeRowKey(List.of())), order);
+            case RowOperation.DeleteRow(List<byte[]> clustering) ->
+                getNamedRow(clustering).applyRowDelete(order);
+            case RowOperation.DeleteRange(KeyRange keys) ->
+                applyRangeDelete(keys.intersect(RowKeys.getClusteredRowKeys(partitionPrefix)), order);
+            case RowOperation.Timestamped(long micros, RowOperation statement) ->
+                applyOperation(
+                        partitionKey,
+                        statement,
+                        new WriteOrder(WriteTimestamp.ofExplicit(micros), leaderTimeMicros, false));
+        }
     }
 
-    private void applyRangeDelete(KeyRange requestedKeys, WriteOrder order) {
-        KeyRange keys = requestedKeys.intersect(KeyRange.ofPrefix(encodeRowKey(List.of())));
+    private void applyUpsert(List<byte[]> partitionKey, RowOperation.Upsert upsert, WriteOrder order) {
+        int oldRowCount = rows.size();
+        RowEditor row = getNamedRow(upsert.clustering());
+        if (oldRowCount > 0 && rows.size() > oldRowCount) {
+            namedRowBytes += row.getOldRow().getValueBytes();
+            checkUpsertedBytes(namedRowBytes);
+        }
+        upsertedRows.add(new UpsertedRow(row, order));
+        if (!isLoggedPart) {
+            row.checkListIndexes(upsert.elementUpdates());
+        }
+        row.applyUpsert(partitionKey, upsert, order, header.listCoveringStamps(row.getKey()));
+    }
+
+    private void applyRangeDelete(KeyRange keys, WriteOrder order) {
         if (keys.isEmpty()) {
             return;
         }
         deleteRows(keys, order);
         WriteOrder tombstoneOrder = order.withoutRefusal();
-        List<PartitionHeader.RangeTombstone> tombstones = listUnexpiredTombstones(order.leaderTimeMicros());
+        List<PartitionHeader.RangeTombstone> tombstones = listUnexpiredTombstones();
         tombstones.removeIf(tombstone -> tombstone.keys().intersect(keys).equals(tombstone.keys())
                 && tombstoneOrder.overrides(tombstone.stamp()));
         tombstones.add(new PartitionHeader.RangeTombstone(keys, order.createTombstoneStamp()));
@@ -187,14 +212,14 @@ final class PartitionEditor {
         header = new PartitionHeader(tombstones);
     }
 
-    private List<PartitionHeader.RangeTombstone> listUnexpiredTombstones(long leaderTimeMicros) {
+    private List<PartitionHeader.RangeTombstone> listUnexpiredTombstones() {
         List<PartitionHeader.RangeTombstone> tombstones = new ArrayList<>(header.tombstones());
         tombstones.removeIf(tombstone -> tombstone.stamp().isExpired(leaderTimeMicros));
         return tombstones;
     }
 
     private byte[] encodeRowKey(List<byte[]> clustering) {
-        return RowKeys.encodeRowKey(table, partitionPrefix, clustering);
+        return RowKeys.encodeRowKey(table.getTable(), partitionPrefix, clustering);
     }
 
     /** Returns a row that a write names. The first is exempt from the limit, so that every row can be deleted. */
@@ -210,9 +235,13 @@ final class PartitionEditor {
         return row;
     }
 
+    private long countRowBytes(RowEditor row) {
+        return row.getOldRow().getValueBytes() + countKeyBytes(row);
+    }
+
     private long countKeyBytes(RowEditor row) {
         long byteCount = row.getKey().length;
-        for (ViewFunction view : views) {
+        for (ViewFunction view : table.getViews()) {
             for (Cell cell : row.getOldRow().cells()) {
                 byteCount += view.isKeyColumn(cell.columnId()) ? cell.getValueLength() : 0;
             }
@@ -221,15 +250,17 @@ final class PartitionEditor {
     }
 
     private RowEditor getRow(byte[] rowKey) {
-        return rows.computeIfAbsent(rowKey, _ -> new RowEditor(buffer, rowKey));
+        return rows.computeIfAbsent(rowKey, _ -> new RowEditor(buffer, table, rowKey, leaderTimeMicros));
+    }
+
+    private void checkUpsertedBytes(long byteCount) {
+        checkLimit(
+                "the total size in bytes of the rows that one write updates",
+                byteCount,
+                MAX_UPSERTED_ROW_BYTES_PER_ENTRY);
     }
 
     private void checkLimit(String quantity, long value, long limit) {
-        if (value > limit) {
-            throw new RequestException(
-                    RequestException.Kind.INVALID,
-                    "The write to " + table.getQualifiedName() + " was not applied: " + quantity + " would be " + value
-                            + ", and the limit is " + limit);
-        }
+        table.checkLimit(quantity, value, isLoggedPart ? limit + limit / 2 : limit);
     }
 }

@@ -9,29 +9,36 @@ import io.rangeview.table.changelog.WriteId;
 import java.util.List;
 
 /**
- * A range delete whose tombstone is written and whose rows in {@code remainingKeys} are not yet removed. The leader
- * proposes steps until it is finished, even if its coordinator is gone.
+ * The range deletes of one write whose tombstones are written and whose rows are not all removed yet. The leader proposes
+ * steps until it is finished, even if its coordinator is gone.
  *
- * @param remainingKeys not empty, and all in one partition
+ * @param remainders not empty, and all in one partition
  */
-record PendingDelete(WriteId id, WriteOrder order, List<KeyRange> remainingKeys) implements Encodable {
-    byte[] getPartitionPrefix() {
-        return RowKeys.getPartitionPrefix(remainingKeys.getFirst().start());
+record PendingDelete(WriteId id, List<Remainder> remainders) implements Encodable {
+    /** The keys that one range delete has not reached. */
+    record Remainder(KeyRange keys, WriteOrder order) implements Encodable {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            keys.writeTo(writer);
+            order.writeTo(writer);
+        }
+
+        static Remainder readFrom(ByteReader reader) {
+            return new Remainder(KeyRange.readFrom(reader), WriteOrder.readFrom(reader));
+        }
     }
 
-    boolean hasId(WriteId otherId) {
-        return id.sessionId() == otherId.sessionId() && id.sequence() == otherId.sequence();
+    byte[] getPartitionPrefix() {
+        return RowKeys.getPartitionPrefix(remainders.getFirst().keys().start());
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
         id.writeTo(writer);
-        order.writeTo(writer);
-        writer.writeList(remainingKeys, KeyRange::writeTo);
+        writer.writeList(remainders, Remainder::writeTo);
     }
 
     static PendingDelete readFrom(ByteReader reader) {
-        return new PendingDelete(
-                WriteId.readFrom(reader), WriteOrder.readFrom(reader), reader.readList(KeyRange::readFrom));
+        return new PendingDelete(WriteId.readFrom(reader), reader.readList(Remainder::readFrom));
     }
 }

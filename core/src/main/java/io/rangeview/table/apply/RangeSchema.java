@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
+import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.row.ViewFunction;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,7 @@ public final class RangeSchema {
     private final Schema schema;
     private final Int2ObjectHashMap<List<ViewFunction>> viewsByBaseTableId = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<ViewFunction> viewsById = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<BaseTable> baseTablesById = new Int2ObjectHashMap<>();
 
     public RangeSchema(Schema schema) {
         this.schema = schema;
@@ -29,6 +31,11 @@ public final class RangeSchema {
             viewsByBaseTableId
                     .computeIfAbsent(function.getBaseTableId(), _ -> new ArrayList<>())
                     .add(function);
+        }
+        for (Table table : schema.tables()) {
+            if (!table.isView()) {
+                baseTablesById.put(table.id(), new BaseTable(table, getViewsOf(table.id())));
+            }
         }
     }
 
@@ -44,8 +51,21 @@ public final class RangeSchema {
         return viewsById.get(viewId);
     }
 
-    /** Returns the ids of the base tables in ascending order. */
+    /** Returns the ids of all tables that the base store holds, {@link InternalTables} included, in ascending order. */
     public List<Integer> listBaseTableIds() {
+        List<Integer> tableIds = new ArrayList<>(listSchemaTableIds());
+        tableIds.add(InternalTables.BATCH_LOG_ID);
+        listSchemaTableIds().forEach(tableId -> tableIds.add(InternalTables.getExpiryIndexId(tableId)));
+        return tableIds;
+    }
+
+    @Nullable
+    BaseTable findBaseTable(int tableId) {
+        return baseTablesById.get(tableId);
+    }
+
+    /** Returns the ids of the schema's base tables in ascending order. */
+    List<Integer> listSchemaTableIds() {
         return schema.tables().stream()
                 .filter(table -> !table.isView())
                 .map(Table::id)

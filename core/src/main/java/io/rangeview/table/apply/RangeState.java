@@ -8,6 +8,7 @@ import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
 import io.rangeview.raft.Membership;
 import io.rangeview.replication.Memberships;
+import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.storage.CorruptionException;
@@ -20,9 +21,7 @@ import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.EntryChanges;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.changelog.RowChange;
-import java.util.ArrayDeque;
-import java.util.Collection;
-import java.util.List;
+import io.rangeview.table.internal.InternalTables;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -32,16 +31,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It is stored as a checkpoint, which the change log records after it bring up to date, so that applying a write
  * stores only rows and one change log record. A change that the change log does not hold (epoch, membership, schema,
- * large columns, pending deletes) forces a checkpoint in the same store write.
+ * large columns, most {@link PendingWork}) forces a checkpoint in the same store write.
  */
 public final class RangeState {
     static final int CHECKPOINT_INTERVAL_ENTRIES = 2048;
 
     private final RangeKeyspace keyspace;
     private final NavigableMap<Integer, Long> tableDigests = new TreeMap<>();
-    private final ArrayDeque<PendingDelete> pendingDeletes = new ArrayDeque<>();
     private final LargeColumns largeColumns = new LargeColumns();
     private SessionTable sessions = new SessionTable();
+    private PendingWork pendingWork = new PendingWork();
     private int epoch;
     private AppliedPosition position;
     private long chain;
@@ -91,7 +90,7 @@ public final class RangeState {
         }
         state.largeColumns.readColumns(reader);
         state.sessions = SessionTable.readFrom(reader);
-        state.pendingDeletes.addAll(reader.readList(PendingDelete::readFrom));
+        state.pendingWork = PendingWork.readFrom(reader);
         state.schema = new RangeSchema(Json.decode(schemaJson, Schema.class));
         return state;
     }
@@ -106,8 +105,8 @@ public final class RangeState {
         tableDigests.forEach((tableId, digest) -> writer.writeVarLong(tableId).writeLong(digest));
         largeColumns.writeTo(writer);
         sessions.writeTo(writer);
-        return writer.writeList(List.copyOf(pendingDeletes), PendingDelete::writeTo)
-                .toByteArray();
+        pendingWork.writeTo(writer);
+        return writer.toByteArray();
     }
 
     public byte[] encodeSchema() {
@@ -195,32 +194,39 @@ public final class RangeState {
         needsCheckpoint |= largeColumns.addColumn(tableId, columnId);
     }
 
-    public boolean hasPendingDeletes() {
-        return !pendingDeletes.isEmpty();
+    public PendingWork getPendingWork() {
+        return pendingWork;
     }
 
     SessionTable getSessions() {
         return sessions;
     }
 
-    Collection<PendingDelete> getPendingDeletes() {
-        return pendingDeletes;
+    void setSweep(int tableId, @Nullable KeyRange remainingKeys) {
+        pendingWork.setSweep(tableId, remainingKeys);
+        needsCheckpoint = true;
+    }
+
+    void setNextExpirySeconds(long seconds) {
+        pendingWork.setNextExpirySeconds(seconds);
+        needsCheckpoint = true;
     }
 
     void addPendingDelete(PendingDelete pendingDelete) {
-        pendingDeletes.addLast(pendingDelete);
+        pendingWork.addDelete(pendingDelete);
         needsCheckpoint = true;
     }
 
     @Nullable
     PendingDelete pollPendingDelete() {
         needsCheckpoint = true;
-        return pendingDeletes.pollFirst();
+        return pendingWork.pollDelete();
     }
 
     void setSchema(Schema newSchema) {
         schema = new RangeSchema(newSchema);
-        tableDigests.keySet().removeIf(tableId -> newSchema.findTable(tableId) == null);
+        tableDigests.keySet().removeIf(tableId -> !InternalTables.isStored(tableId, newSchema));
+        pendingWork.removeDroppedTables(newSchema);
         largeColumns.removeDroppedTables(newSchema);
         isSchemaStored = false;
         needsCheckpoint = true;
@@ -258,7 +264,11 @@ public final class RangeState {
             sessions.addOutcome(changes.outcome());
         }
         for (RowChange change : changes.rowChanges()) {
-            tableDigests.merge(RowKeys.getTableId(change.rowKey()), change.digestDelta(), Long::sum);
+            int tableId = RowKeys.getTableId(change.rowKey());
+            tableDigests.merge(tableId, change.digestDelta(), Long::sum);
+            if (InternalTables.isInternal(tableId)) {
+                pendingWork.addInternalChange(change.rowKey());
+            }
         }
     }
 }

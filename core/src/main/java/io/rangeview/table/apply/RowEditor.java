@@ -1,9 +1,14 @@
 package io.rangeview.table.apply;
 
 import io.rangeview.schema.Column;
+import io.rangeview.schema.InvalidValueException;
+import io.rangeview.table.ElementUpdate;
+import io.rangeview.table.RequestException;
 import io.rangeview.table.RowOperation;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
+import io.rangeview.table.row.DriftException;
+import io.rangeview.table.row.ElementStamps;
 import io.rangeview.table.row.Stamp;
 import io.rangeview.table.row.ValueLoader;
 import java.util.ArrayList;
@@ -14,27 +19,44 @@ import org.jspecify.annotations.Nullable;
 /**
  * Merges one log entry's operations into one base row. Nothing leaves the editor until {@link ChangeRecorder} takes it,
  * so a refused write changes nothing.
+ *
+ * <p>Opening a row turns its expired values into tombstones and removes the cells of dropped columns.
  */
 final class RowEditor implements ValueLoader {
+    /** The tombstone of an expired liveness marker is stored like that of a column with this id. */
+    private static final int LIVENESS_COLUMN_ID = Integer.MAX_VALUE;
+
     private final RowBuffer buffer;
+    private final BaseTable table;
     private final byte[] key;
+    private final long leaderTimeMicros;
     private final byte @Nullable [] oldRecord;
     private final BaseRow oldRow;
     private final List<Cell> cells;
     private final List<LoadedValue> largeValues = new ArrayList<>(0);
+    private final List<ElementEditor> elementEditors = new ArrayList<>(0);
+    private boolean isStatic;
     private @Nullable Stamp liveness;
     private @Nullable Stamp deletion;
+    private @Nullable BaseRow newRow;
 
     private record LoadedValue(byte[] reference, byte[] value) {}
 
-    RowEditor(RowBuffer buffer, byte[] key) {
+    RowEditor(RowBuffer buffer, BaseTable table, byte[] key, long leaderTimeMicros) {
         this.buffer = buffer;
+        this.table = table;
         this.key = key;
+        this.leaderTimeMicros = leaderTimeMicros;
         this.oldRecord = buffer.getRecord(key);
         this.oldRow = BaseRow.decode(oldRecord);
         this.cells = new ArrayList<>(oldRow.cells());
+        this.isStatic = oldRow.isStatic();
         this.liveness = oldRow.liveness();
         this.deletion = oldRow.deletion();
+        if (table.getDroppedColumnCount() > 0) {
+            cells.removeIf(cell -> cell.columnId() != LIVENESS_COLUMN_ID && table.findColumn(cell.columnId()) == null);
+        }
+        expireValues();
     }
 
     byte[] getKey() {
@@ -49,33 +71,50 @@ final class RowEditor implements ValueLoader {
         return oldRow;
     }
 
-    /** Adds the primary key's cells, which {@link #buildRow} drops again unless the row is live. */
-    void addKeyCells(List<Column> columns, List<byte[]> values) {
-        for (int index = 0; index < columns.size(); index++) {
-            int columnId = columns.get(index).id();
-            if (Cell.find(cells, columnId) == null) {
-                putCell(Cell.ofKey(columnId, values.get(index)));
+    /**
+     * Applies {@code upsert} under the range tombstones whose stamps are {@code coveringStamps}. It skips dropped
+     * columns, as if it had preceded their drop, and list indexes that do not exist.
+     */
+    void applyUpsert(
+            List<byte[]> partitionKey, RowOperation.Upsert upsert, WriteOrder order, List<Stamp> coveringStamps) {
+        isStatic = table.isStaticClustering(upsert.clustering());
+        addKeyCells(table.getTable().partitionKey(), partitionKey);
+        addKeyCells(table.getTable().clusteringKey(), upsert.clustering());
+        boolean survivesTombstones = order.beats(deletion);
+        for (Stamp coveringStamp : coveringStamps) {
+            survivesTombstones &= order.beats(coveringStamp);
+        }
+        if (!survivesTombstones) {
+            checkRefusal(upsert, order);
+            return;
+        }
+        Stamp valueStamp = order.createValueStamp(upsert.ttlSeconds());
+        if (upsert.isInsert() && !isStatic) {
+            markLive(order, valueStamp);
+        }
+        for (RowOperation.Assignment assignment : upsert.assignments()) {
+            Column column = table.findColumn(assignment.columnId());
+            if (column != null && column.type().isMultiCell()) {
+                getElementEditor(column).assignValue(assignment.value(), order, valueStamp);
+            } else if (column != null) {
+                assignCell(assignment, order, valueStamp);
+            }
+        }
+        for (ElementUpdate update : upsert.elementUpdates()) {
+            Column column = table.findColumn(update.columnId());
+            if (column != null && getElementEditor(column).findIndexError(update) == null) {
+                getElementEditor(column).applyUpdate(update, order, valueStamp);
             }
         }
     }
 
-    /** Applies {@code upsert} under the range tombstones whose stamps are {@code coveringStamps}. */
-    void applyUpsert(RowOperation.Upsert upsert, WriteOrder order, List<Stamp> coveringStamps) {
-        boolean survivesTombstones = order.overridesTombstone(deletion);
-        for (Stamp coveringStamp : coveringStamps) {
-            survivesTombstones &= order.overridesTombstone(coveringStamp);
-        }
-        Stamp valueStamp = order.createValueStamp();
-        if (upsert.isInsert() && order.overrides(liveness) && survivesTombstones) {
-            liveness = valueStamp;
-        }
-        for (RowOperation.Assignment assignment : upsert.assignments()) {
-            byte[] value = assignment.value();
-            if (overridesCell(order, assignment) && survivesTombstones) {
-                putCell(
-                        value == null
-                                ? Cell.ofTombstone(assignment.columnId(), order.createTombstoneStamp())
-                                : createValueCell(assignment.columnId(), value, valueStamp));
+    /** @throws RequestException if one of {@code updates} names a list index that does not exist */
+    void checkListIndexes(List<ElementUpdate> updates) {
+        for (ElementUpdate update : updates) {
+            Column column = table.findColumn(update.columnId());
+            String error = column == null ? null : getElementEditor(column).findIndexError(update);
+            if (error != null) {
+                throw table.createRefusal(RequestException.Kind.INVALID, error);
             }
         }
     }
@@ -95,20 +134,26 @@ final class RowEditor implements ValueLoader {
         removeCells(order);
     }
 
-    /** Returns the merged row, without the tombstones that have expired at {@code leaderTimeMicros}. */
-    BaseRow buildRow(long leaderTimeMicros) {
+    /** Returns the merged row, without expired tombstones. No operation may follow. */
+    BaseRow buildRow() {
+        if (newRow != null) {
+            return newRow;
+        }
+        elementEditors.forEach(this::storeElements);
         boolean isLive = liveness != null;
-        for (Cell cell : cells) {
-            isLive |= cell.kind() == Cell.Kind.INLINE || cell.isLarge();
+        for (int index = cells.size() - 1; index >= 0; index--) {
+            Cell cell = cells.get(index);
+            isLive |= cell.isValue();
+            if (cell.isTombstone() && cell.stamp().isExpired(leaderTimeMicros)) {
+                cells.remove(index);
+            }
         }
         if (!isLive) {
             cells.removeIf(cell -> cell.kind() == Cell.Kind.KEY);
         }
-        cells.removeIf(cell -> cell.isTombstone() && cell.stamp().isExpired(leaderTimeMicros));
-        if (deletion != null && deletion.isExpired(leaderTimeMicros)) {
-            deletion = null;
-        }
-        return new BaseRow(liveness, deletion, cells);
+        boolean hasDeletion = deletion != null && !deletion.isExpired(leaderTimeMicros);
+        newRow = BaseRow.create(isStatic, liveness, hasDeletion ? deletion : null, cells);
+        return newRow;
     }
 
     /** Returns the value of a live cell of the old or the new row. */
@@ -127,19 +172,71 @@ final class RowEditor implements ValueLoader {
         return value;
     }
 
-    private boolean overridesCell(WriteOrder order, RowOperation.Assignment assignment) {
-        Cell stored = Cell.find(cells, assignment.columnId());
-        if (stored == null) {
-            return true;
+    private void expireValues() {
+        for (int index = 0; oldRow.expiry() != null && index < cells.size(); index++) {
+            Cell cell = cells.get(index);
+            if (!cell.isValue() || !cell.stamp().isExpired(leaderTimeMicros)) {
+                continue;
+            }
+            if (cell.elementStamps() == null) {
+                cells.set(index, Cell.ofTombstone(cell.columnId(), cell.stamp().toExpiryTombstone()));
+            } else {
+                openElements(cell);
+            }
         }
-        byte[] value = assignment.value();
-        if (value == null || !order.isTieDecidedByContent(stored.stamp())) {
-            return order.overrides(stored.stamp());
+        if (liveness != null && liveness.isExpired(leaderTimeMicros)) {
+            putCell(Cell.ofTombstone(LIVENESS_COLUMN_ID, liveness.toExpiryTombstone()));
+            liveness = null;
         }
-        return !stored.isTombstone() && Arrays.compareUnsigned(value, loadValue(stored)) > 0;
     }
 
-    private Cell createValueCell(int columnId, byte[] value, Stamp stamp) {
+    /** Adds the primary key's cells, which {@link #buildRow} drops again unless the row is live. */
+    private void addKeyCells(List<Column> columns, List<byte[]> values) {
+        for (int index = 0; index < values.size(); index++) {
+            int columnId = columns.get(index).id();
+            if (Cell.find(cells, columnId) == null) {
+                putCell(Cell.ofKey(columnId, values.get(index)));
+            }
+        }
+    }
+
+    /** A write that loses to a tombstone is still refused if its timestamp is too old for a cell that it names. */
+    private void checkRefusal(RowOperation.Upsert upsert, WriteOrder order) {
+        order.checkRefusal(upsert.isInsert() ? liveness : null);
+        for (RowOperation.Assignment assignment : upsert.assignments()) {
+            Cell cell = Cell.find(cells, assignment.columnId());
+            order.checkRefusal(cell == null || cell.elementStamps() != null ? null : cell.stamp());
+        }
+    }
+
+    private void markLive(WriteOrder order, Stamp valueStamp) {
+        Cell tombstone = Cell.find(cells, LIVENESS_COLUMN_ID);
+        if (tombstone != null) {
+            if (!order.beats(tombstone.stamp())) {
+                return;
+            }
+            cells.removeLast();
+        }
+        if (liveness == null || order.overridesLiveness(liveness, valueStamp)) {
+            liveness = valueStamp;
+        }
+    }
+
+    private void assignCell(RowOperation.Assignment assignment, WriteOrder order, Stamp valueStamp) {
+        Cell stored = Cell.find(cells, assignment.columnId());
+        byte[] value = assignment.value();
+        if (stored == null
+                || order.overridesCell(
+                        stored.stamp(), () -> stored.isTombstone() ? null : loadValue(stored), value, valueStamp)) {
+            putCell(createCell(
+                    assignment.columnId(), value, value == null ? order.createTombstoneStamp() : valueStamp));
+        }
+    }
+
+    private Cell createCell(int columnId, byte @Nullable [] value, Stamp stamp) {
+        if (value == null) {
+            return Cell.ofTombstone(columnId, stamp);
+        }
         Cell cell = Cell.ofValue(columnId, value, stamp);
         if (cell.isLarge()) {
             largeValues.add(new LoadedValue(cell.payload(), value));
@@ -151,7 +248,55 @@ final class RowEditor implements ValueLoader {
         if (order.overrides(liveness)) {
             liveness = null;
         }
-        cells.removeIf(cell -> cell.kind() != Cell.Kind.KEY && order.overrides(cell.stamp()));
+        for (Cell cell : cells) {
+            if (cell.elementStamps() != null) {
+                openElements(cell);
+            }
+        }
+        elementEditors.forEach(editor -> editor.removeElements(order));
+        cells.removeIf(
+                cell -> cell.kind() != Cell.Kind.KEY && cell.elementStamps() == null && order.overrides(cell.stamp()));
+    }
+
+    private void openElements(Cell cell) {
+        Column column = table.findColumn(cell.columnId());
+        if (column == null || !column.type().isMultiCell()) {
+            throw new DriftException("stored column " + cell.columnId() + " has elements, but no multi-cell type");
+        }
+        getElementEditor(column);
+    }
+
+    private ElementEditor getElementEditor(Column column) {
+        for (ElementEditor editor : elementEditors) {
+            if (editor.getColumnId() == column.id()) {
+                return editor;
+            }
+        }
+        ElementEditor editor = new ElementEditor(column);
+        Cell cell = Cell.find(cells, column.id());
+        if (cell != null && cell.elementStamps() != null) {
+            try {
+                byte[] value = cell.isTombstone() ? null : loadValue(cell);
+                editor.loadElements(value, ElementStamps.decode(cell.elementStamps()), leaderTimeMicros);
+            } catch (InvalidValueException exception) {
+                throw new DriftException("stored column " + column.name() + " is invalid: " + exception.getMessage());
+            }
+        }
+        elementEditors.add(editor);
+        return editor;
+    }
+
+    private void storeElements(ElementEditor editor) {
+        ElementEditor.Result result = editor.buildResult();
+        if (result == null) {
+            cells.removeIf(cell -> cell.columnId() == editor.getColumnId());
+        } else {
+            putCell(createCell(
+                            editor.getColumnId(),
+                            result.value(),
+                            result.stamps().createSummary())
+                    .withElementStamps(result.stamps().toBytes()));
+        }
     }
 
     private void putCell(Cell cell) {

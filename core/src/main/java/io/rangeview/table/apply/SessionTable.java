@@ -9,17 +9,24 @@ import io.rangeview.table.changelog.WriteOutcome;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The outcomes of the writes that coordinators may still retry, so that a retry is applied at most once (invariant I1).
  * It is replicated state: it changes only by log entries, and evicts by count, never by time.
+ *
+ * <p>A part of a logged batch is retried for as long as it takes, so batch sessions are never evicted. There is one for
+ * each range that has sent a part here.
  */
 final class SessionTable implements Encodable {
     private static final int MAX_SESSION_COUNT = 4096;
 
     /** In order of last use. */
     private final LinkedHashMap<Long, Session> sessions = new LinkedHashMap<>();
+
+    private final LinkedHashMap<Long, Session> batchSessions = new LinkedHashMap<>();
 
     private static final class Session {
         final ArrayDeque<WriteOutcome> outcomes = new ArrayDeque<>(2);
@@ -30,9 +37,12 @@ final class SessionTable implements Encodable {
     /** Returns the outcome of an earlier entry with {@code id}, or null if the write must be applied now. */
     @Nullable
     WriteOutcome findOutcome(WriteId id) {
-        Session session = sessions.get(id.sessionId());
+        Session session = getSessions(id).get(id.sessionId());
         if (session == null || id.sequence() > session.highestSequence) {
             return null;
+        }
+        if (id.sequence() < session.lowWaterMark && id.isBatchPart()) {
+            return new WriteOutcome(id, null);
         }
         if (id.sequence() < session.lowWaterMark) {
             return new WriteOutcome(
@@ -48,11 +58,11 @@ final class SessionTable implements Encodable {
 
     void addOutcome(WriteOutcome outcome) {
         WriteId id = outcome.id();
-        Session session = sessions.get(id.sessionId());
+        Session session = getSessions(id).get(id.sessionId());
         if (session == null) {
             session = new Session();
         }
-        sessions.putLast(id.sessionId(), session);
+        getSessions(id).putLast(id.sessionId(), session);
         session.highestSequence = Math.max(session.highestSequence, id.sequence());
         session.lowWaterMark = Math.max(session.lowWaterMark, id.lowWaterMark());
         while (!session.outcomes.isEmpty() && session.outcomes.getFirst().id().sequence() < session.lowWaterMark) {
@@ -66,23 +76,37 @@ final class SessionTable implements Encodable {
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeVarLong(sessions.size());
-        sessions.forEach((sessionId, session) -> {
+        writeSessions(sessions, writer);
+        writeSessions(batchSessions, writer);
+    }
+
+    static SessionTable readFrom(ByteReader reader) {
+        SessionTable table = new SessionTable();
+        readSessions(reader, table.sessions);
+        readSessions(reader, table.batchSessions);
+        return table;
+    }
+
+    private SequencedMap<Long, Session> getSessions(WriteId id) {
+        return id.isBatchPart() ? batchSessions : sessions;
+    }
+
+    private static void writeSessions(Map<Long, Session> sessionsById, ByteWriter writer) {
+        writer.writeVarLong(sessionsById.size());
+        sessionsById.forEach((sessionId, session) -> {
             writer.writeLong(sessionId).writeVarLong(session.lowWaterMark).writeVarLong(session.highestSequence);
             writer.writeList(List.copyOf(session.outcomes), WriteOutcome::writeTo);
         });
     }
 
-    static SessionTable readFrom(ByteReader reader) {
-        SessionTable table = new SessionTable();
+    private static void readSessions(ByteReader reader, Map<Long, Session> sessionsById) {
         int sessionCount = reader.readCount();
         for (int index = 0; index < sessionCount; index++) {
             Session session = new Session();
-            table.sessions.put(reader.readLong(), session);
+            sessionsById.put(reader.readLong(), session);
             session.lowWaterMark = reader.readVarLong();
             session.highestSequence = reader.readVarLong();
             session.outcomes.addAll(reader.readList(WriteOutcome::readFrom));
         }
-        return table;
     }
 }

@@ -6,7 +6,9 @@ import io.rangeview.codec.Encodable;
 import io.rangeview.table.RequestException;
 import io.rangeview.table.WriteTimestamp;
 import io.rangeview.table.row.Stamp;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,18 +21,19 @@ import org.jspecify.annotations.Nullable;
  *   <li>with a recent driver timestamp from another writer, it wins, because two clocks are not comparable;
  *   <li>with an old driver timestamp from another writer, the whole write is refused.
  * </ul>
+ *
+ * <p>Among the operations of one write only timestamps count, as in Cassandra.
  */
 record WriteOrder(WriteTimestamp timestamp, long leaderTimeMicros, boolean isRefusable) implements Encodable {
     private static final long CLOCK_TOLERANCE_MICROS = TimeUnit.SECONDS.toMicros(2);
-    private static final long TOMBSTONE_LIFETIME_SECONDS = TimeUnit.DAYS.toSeconds(10);
 
-    Stamp createValueStamp() {
-        return new Stamp(getMicros(), timestamp.writerId(), 0);
+    /** Returns the stamp of a value that expires after {@code ttlSeconds}, or never if that is 0. */
+    Stamp createValueStamp(int ttlSeconds) {
+        return createStamp(ttlSeconds);
     }
 
     Stamp createTombstoneStamp() {
-        long expiresAtSeconds = TimeUnit.MICROSECONDS.toSeconds(leaderTimeMicros) + TOMBSTONE_LIFETIME_SECONDS;
-        return new Stamp(getMicros(), timestamp.writerId(), expiresAtSeconds);
+        return createStamp(Stamp.TOMBSTONE_LIFETIME_SECONDS);
     }
 
     WriteOrder withoutRefusal() {
@@ -46,6 +49,9 @@ record WriteOrder(WriteTimestamp timestamp, long leaderTimeMicros, boolean isRef
         if (stored == null || stored.micros() <= getMicros() || stored.isExpired(leaderTimeMicros)) {
             return true;
         }
+        if (stored.isOfCurrentWrite()) {
+            return false;
+        }
         return switch (timestamp.source()) {
             case NONE -> true;
             case EXPLICIT -> false;
@@ -53,16 +59,41 @@ record WriteOrder(WriteTimestamp timestamp, long leaderTimeMicros, boolean isRef
         };
     }
 
-    /** Returns whether a value of this write survives {@code tombstone}. */
-    boolean overridesTombstone(@Nullable Stamp tombstone) {
-        return overrides(tombstone) && !(tombstone != null && isTieDecidedByContent(tombstone));
+    /** @throws RequestException if {@code stored} refuses the write */
+    void checkRefusal(@Nullable Stamp stored) {
+        overrides(stored);
     }
 
-    /** Returns whether Cassandra's tie rule applies: a tombstone beats a value, and the greater value wins. */
-    boolean isTieDecidedByContent(Stamp stored) {
-        return timestamp.source() == WriteTimestamp.Source.EXPLICIT
-                && stored.micros() == timestamp.micros()
-                && !stored.isExpired(leaderTimeMicros);
+    /** As {@link #overrides}, but false for a tie that log order does not settle. A value must beat a tombstone. */
+    boolean beats(@Nullable Stamp stored) {
+        return overrides(stored) && !(stored != null && isTieDecidedByContent(stored));
+    }
+
+    /**
+     * Returns whether {@code value}, or a tombstone if it is null, replaces a stored cell or element. Cassandra's tie
+     * rule is that a tombstone wins, then an expiring value, then the later expiry, then the greater value.
+     *
+     * @param storedValue supplies null for a tombstone
+     */
+    boolean overridesCell(
+            Stamp stored, Supplier<byte @Nullable []> storedValue, byte @Nullable [] value, Stamp valueStamp) {
+        if (value == null || !isTieDecidedByContent(stored)) {
+            return overrides(stored);
+        }
+        byte[] otherValue = storedValue.get();
+        if (otherValue == null) {
+            return false;
+        }
+        return valueStamp.expiresAtSeconds() == stored.expiresAtSeconds()
+                ? Arrays.compareUnsigned(value, otherValue) > 0
+                : valueStamp.expiresAtSeconds() > stored.expiresAtSeconds();
+    }
+
+    /** Returns whether an INSERT's liveness marker replaces a stored one. Ties are settled as for a cell. */
+    boolean overridesLiveness(Stamp stored, Stamp marker) {
+        return isTieDecidedByContent(stored)
+                ? marker.expiresAtSeconds() > stored.expiresAtSeconds()
+                : overrides(stored);
     }
 
     @Override
@@ -92,6 +123,20 @@ record WriteOrder(WriteTimestamp timestamp, long leaderTimeMicros, boolean isRef
     }
 
     private long getMicros() {
-        return timestamp.source() == WriteTimestamp.Source.NONE ? leaderTimeMicros : timestamp.micros();
+        return timestamp.source() == WriteTimestamp.Source.NONE && timestamp.micros() == 0
+                ? leaderTimeMicros
+                : timestamp.micros();
+    }
+
+    private boolean isTieDecidedByContent(Stamp stored) {
+        return stored.micros() == getMicros()
+                && (timestamp.source() == WriteTimestamp.Source.EXPLICIT || stored.isOfCurrentWrite())
+                && !stored.isExpired(leaderTimeMicros);
+    }
+
+    private Stamp createStamp(long lifetimeSeconds) {
+        long expiresAtSeconds =
+                lifetimeSeconds == 0 ? 0 : TimeUnit.MICROSECONDS.toSeconds(leaderTimeMicros) + lifetimeSeconds;
+        return new Stamp(getMicros(), timestamp.writerId(), expiresAtSeconds, true);
     }
 }

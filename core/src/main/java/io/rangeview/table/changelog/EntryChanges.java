@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one log entry changed.
  *
- * @param chain the delta chain after the entry: a running hash of every digest delta of the range
+ * @param chain the delta chain after the entry: a running hash of every digest delta of the range, and of the rows
+ *     that failed conditions have returned
  * @param outcome the write that the entry finished, if any
  */
 public record EntryChanges(long chain, @Nullable WriteOutcome outcome, List<RowChange> rowChanges)
@@ -24,7 +25,11 @@ public record EntryChanges(long chain, @Nullable WriteOutcome outcome, List<RowC
                 chain = Hashes.combine(chain, segmentChange.digestDelta());
             }
         }
-        return new EntryChanges(chain, outcome, rowChanges);
+        if (outcome != null && outcome.currentRows() != null) {
+            chain = Hashes.combine(
+                    chain + index, Hashes.hashBytes(outcome.currentRows().rows()));
+        }
+        return new EntryChanges(chain, outcome == null ? null : outcome.toRetained(), rowChanges);
     }
 
     @Override

@@ -2,23 +2,73 @@ package io.rangeview.table.changelog;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
+import io.rangeview.table.ReadResult;
+import io.rangeview.table.Reply;
 import io.rangeview.table.RequestException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The final result of a write.
+ * The final result of a write. It was applied if both {@code failure} and {@code currentRows} are null.
  *
- * @param failure null if the write was applied
+ * @param currentRows the rows on which a conditional write's conditions failed
  */
-public record WriteOutcome(WriteId id, @Nullable RequestException failure) implements Encodable {
+public record WriteOutcome(
+        WriteId id,
+        @Nullable RequestException failure,
+        @Nullable ReadResult currentRows) implements Encodable {
+    /** Bounds the session table, which keeps outcomes for retries, and the change log. */
+    private static final int MAX_RETAINED_ROW_BYTES = 8 << 10;
+
+    private static final int APPLIED_TAG = 0;
+    private static final int FAILED_TAG = 1;
+    private static final int NOT_APPLIED_TAG = 2;
+
+    public WriteOutcome(WriteId id, @Nullable RequestException failure) {
+        this(id, failure, null);
+    }
+
+    public Reply toReply() {
+        if (failure != null) {
+            return new Reply.Failure(failure);
+        }
+        return currentRows == null ? Reply.DONE : new Reply.Success(currentRows);
+    }
+
+    /** Returns the outcome that a retry gets. */
+    WriteOutcome toRetained() {
+        if (currentRows == null || currentRows.rows().length <= MAX_RETAINED_ROW_BYTES) {
+            return this;
+        }
+        return new WriteOutcome(
+                id,
+                new RequestException(
+                        RequestException.Kind.UNAVAILABLE,
+                        "The conditional write was not applied, and its result of " + currentRows.rows().length
+                                + " bytes was lost. Retry the write"));
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
         id.writeTo(writer);
-        RequestException.writeNullable(failure, writer);
+        if (failure != null) {
+            RequestException.writeNullable(failure, writer.writeByte(FAILED_TAG));
+        } else if (currentRows != null) {
+            currentRows.writeTo(writer.writeByte(NOT_APPLIED_TAG));
+        } else {
+            writer.writeByte(APPLIED_TAG);
+        }
     }
 
     public static WriteOutcome readFrom(ByteReader reader) {
-        return new WriteOutcome(WriteId.readFrom(reader), RequestException.readNullable(reader));
+        WriteId id = WriteId.readFrom(reader);
+        int tag = reader.readByte();
+        return switch (tag) {
+            case APPLIED_TAG -> new WriteOutcome(id, null);
+            case FAILED_TAG -> new WriteOutcome(id, RequestException.readNullable(reader));
+            case NOT_APPLIED_TAG -> new WriteOutcome(id, null, ReadResult.readFrom(reader));
+            default -> throw new DecodingException("unknown write outcome tag " + tag);
+        };
     }
 }

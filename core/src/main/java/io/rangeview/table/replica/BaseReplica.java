@@ -11,6 +11,7 @@ import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.apply.AppliedBatch;
 import io.rangeview.table.apply.BatchApplier;
+import io.rangeview.table.apply.PendingWork;
 import io.rangeview.table.apply.RangeSchema;
 import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.changelog.ChangeLog;
@@ -47,7 +48,7 @@ public final class BaseReplica {
     private AppliedPosition position;
     private RangeSchema schema;
     private ChangeLogExtent changeLogExtent;
-    private boolean hasPendingDeletes;
+    private PendingWork.Summary pendingWork;
     private boolean isClosed;
 
     /** The end of the change log, and the index from which a restart needs it. */
@@ -64,7 +65,7 @@ public final class BaseReplica {
         this.openingIndex = position.index();
         this.schema = state.getSchema();
         this.changeLogExtent = new ChangeLogExtent(state.getCheckpointIndex(), state.getChangeLogBytes());
-        this.hasPendingDeletes = state.hasPendingDeletes();
+        this.pendingWork = state.getPendingWork().getSummary();
         this.chainHistory[getHistorySlot(openingIndex)] = state.getChain();
         this.proposer = new WriteProposer(context, this);
         this.verifier = new ChainVerifier(context, this, observer);
@@ -216,8 +217,9 @@ public final class BaseReplica {
         return changeLogExtent;
     }
 
-    boolean hasPendingDeletes() {
-        return hasPendingDeletes;
+    /** Returns the pending work at the applied index. */
+    public PendingWork.Summary getPendingWork() {
+        return pendingWork;
     }
 
     /** Returns the next entries to apply; empty if there are none now. */
@@ -239,7 +241,7 @@ public final class BaseReplica {
         position = batch.position();
         schema = state.getSchema();
         changeLogExtent = new ChangeLogExtent(state.getCheckpointIndex(), state.getChangeLogBytes());
-        hasPendingDeletes = state.hasPendingDeletes();
+        pendingWork = state.getPendingWork().getSummary();
         getRaftGroup().setAppliedIndex(position.index());
         observer.handleBatch(this, batch);
         proposer.handleOutcomes(batch.outcomes());
@@ -253,7 +255,7 @@ public final class BaseReplica {
     void handleTick() {
         appliedWaiters.failExpired(context.getNowNanos());
         verifier.handleTick();
-        proposer.proposeMaintenance();
+        proposer.handleTick();
     }
 
     void close() {

@@ -12,6 +12,7 @@ import io.rangeview.transport.Transport;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** What the components of one shard share. Only the shard's event loop calls it. */
 public final class ShardContext {
@@ -31,6 +32,7 @@ public final class ShardContext {
     private final RangeLayout layout;
     private ClusterMetadata metadata;
     private Set<Long> backloggedNodeIds = Set.of();
+    private @Nullable PartSender partSender;
     private long proposedBytes;
 
     public ShardContext(
@@ -88,6 +90,16 @@ public final class ShardContext {
 
     void addProposedBytes(long byteCount) {
         proposedBytes += byteCount;
+    }
+
+    /** Returns null until all shards of the node have started. */
+    @Nullable
+    PartSender getPartSender() {
+        return partSender;
+    }
+
+    public void setPartSender(PartSender newPartSender) {
+        partSender = newPartSender;
     }
 
     public ReadThrottle getReadThrottle() {

@@ -12,6 +12,7 @@ import io.rangeview.storage.WriteSet;
 import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.row.RowStorage;
 
 /**
@@ -141,7 +142,8 @@ final class SnapshotWriter {
         RangeState state = chunk.decodeState(keyspace);
         if (state != null) {
             Schema schema = state.getSchema().getSchema();
-            writes.addAll(StoredRange.planTableDeletion(store, keyspace, tableId -> schema.findTable(tableId) == null));
+            writes.addAll(StoredRange.planTableDeletion(
+                    store, keyspace, tableId -> !InternalTables.isStored(tableId, schema)));
             writes.delete(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.RESTORE_MARKER));
             deleteStagedChunks(store, keyspace, writes);
             state.writeCheckpointIfDue(writes);

@@ -2,8 +2,10 @@ package io.rangeview.table.replica;
 
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.schema.Schema;
+import io.rangeview.table.EncodedWrite;
 import io.rangeview.table.Reply;
 import io.rangeview.table.RequestException;
+import io.rangeview.table.WriteKind;
 import io.rangeview.table.apply.Command;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
@@ -25,9 +27,10 @@ public final class WriteProposer {
     private final ShardContext context;
     private final BaseReplica replica;
     private final SequencedMap<WriteKey, PendingWrite> pendingWrites = new LinkedHashMap<>();
+    private final StepProposer stepProposer;
+    private final BatchDelivery batchDelivery;
     private long pendingBytes;
     private long proposedSchemaVersion;
-    private long deleteStepIndex;
 
     private record WriteKey(long sessionId, long sequence) {
         static WriteKey fromId(WriteId id) {
@@ -35,29 +38,34 @@ public final class WriteProposer {
         }
     }
 
-    private record PendingWrite(int byteCount, long startNanos, Consumer<Reply> callback) {}
+    private record PendingWrite(WriteKind kind, int byteCount, long startNanos, Consumer<Reply> callback) {}
 
     WriteProposer(ShardContext context, BaseReplica replica) {
         this.context = context;
         this.replica = replica;
+        this.stepProposer = new StepProposer(context, replica);
+        this.batchDelivery = new BatchDelivery(context, replica);
     }
 
-    /** Proposes an encoded {@link PartitionWrite}. A retry of a pending write replaces its callback. */
-    public void proposeWrite(WriteId id, long schemaVersion, byte[] encodedWrite, Consumer<Reply> callback) {
+    /** Proposes a write. A retry of a pending write replaces its callback. */
+    public void proposeWrite(WriteId id, EncodedWrite write, Consumer<Reply> callback) {
         WriteKey key = WriteKey.fromId(id);
         PendingWrite earlierAttempt = pendingWrites.get(key);
         if (earlierAttempt != null) {
-            pendingWrites.put(key, new PendingWrite(earlierAttempt.byteCount(), earlierAttempt.startNanos(), callback));
+            pendingWrites.put(
+                    key,
+                    new PendingWrite(write.kind(), earlierAttempt.byteCount(), earlierAttempt.startNanos(), callback));
             return;
         }
-        Reply refusal = findRefusal(schemaVersion);
+        Reply refusal = findRefusal(write.schemaVersion());
         if (refusal != null) {
             callback.accept(refusal);
-        } else if (propose(Command.encodeWrite(getLeaderTimeMicros(), id, encodedWrite)) < 0) {
+        } else if (propose(Command.encodeWrite(getLeaderTimeMicros(), id, write)) < 0) {
             callback.accept(createRetry(RequestException.Kind.UNAVAILABLE, "its leadership is being transferred"));
         } else {
-            pendingWrites.put(key, new PendingWrite(encodedWrite.length, context.getNowNanos(), callback));
-            addPendingBytes(encodedWrite.length);
+            pendingWrites.put(
+                    key, new PendingWrite(write.kind(), write.payload().length, context.getNowNanos(), callback));
+            addPendingBytes(write.payload().length);
         }
     }
 
@@ -66,34 +74,40 @@ public final class WriteProposer {
         propose(Command.encodePurgeTombstones(getLeaderTimeMicros(), keys));
     }
 
-    /** Proposes the node's schema if the range has an older one, and the next step of an unfinished range delete. */
+    /** Proposes the node's schema if the range has an older one, and the next steps of the range's pending work. */
     void proposeMaintenance() {
-        if (replica.isClosed() || !replica.getRaftGroup().isLeader()) {
-            return;
-        }
-        Schema schema = context.getMetadata().schema();
-        if (schema.version() > getSchemaVersion()
-                && propose(Command.encodeSetSchema(getLeaderTimeMicros(), schema)) >= 0) {
-            proposedSchemaVersion = schema.version();
-        }
-        if (replica.hasPendingDeletes() && deleteStepIndex <= replica.getAppliedIndex()) {
-            deleteStepIndex = propose(Command.encodeContinueDelete(getLeaderTimeMicros()));
+        if (isLeader()) {
+            proposeSchema();
+            stepProposer.proposeSteps();
+            batchDelivery.startDeliveries();
         }
     }
 
+    void handleTick() {
+        batchDelivery.allowRetries();
+        proposeMaintenance();
+    }
+
     void handleOutcomes(List<WriteOutcome> outcomes) {
-        if (!pendingWrites.isEmpty()) {
-            for (WriteOutcome outcome : outcomes) {
-                PendingWrite pending = pendingWrites.remove(WriteKey.fromId(outcome.id()));
-                if (pending != null) {
-                    addPendingBytes(-pending.byteCount());
-                    pending.callback()
-                            .accept(outcome.failure() == null ? Reply.DONE : new Reply.Failure(outcome.failure()));
-                }
+        for (int index = 0; index < outcomes.size() && !pendingWrites.isEmpty(); index++) {
+            WriteOutcome outcome = outcomes.get(index);
+            PendingWrite pending = removePendingWrite(outcome.id());
+            if (pending != null && pending.kind() == WriteKind.CONDITIONAL) {
+                answerWhenVerified(outcome.toReply(), pending.callback());
+            } else if (pending != null) {
+                pending.callback().accept(outcome.toReply());
             }
         }
-        if (replica.hasPendingDeletes()) {
+        if (!replica.getPendingWork().isEmpty()) {
             proposeMaintenance();
+        }
+    }
+
+    /** Stops waiting for a logged batch that another range delays, so that it does not count as overload here. */
+    void postponeBatch(WriteId id, String cause) {
+        PendingWrite pending = removePendingWrite(id);
+        if (pending != null) {
+            pending.callback().accept(createRetry(RequestException.Kind.TIMEOUT, cause));
         }
     }
 
@@ -103,10 +117,41 @@ public final class WriteProposer {
         pendingWrites.clear();
         addPendingBytes(-pendingBytes);
         proposedSchemaVersion = 0;
-        deleteStepIndex = 0;
+        stepProposer.forgetProposals();
+        batchDelivery.forgetDeliveries();
         for (PendingWrite write : abandonedWrites) {
             write.callback().accept(createRetry(RequestException.Kind.TIMEOUT, "its leader changed during the write"));
         }
+    }
+
+    private void proposeSchema() {
+        Schema schema = context.getMetadata().schema();
+        if (schema.version() > getSchemaVersion()
+                && propose(Command.encodeSetSchema(getLeaderTimeMicros(), schema)) >= 0) {
+            proposedSchemaVersion = schema.version();
+        }
+    }
+
+    private @Nullable PendingWrite removePendingWrite(WriteId id) {
+        PendingWrite pending = pendingWrites.remove(WriteKey.fromId(id));
+        if (pending != null) {
+            addPendingBytes(-pending.byteCount());
+        }
+        return pending;
+    }
+
+    /** The stored rows decide a conditional write, so a leader that has drifted would report a false outcome. */
+    private void answerWhenVerified(Reply reply, Consumer<Reply> callback) {
+        String cause = "no other replica confirmed the outcome of its conditions";
+        replica.getVerifier()
+                .awaitVerified(
+                        replica.getAppliedIndex(),
+                        isVerified -> callback.accept(
+                                isVerified ? reply : createRetry(RequestException.Kind.TIMEOUT, cause)));
+    }
+
+    private boolean isLeader() {
+        return !replica.isClosed() && replica.getRaftGroup().isLeader();
     }
 
     private @Nullable Reply findRefusal(long schemaVersion) {
@@ -121,7 +166,7 @@ public final class WriteProposer {
                     RequestException.Kind.UNAVAILABLE, "two of its replicas disagree, and the third has not answered");
         }
         if (schemaVersion > getSchemaVersion()) {
-            proposeMaintenance();
+            proposeSchema();
             if (schemaVersion > getSchemaVersion()) {
                 return createRetry(
                         RequestException.Kind.UNAVAILABLE, "its leader lacks schema version " + schemaVersion);
@@ -163,11 +208,12 @@ public final class WriteProposer {
                 new RequestException(kind, cause), replica.getRaftGroup().getLeaderId());
     }
 
-    private long propose(byte[] command) {
+    /** Returns the index of the entry, or -1 if this replica cannot propose now. */
+    long propose(byte[] command) {
         return replica.isClosed() ? -1 : replica.getRaftGroup().propose(command);
     }
 
-    private long getLeaderTimeMicros() {
+    long getLeaderTimeMicros() {
         return context.getRuntime().clock().getWallClockMicros();
     }
 }

@@ -6,26 +6,39 @@ import io.rangeview.codec.DecodingException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A fully merged base row. Conflicts are settled when a write is applied, so every live cell here is visible.
+ * A fully merged base row, or the static cells of a partition. Conflicts are settled when a write is applied, so every
+ * live cell here is visible until it expires.
  *
- * <p>The record is a {@link CellSection} and then, with each stamp number counting from 1 and 0 for none:
+ * <p>The record is a {@link CellSection} and then, with each stamp as a {@link StampTable} reference:
  *
  * <pre>
- * list of distinct stamps
- * stamp numbers (varints) of the liveness marker, of the row tombstone, and of each live cell (0 for a key cell)
- * cell tombstone count (varint), and for each: column id, stamp number (varints)
+ * stamps of the liveness marker, of the row tombstone, and of each live cell (none for a key cell)
+ * cell tombstone count (varint), and for each: column id (varint), stamp
+ * up to the end, for each multi-cell column: its index among all cells (varint), {@link ElementStamps} (length and bytes)
  * </pre>
  *
  * @param liveness the stamp of the INSERT that keeps the row live without live regular cells
  * @param deletion the stamp of the row tombstone
  * @param cells by ascending column id; key cells are present if and only if the row is live
+ * @param expiry follows from the stamps; null if nothing expires
  */
-public record BaseRow(@Nullable Stamp liveness, @Nullable Stamp deletion, List<Cell> cells) {
-    public static final BaseRow ABSENT = new BaseRow(null, null, List.of());
+public record BaseRow(
+        boolean isStatic,
+        @Nullable Stamp liveness,
+        @Nullable Stamp deletion,
+        List<Cell> cells,
+        @Nullable RowExpiry expiry) {
+    public static final BaseRow ABSENT = new BaseRow(false, null, null, List.of(), null);
+
+    private static final int ESTIMATED_STAMP_BYTES_PER_CELL = 20;
+
+    public static BaseRow create(
+            boolean isStatic, @Nullable Stamp liveness, @Nullable Stamp deletion, List<Cell> cells) {
+        return new BaseRow(isStatic, liveness, deletion, cells, RowExpiry.ofBaseRow(liveness, cells));
+    }
 
     public boolean isLive() {
         for (Cell cell : cells) {
@@ -36,13 +49,19 @@ public record BaseRow(@Nullable Stamp liveness, @Nullable Stamp deletion, List<C
         return false;
     }
 
-    /** Returns the total length of the values, large ones included. */
+    /** Returns the total length of the values, large ones included, and of the stamps of their elements. */
     public long getValueBytes() {
         long byteCount = 0;
-        for (Cell cell : cells) {
-            byteCount += cell.getValueLength();
+        for (int index = 0; index < cells.size(); index++) {
+            Cell cell = cells.get(index);
+            byteCount += cell.getValueLength() + (cell.elementStamps() == null ? 0 : cell.elementStamps().length);
         }
         return byteCount;
+    }
+
+    /** Returns when the first value, or the row, expires; 0 for never. */
+    public long getFirstExpirySeconds() {
+        return expiry == null ? 0 : expiry.getFirstExpirySeconds();
     }
 
     /** Returns the record, or null if the row holds nothing. */
@@ -50,24 +69,34 @@ public record BaseRow(@Nullable Stamp liveness, @Nullable Stamp deletion, List<C
         if (deletion == null && cells.isEmpty()) {
             return null;
         }
-        List<Stamp> stamps = new ArrayList<>();
-        ByteWriter stampNumbers = new ByteWriter(cells.size() * 2 + 16);
-        stampNumbers.writeVarLong(assignNumber(liveness, stamps)).writeVarLong(assignNumber(deletion, stamps));
-        List<Cell> tombstones = new ArrayList<>(0);
-        for (Cell cell : cells) {
-            switch (cell.kind()) {
-                case KEY -> stampNumbers.writeVarLong(0);
-                case INLINE, LARGE -> stampNumbers.writeVarLong(assignNumber(cell.stamp(), stamps));
-                case TOMBSTONE -> tombstones.add(cell);
+        ByteWriter writer =
+                new ByteWriter(CellSection.estimateSize(cells) + cells.size() * ESTIMATED_STAMP_BYTES_PER_CELL);
+        new CellSection(isStatic, expiry, cells).writeTo(writer);
+        StampTable stamps = new StampTable();
+        stamps.writeStamp(liveness, writer);
+        stamps.writeStamp(deletion, writer);
+        int tombstoneCount = 0;
+        for (int index = 0; index < cells.size(); index++) {
+            Cell cell = cells.get(index);
+            if (cell.isTombstone()) {
+                tombstoneCount++;
+            } else {
+                stamps.writeStamp(cell.isValue() ? cell.stamp() : null, writer);
             }
         }
-        stampNumbers.writeVarLong(tombstones.size());
-        for (Cell tombstone : tombstones) {
-            stampNumbers.writeVarLong(tombstone.columnId()).writeVarLong(assignNumber(tombstone.stamp(), stamps));
+        writer.writeVarLong(tombstoneCount);
+        for (int index = 0; tombstoneCount > 0 && index < cells.size(); index++) {
+            Cell cell = cells.get(index);
+            if (cell.isTombstone()) {
+                stamps.writeStamp(cell.stamp(), writer.writeVarLong(cell.columnId()));
+            }
         }
-        ByteWriter writer = new ByteWriter(CellSection.estimateSize(cells) + stamps.size() * 24);
-        CellSection.write(cells, writer);
-        writer.writeList(stamps, Stamp::writeTo).writeRaw(stampNumbers.getArray(), 0, stampNumbers.getLength());
+        for (int index = 0; index < cells.size(); index++) {
+            byte[] elementStamps = cells.get(index).elementStamps();
+            if (elementStamps != null) {
+                writer.writeVarLong(index).writeBytes(elementStamps);
+            }
+        }
         return writer.toByteArray();
     }
 
@@ -75,53 +104,48 @@ public record BaseRow(@Nullable Stamp liveness, @Nullable Stamp deletion, List<C
         if (record == null) {
             return ABSENT;
         }
-        ByteReader reader = new ByteReader(record);
-        List<Cell> cells = CellSection.read(reader);
-        List<Stamp> stamps = reader.readList(Stamp::readFrom);
-        Stamp liveness = readStamp(reader, stamps);
-        Stamp deletion = readStamp(reader, stamps);
-        for (int index = 0; index < cells.size(); index++) {
-            Cell cell = cells.get(index);
-            Stamp stamp = readStamp(reader, stamps);
-            cells.set(
-                    index,
-                    stamp == null
-                            ? Cell.ofKey(cell.columnId(), cell.payload())
-                            : new Cell(cell.columnId(), cell.kind(), cell.payload(), stamp));
+        ByteReader cellReader = new ByteReader(record);
+        int header = cellReader.readVarInt();
+        RowExpiry expiry = CellSection.readExpiry(header, cellReader);
+        int cellCount = CellSection.checkCellCount(header, cellReader);
+        ByteReader reader = new ByteReader(record, cellReader.getPosition(), cellReader.getRemaining());
+        for (int index = 0; index < cellCount; index++) {
+            CellSection.skipCell(reader);
+        }
+        StampTable stamps = new StampTable();
+        Stamp liveness = stamps.readNullableStamp(reader);
+        Stamp deletion = stamps.readNullableStamp(reader);
+        List<Cell> cells = new ArrayList<>(cellCount);
+        for (int index = 0; index < cellCount; index++) {
+            cells.add(CellSection.readCell(cellReader, stamps.readNullableStamp(reader)));
         }
         int tombstoneCount = reader.readCount();
         for (int index = 0; index < tombstoneCount; index++) {
-            int columnId = reader.readVarInt();
-            cells.add(Cell.ofTombstone(columnId, Objects.requireNonNullElse(readStamp(reader, stamps), Stamp.NONE)));
+            cells.add(Cell.ofTombstone(reader.readVarInt(), stamps.readStamp(reader)));
         }
         if (tombstoneCount > 0) {
             cells.sort(Comparator.comparingInt(Cell::columnId));
         }
-        return new BaseRow(liveness, deletion, cells);
+        while (reader.hasRemaining()) {
+            readElementStamps(reader, cells);
+        }
+        return new BaseRow(CellSection.isStatic(header), liveness, deletion, cells, expiry);
     }
 
-    /** Decodes only what a view row depends on: the live cells, without stamps. */
+    /** Decodes only what a view row depends on: the live cells, without stamps, and their expiry. */
     public static BaseRow decodeLiveCells(byte @Nullable [] record) {
-        return record == null ? ABSENT : new BaseRow(null, null, CellSection.read(new ByteReader(record)));
+        if (record == null) {
+            return ABSENT;
+        }
+        CellSection section = CellSection.readFrom(new ByteReader(record));
+        return new BaseRow(section.isStatic(), null, null, section.cells(), section.expiry());
     }
 
-    private static int assignNumber(@Nullable Stamp stamp, List<Stamp> stamps) {
-        if (stamp == null) {
-            return 0;
+    private static void readElementStamps(ByteReader reader, List<Cell> cells) {
+        int index = reader.readVarInt();
+        if (index >= cells.size()) {
+            throw new DecodingException("cell index " + index + " must be below " + cells.size());
         }
-        int index = stamps.lastIndexOf(stamp);
-        if (index < 0) {
-            stamps.add(stamp);
-            return stamps.size();
-        }
-        return index + 1;
-    }
-
-    private static @Nullable Stamp readStamp(ByteReader reader, List<Stamp> stamps) {
-        int number = reader.readVarInt();
-        if (number > stamps.size()) {
-            throw new DecodingException("stamp number " + number + " exceeds the stamp count " + stamps.size());
-        }
-        return number == 0 ? null : stamps.get(number - 1);
+        cells.set(index, cells.get(index).withElementStamps(reader.readBytes()));
     }
 }

@@ -4,11 +4,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One column of a row.
+ * One column of a row. All live elements of a multi-cell column form one cell, whose value is their CQL encoding.
  *
  * @param payload the value; for {@link Kind#LARGE} its hash and length; for {@link Kind#TOMBSTONE} empty
+ * @param elementStamps the encoded {@link ElementStamps} of a base row's multi-cell column, otherwise null
  */
-public record Cell(int columnId, Kind kind, byte[] payload, Stamp stamp) {
+public record Cell(int columnId, Kind kind, byte[] payload, Stamp stamp, byte @Nullable [] elementStamps) {
     private static final byte[] NO_PAYLOAD = new byte[0];
 
     /** How a cell is stored. */
@@ -19,6 +20,10 @@ public record Cell(int columnId, Kind kind, byte[] payload, Stamp stamp) {
         /** The value has its own record; see {@link LargeCells}. */
         LARGE,
         TOMBSTONE
+    }
+
+    public Cell(int columnId, Kind kind, byte[] payload, Stamp stamp) {
+        this(columnId, kind, payload, stamp, null);
     }
 
     public static Cell ofKey(int columnId, byte[] value) {
@@ -35,6 +40,10 @@ public record Cell(int columnId, Kind kind, byte[] payload, Stamp stamp) {
         return new Cell(columnId, Kind.TOMBSTONE, NO_PAYLOAD, stamp);
     }
 
+    public Cell withElementStamps(byte[] newElementStamps) {
+        return new Cell(columnId, kind, payload, stamp, newElementStamps);
+    }
+
     public boolean isLarge() {
         return kind == Kind.LARGE;
     }
@@ -43,13 +52,19 @@ public record Cell(int columnId, Kind kind, byte[] payload, Stamp stamp) {
         return kind == Kind.TOMBSTONE;
     }
 
+    /** Returns whether this is a live cell of a column outside the primary key. */
+    public boolean isValue() {
+        return kind == Kind.INLINE || kind == Kind.LARGE;
+    }
+
     public int getValueLength() {
         return isLarge() ? LargeCells.getValueLength(payload) : payload.length;
     }
 
     /** Returns the cell of {@code columnId} in {@code cells}, or null. */
     public static @Nullable Cell find(List<Cell> cells, int columnId) {
-        for (Cell cell : cells) {
+        for (int index = 0; index < cells.size(); index++) {
+            Cell cell = cells.get(index);
             if (cell.columnId == columnId) {
                 return cell;
             }

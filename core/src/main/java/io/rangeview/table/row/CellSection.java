@@ -3,29 +3,46 @@ package io.rangeview.table.row;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
+import io.rangeview.codec.Encodable;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The start of every record in the ROWS family, which is all that a read needs.
+ * The start of every record in the ROWS family, which is all that a read of values needs.
  *
  * <pre>
- * cell count (varint); 0 for a deleted row or a partition header
+ * header (varint): cell count * 4 + (2 for a partition's static cells) + (1 if anything expires)
+ * if anything expires: the first expiry in Unix seconds (varint), and the {@link RowExpiry} (length and bytes)
  * for each live cell, key columns included, by ascending column id:
  *     column id (varint), payload length * 2 + (1 if large) (varint), payload
  * </pre>
  *
- * {@link BaseRow}, {@link ViewRow} and {@link PartitionHeader} define what follows.
+ * The header is 0 for a deleted row, a partition header and a record of an internal table. {@link BaseRow}, {@link
+ * ViewRow} and {@link PartitionHeader} define what follows.
+ *
+ * @param cells tombstones are not written; cells are read without stamps, in a list that the caller may change
  */
-public final class CellSection {
-    private CellSection() {}
+public record CellSection(boolean isStatic, @Nullable RowExpiry expiry, List<Cell> cells) implements Encodable {
+    public static final CellSection EMPTY = new CellSection(false, null, List.of());
 
-    public static void write(List<Cell> cells, ByteWriter writer) {
+    private static final int EXPIRY_FLAG = 1;
+    private static final int STATIC_FLAG = 2;
+    private static final int FLAG_BITS = 2;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
         int liveCellCount = 0;
-        for (Cell cell : cells) {
-            liveCellCount += cell.isTombstone() ? 0 : 1;
+        for (int index = 0; index < cells.size(); index++) {
+            liveCellCount += cells.get(index).isTombstone() ? 0 : 1;
         }
-        writer.writeVarLong(liveCellCount);
-        for (Cell cell : cells) {
+        int flags = (isStatic && liveCellCount > 0 ? STATIC_FLAG : 0) | (expiry == null ? 0 : EXPIRY_FLAG);
+        writer.writeVarLong(liveCellCount << FLAG_BITS | flags);
+        if (expiry != null) {
+            writer.writeVarLong(expiry.getFirstExpirySeconds()).writeBytes(expiry.toBytes());
+        }
+        for (int index = 0; index < cells.size(); index++) {
+            Cell cell = cells.get(index);
             if (!cell.isTombstone()) {
                 writer.writeVarLong(cell.columnId());
                 writer.writeVarLong(cell.payload().length * 2L + (cell.isLarge() ? 1 : 0));
@@ -34,35 +51,87 @@ public final class CellSection {
         }
     }
 
-    /** Returns the live cells, without stamps, in a list that the caller may change. */
-    public static List<Cell> read(ByteReader reader) {
-        return reader.readList(CellSection::readCell);
+    public static CellSection readFrom(ByteReader reader) {
+        int header = reader.readVarInt();
+        RowExpiry expiry = readExpiry(header, reader);
+        int cellCount = checkCellCount(header, reader);
+        List<Cell> cells = new ArrayList<>(cellCount);
+        for (int index = 0; index < cellCount; index++) {
+            cells.add(readCell(reader, Stamp.NONE));
+        }
+        return new CellSection(isStatic(header), expiry, cells);
     }
 
-    static int getPayloadLength(int cellHeader) {
+    /** Returns the live cells of the section at {@code reader}. */
+    public static List<Cell> read(ByteReader reader) {
+        return readFrom(reader).cells();
+    }
+
+    public static int getCellCount(int header) {
+        return header >>> FLAG_BITS;
+    }
+
+    /** Returns the cell count, which {@code reader} must have enough bytes for. */
+    static int checkCellCount(int header, ByteReader reader) {
+        if (getCellCount(header) > reader.getRemaining()) {
+            throw new DecodingException(getCellCount(header) + " cells do not fit " + reader.getRemaining() + " bytes");
+        }
+        return getCellCount(header);
+    }
+
+    public static boolean isStatic(int header) {
+        return (header & STATIC_FLAG) != 0;
+    }
+
+    static @Nullable RowExpiry readExpiry(int header, ByteReader reader) {
+        if ((header & EXPIRY_FLAG) == 0) {
+            return null;
+        }
+        reader.readVarLong();
+        return RowExpiry.decode(reader.readBytes());
+    }
+
+    /** Advances {@code reader} from after the header to the first cell, and returns the first expiry, if any. */
+    public static long skipExpiry(int header, ByteReader reader) {
+        if ((header & EXPIRY_FLAG) == 0) {
+            return Long.MAX_VALUE;
+        }
+        long firstExpirySeconds = reader.readVarLong();
+        reader.skip(reader.readVarInt());
+        return firstExpirySeconds;
+    }
+
+    public static int getPayloadLength(int cellHeader) {
         return cellHeader >>> 1;
     }
 
-    static Cell.Kind getKind(int cellHeader) {
+    public static Cell.Kind getKind(int cellHeader) {
         return (cellHeader & 1) == 0 ? Cell.Kind.INLINE : Cell.Kind.LARGE;
     }
 
-    /** Returns an upper bound of the encoded size of {@code cells} in all but very wide rows. */
+    /** Returns an upper bound of the encoded size of {@code cells} in all but very wide or expiring rows. */
     static int estimateSize(List<Cell> cells) {
         int size = 32;
-        for (Cell cell : cells) {
-            size += cell.payload().length + 4;
+        for (int index = 0; index < cells.size(); index++) {
+            size += cells.get(index).payload().length + 4;
         }
         return size;
     }
 
-    private static Cell readCell(ByteReader reader) {
+    static void skipCell(ByteReader reader) {
+        reader.readVarInt();
+        reader.skip(getPayloadLength(reader.readVarInt()));
+    }
+
+    /** Reads one cell and gives it {@code stamp}. Without a stamp it is a key cell. */
+    static Cell readCell(ByteReader reader, @Nullable Stamp stamp) {
         int columnId = reader.readVarInt();
         int cellHeader = reader.readVarInt();
         if (getKind(cellHeader) == Cell.Kind.LARGE && getPayloadLength(cellHeader) != LargeCells.REFERENCE_BYTES) {
             throw new DecodingException("the reference of large cell " + columnId + " must have "
                     + LargeCells.REFERENCE_BYTES + " bytes, got " + getPayloadLength(cellHeader));
         }
-        return new Cell(columnId, getKind(cellHeader), reader.readRaw(getPayloadLength(cellHeader)), Stamp.NONE);
+        byte[] payload = reader.readRaw(getPayloadLength(cellHeader));
+        return stamp == null ? Cell.ofKey(columnId, payload) : new Cell(columnId, getKind(cellHeader), payload, stamp);
     }
 }

@@ -32,7 +32,7 @@ public record PartitionHeader(List<RangeTombstone> tombstones) {
             return null;
         }
         ByteWriter writer = new ByteWriter();
-        CellSection.write(List.of(), writer);
+        CellSection.EMPTY.writeTo(writer);
         return writer.writeList(tombstones, RangeTombstone::writeTo).toByteArray();
     }
 

@@ -9,14 +9,29 @@ import java.util.concurrent.TimeUnit;
  * The timestamp, writer and expiry of a cell or tombstone.
  *
  * @param writerId 0 unless the timestamp came from a driver
- * @param expiresAtSeconds Unix time on the leader's clock after which a tombstone may be purged; 0 for never
+ * @param expiresAtSeconds Unix time on the leader's clock from which a value is expired, or a tombstone may be purged; 0
+ *     for never
+ * @param isOfCurrentWrite whether the write that is being applied created the stamp; not stored
  */
-public record Stamp(long micros, long writerId, long expiresAtSeconds) implements Encodable {
+public record Stamp(long micros, long writerId, long expiresAtSeconds, boolean isOfCurrentWrite) implements Encodable {
     /** The stamp of a key cell, which takes part in no conflict. */
-    public static final Stamp NONE = new Stamp(0, 0, 0);
+    public static final Stamp NONE = new Stamp(0, 0, 0, false);
+
+    /** How long a deletion or an expired value still beats a write with a lower timestamp. */
+    public static final long TOMBSTONE_LIFETIME_SECONDS = TimeUnit.DAYS.toSeconds(10);
 
     public boolean isExpired(long leaderTimeMicros) {
         return expiresAtSeconds != 0 && expiresAtSeconds <= TimeUnit.MICROSECONDS.toSeconds(leaderTimeMicros);
+    }
+
+    /** Returns this stamp as later writes see it. */
+    public Stamp toStored() {
+        return new Stamp(micros, writerId, expiresAtSeconds, false);
+    }
+
+    /** Returns the stamp of the tombstone that replaces a value with this stamp when it expires. */
+    public Stamp toExpiryTombstone() {
+        return new Stamp(micros, writerId, expiresAtSeconds + TOMBSTONE_LIFETIME_SECONDS, false);
     }
 
     @Override
@@ -25,6 +40,6 @@ public record Stamp(long micros, long writerId, long expiresAtSeconds) implement
     }
 
     public static Stamp readFrom(ByteReader reader) {
-        return new Stamp(reader.readLong(), reader.readLong(), reader.readVarLong());
+        return new Stamp(reader.readLong(), reader.readLong(), reader.readVarLong(), false);
     }
 }

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Two base rows never share a view key. Base partitions differ by their keys' bytes, and clustering values by CQL
  * order. So if a base partition key column that has equivalent values is a clustering column of the view, each view key
  * ends with the base partition prefix.
+ *
+ * <p>The function is the same at every schema version, so a task may apply it to rows of a later one. That is why a
+ * {@code SELECT *} view takes every stored cell, and not those of the columns that it has now.
  */
 public final class ViewFunction {
     /** The longest value of a key column. A base row with a longer one has no view row. */
@@ -32,6 +35,9 @@ public final class ViewFunction {
     private final ViewDefinition definition;
     private final BitSet selectedColumnIds = new BitSet();
     private final BitSet keyColumnIds = new BitSet();
+    /** The key and filter columns. A row in which one of them is null has no view row. */
+    private final BitSet requiredColumnIds = new BitSet();
+
     private final boolean needsKeySuffix;
     private final @Nullable ViewBuckets buckets;
 
@@ -41,6 +47,8 @@ public final class ViewFunction {
         this.buckets = ViewBuckets.findBuckets(view);
         view.getColumns().forEach(column -> selectedColumnIds.set(column.id()));
         view.getPrimaryKey().forEach(column -> keyColumnIds.set(column.id()));
+        requiredColumnIds.or(keyColumnIds);
+        definition.filters().forEach(filter -> requiredColumnIds.set(filter.columnId()));
         this.needsKeySuffix = view.clusteringKey().stream()
                 .filter(column -> column.type().hasEquivalentValues())
                 .map(column -> requireNonNull(baseTable.findColumn(column.id())))
@@ -56,7 +64,7 @@ public final class ViewFunction {
     }
 
     public boolean isSelectedColumn(int columnId) {
-        return selectedColumnIds.get(columnId);
+        return definition.includesAllColumns() || selectedColumnIds.get(columnId);
     }
 
     public boolean isKeyColumn(int columnId) {
@@ -75,7 +83,7 @@ public final class ViewFunction {
         }
         List<Cell> cells = new ArrayList<>(row.cells().size());
         for (Cell cell : row.cells()) {
-            if (!cell.isTombstone() && selectedColumnIds.get(cell.columnId())) {
+            if (!cell.isTombstone() && isSelectedColumn(cell.columnId())) {
                 cells.add(cell);
             }
         }
@@ -89,7 +97,10 @@ public final class ViewFunction {
         if (buckets != null) {
             key = buckets.toStoredKey(key, buckets.computeBucket(baseKey));
         }
-        return ViewRow.create(key, cells, RowKeys.getToken(baseKey));
+        RowExpiry expiry = row.expiry() == null
+                ? null
+                : row.expiry().deriveViewExpiry(this::isSelectedColumn, requiredColumnIds::get);
+        return ViewRow.create(key, cells, expiry, RowKeys.getToken(baseKey));
     }
 
     /** Returns whether a value of {@code row} is too long for this view's key. */

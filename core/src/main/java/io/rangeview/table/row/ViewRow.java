@@ -6,15 +6,16 @@ import io.rangeview.codec.DecodingException;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A view row. It has no timestamps and no tombstones. The record is a {@link CellSection} and the high four bytes of
  * the base row's token, which name the row's segment.
  */
 public record ViewRow(byte[] key, byte[] record, List<Cell> cells) {
-    public static ViewRow create(byte[] key, List<Cell> cells, long baseToken) {
+    public static ViewRow create(byte[] key, List<Cell> cells, @Nullable RowExpiry expiry, long baseToken) {
         ByteWriter writer = new ByteWriter(CellSection.estimateSize(cells));
-        CellSection.write(cells, writer);
+        new CellSection(false, expiry, cells).writeTo(writer);
         writer.writeInt((int) (baseToken >> Integer.SIZE));
         return new ViewRow(key, writer.toByteArray(), cells);
     }

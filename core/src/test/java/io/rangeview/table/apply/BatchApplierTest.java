@@ -13,9 +13,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
+import io.rangeview.table.EncodedWrite;
 import io.rangeview.table.PartitionWrite;
 import io.rangeview.table.RequestException;
 import io.rangeview.table.RowOperation;
+import io.rangeview.table.WriteKind;
 import io.rangeview.table.WriteTimestamp;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
@@ -93,7 +95,7 @@ class BatchApplierTest {
         assertThat(dumpFamily(range.viewStore, Family.ROWS)).hasSize(1);
         assertThat(range.apply(Command.encodeContinueDelete(NOW_MICROS))).hasSize(1);
         assertThat(dumpFamily(range.viewStore, Family.ROWS)).isEmpty();
-        assertThat(range.state.hasPendingDeletes()).isFalse();
+        assertThat(range.state.getPendingWork().getSummary().hasDeletes()).isFalse();
     }
 
     @Test
@@ -117,7 +119,7 @@ class BatchApplierTest {
                 .isNull();
         range.apply(Command.encodeContinueDelete(NOW_MICROS));
 
-        assertThat(range.state.hasPendingDeletes()).isFalse();
+        assertThat(range.state.getPendingWork().getSummary().hasDeletes()).isFalse();
         assertThat(range.readValue(lastStop, NOTE)).isEqualTo("same writer");
         assertThat(range.readValue(0, NOTE)).isEqualTo("already deleted");
     }
@@ -151,8 +153,8 @@ class BatchApplierTest {
         PartitionWrite write = new PartitionWrite(
                 TestRange.TABLE_ID, 1, List.of(new byte[65_000]), deletes, WriteTimestamp.NONE, true);
 
-        List<WriteOutcome> outcomes =
-                range.apply(Command.encodeWrite(NOW_MICROS, new WriteId(1, 0, 0), write.toBytes()));
+        List<WriteOutcome> outcomes = range.apply(
+                Command.encodeWrite(NOW_MICROS, new WriteId(1, 0, 0), EncodedWrite.create(WriteKind.PLAIN, write)));
 
         assertThat(outcomes.getFirst().failure()).hasMessageContaining("base and view keys");
     }

@@ -19,10 +19,12 @@ import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.Counters;
+import io.rangeview.table.EncodedWrite;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.PartitionWrite;
 import io.rangeview.table.RequestException;
 import io.rangeview.table.RowOperation;
+import io.rangeview.table.WriteKind;
 import io.rangeview.table.WriteTimestamp;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.changelog.WriteId;
@@ -108,7 +110,8 @@ public final class TestRange {
 
     public byte[] encodeWrite(WriteTimestamp timestamp, RowOperation... operations) {
         PartitionWrite write = new PartitionWrite(TABLE_ID, 1, ROUTE, List.of(operations), timestamp, true);
-        return Command.encodeWrite(NOW_MICROS, new WriteId(1, writeCount++, 0), write.toBytes());
+        return Command.encodeWrite(
+                NOW_MICROS, new WriteId(1, writeCount++, 0), EncodedWrite.create(WriteKind.PLAIN, write));
     }
 
     /** Returns a column's text, or null. */

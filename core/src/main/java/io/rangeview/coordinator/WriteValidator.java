@@ -1,0 +1,169 @@
+package io.rangeview.coordinator;
+
+import static io.rangeview.coordinator.RequestValidator.createFailure;
+import static io.rangeview.coordinator.RequestValidator.require;
+
+import io.rangeview.schema.CollectionType;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnKind;
+import io.rangeview.schema.CqlType;
+import io.rangeview.schema.InvalidValueException;
+import io.rangeview.schema.Operator;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
+import io.rangeview.table.Condition;
+import io.rangeview.table.ElementUpdate;
+import io.rangeview.table.PartitionWrite;
+import io.rangeview.table.RowOperation;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The part of {@link RequestValidator} that checks one {@link PartitionWrite} against its table. */
+final class WriteValidator {
+    private final Table table;
+
+    WriteValidator(Table table) {
+        this.table = table;
+    }
+
+    void validateWrite(PartitionWrite write) {
+        require(!table.isView(), "it writes to a view");
+        validateKey(table.partitionKey(), write.partitionKey());
+        for (RowOperation operation : write.operations()) {
+            validateOperation(operation);
+        }
+        if (write.conditions() != null) {
+            write.conditions().conditions().forEach(this::validateCondition);
+        }
+    }
+
+    private void validateOperation(RowOperation operation) {
+        switch (operation) {
+            case RowOperation.Upsert upsert -> validateUpsert(upsert);
+            case RowOperation.DeleteRow(List<byte[]> clustering) -> validateClustering(clustering);
+            case RowOperation.Timestamped timestamped -> validateOperation(timestamped.operation());
+            case RowOperation.DeleteRange _ ->
+                require(!table.clusteringKey().isEmpty(), "it deletes a range of a table without clustering columns");
+        }
+    }
+
+    private void validateUpsert(RowOperation.Upsert upsert) {
+        validateClustering(upsert.clustering());
+        require(upsert.ttlSeconds() <= RowOperation.MAX_TTL_SECONDS, "its TTL exceeds the limit");
+        boolean isStatic = upsert.clustering().size() < table.clusteringKey().size();
+        ColumnKind kind = isStatic ? ColumnKind.STATIC : ColumnKind.REGULAR;
+        for (RowOperation.Assignment assignment : upsert.assignments()) {
+            Column column = findColumn(assignment.columnId());
+            if (column != null) {
+                require(column.kind() == kind, "it sets a column of the wrong kind");
+                validateNullable(column.type(), assignment.value());
+            }
+        }
+        for (ElementUpdate update : upsert.elementUpdates()) {
+            Column column = findColumn(update.columnId());
+            if (column != null) {
+                require(
+                        column.kind() == kind && column.type().isMultiCell(),
+                        "it updates elements of the wrong column");
+                validateUpdate(column.type(), update);
+            }
+        }
+    }
+
+    private static void validateUpdate(CqlType type, ElementUpdate update) {
+        if (update.kind() == ElementUpdate.Kind.SET) {
+            require(!isKind(type, CollectionType.Kind.SET), "it assigns to an element of a set");
+            validateNullable(getElementType(type, update.key()), update.value());
+            return;
+        }
+        if (!(type instanceof CollectionType collectionType) || update.key() != null || update.value() == null) {
+            throw createFailure("it adds or removes elements without a collection");
+        }
+        require(
+                update.kind() != ElementUpdate.Kind.PREPEND || isKind(type, CollectionType.Kind.LIST),
+                "it prepends to a set or map");
+        boolean isRemoval = update.kind() == ElementUpdate.Kind.REMOVE;
+        validateNullable(isRemoval ? CollectionType.ofList(collectionType.getKeyType()) : type, update.value());
+    }
+
+    private void validateCondition(Condition condition) {
+        validateClustering(condition.clustering());
+        if (!(condition instanceof Condition.ColumnMatches matches)) {
+            return;
+        }
+        Column column = findColumn(matches.columnId());
+        if (column != null) {
+            byte[] key = matches.elementKey();
+            validateOperands(key == null ? column.type() : getElementType(column.type(), key), matches);
+        }
+    }
+
+    private static void validateOperands(CqlType type, Condition.ColumnMatches condition) {
+        Operator operator = condition.operator();
+        require(operator != Operator.IS_NOT_NULL, "a condition has the operator IS NOT NULL");
+        require(operator == Operator.IN || condition.operands().size() == 1, "a condition needs one operand");
+        CqlType operandType = type;
+        if (operator == Operator.CONTAINS || operator == Operator.CONTAINS_KEY) {
+            if (!(type instanceof CollectionType collectionType)) {
+                throw createFailure("a condition applies CONTAINS to a " + type.getCqlName());
+            }
+            operandType = operator == Operator.CONTAINS ? collectionType.getValueType() : collectionType.getKeyType();
+        }
+        boolean allowsNull = operator == Operator.EQUAL || operator == Operator.NOT_EQUAL || operator == Operator.IN;
+        for (byte[] operand : condition.operands()) {
+            require(allowsNull || operand != null, "a condition has a null operand");
+            validateNullable(operandType, operand);
+        }
+    }
+
+    /** Validates {@code key}, and returns the type of the element or field that it names. */
+    private static CqlType getElementType(CqlType type, byte @Nullable [] key) {
+        if (key == null) {
+            throw createFailure("an element has no key");
+        }
+        if (type instanceof CollectionType collectionType && !isKind(type, CollectionType.Kind.LIST)) {
+            validateNullable(collectionType.getKeyType(), key);
+            return collectionType.getValueType();
+        }
+        require(key.length == Integer.BYTES, "an index is not an int");
+        if (type instanceof CollectionType listType) {
+            return listType.getValueType();
+        }
+        long fieldIndex = Values.decodeInteger(key);
+        require(fieldIndex >= 0 && fieldIndex < type.getSubtypes().size(), "it names a field that does not exist");
+        return type.getSubtypes().get((int) fieldIndex);
+    }
+
+    private static boolean isKind(CqlType type, CollectionType.Kind kind) {
+        return type instanceof CollectionType collectionType && collectionType.kind() == kind;
+    }
+
+    /** Returns null for a column that was dropped after the write was planned. */
+    private @Nullable Column findColumn(int columnId) {
+        require(columnId < table.nextColumnId(), "it names a column that does not exist");
+        return table.findColumn(columnId);
+    }
+
+    private void validateClustering(List<byte[]> clustering) {
+        if (!clustering.isEmpty()) {
+            validateKey(table.clusteringKey(), clustering);
+        }
+    }
+
+    private static void validateKey(List<Column> columns, List<byte[]> values) {
+        require(values.size() == columns.size(), "a key has the wrong number of values");
+        for (int index = 0; index < columns.size(); index++) {
+            validateNullable(columns.get(index).type(), values.get(index));
+        }
+    }
+
+    private static void validateNullable(CqlType type, byte @Nullable [] value) {
+        try {
+            if (value != null) {
+                type.validate(value);
+            }
+        } catch (InvalidValueException exception) {
+            throw createFailure("a " + type.getCqlName() + " value is invalid: " + exception.getMessage());
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package io.rangeview.table.apply;
+
+import io.rangeview.schema.Column;
+import io.rangeview.schema.Table;
+import io.rangeview.table.RequestException;
+import io.rangeview.table.row.ViewFunction;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A base table at one schema version, with what apply looks up for each write. Immutable. */
+final class BaseTable {
+    private final Table table;
+    private final List<ViewFunction> views;
+    private final @Nullable Column[] columnsById;
+    private final int droppedColumnCount;
+
+    BaseTable(Table table, List<ViewFunction> views) {
+        this.table = table;
+        this.views = views;
+        this.columnsById = new Column[table.nextColumnId()];
+        List<Column> columns = table.getColumns();
+        columns.forEach(column -> columnsById[column.id()] = column);
+        this.droppedColumnCount = columnsById.length - columns.size();
+    }
+
+    Table getTable() {
+        return table;
+    }
+
+    List<ViewFunction> getViews() {
+        return views;
+    }
+
+    /** Returns null for a dropped column. */
+    @Nullable
+    Column findColumn(int columnId) {
+        return columnId < columnsById.length ? columnsById[columnId] : null;
+    }
+
+    int getDroppedColumnCount() {
+        return droppedColumnCount;
+    }
+
+    /** Returns whether {@code clustering} names the partition's static cells and not a row. */
+    boolean isStaticClustering(List<byte[]> clustering) {
+        return clustering.isEmpty() && !table.clusteringKey().isEmpty();
+    }
+
+    RequestException createRefusal(RequestException.Kind kind, String cause) {
+        return new RequestException(kind, "The write to " + table.getQualifiedName() + " was not applied: " + cause);
+    }
+
+    /** @throws RequestException if {@code value} exceeds {@code limit} */
+    void checkLimit(String quantity, long value, long limit) {
+        if (value > limit) {
+            throw createRefusal(
+                    RequestException.Kind.INVALID, quantity + " would be " + value + ", and the limit is " + limit);
+        }
+    }
+}

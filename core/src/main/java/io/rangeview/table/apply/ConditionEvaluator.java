@@ -1,0 +1,191 @@
+package io.rangeview.table.apply;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.schema.CollectionType;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnFilter;
+import io.rangeview.schema.CompositeType;
+import io.rangeview.schema.CqlType;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.Operator;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Values;
+import io.rangeview.table.Condition;
+import io.rangeview.table.Conditions;
+import io.rangeview.table.ReadResult;
+import io.rangeview.table.RequestException;
+import io.rangeview.table.RowProjector;
+import io.rangeview.table.row.ValueLoader;
+import io.rangeview.table.row.VisibleRow;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Tests the conditions of one write against its partition, at the leader's time. */
+final class ConditionEvaluator {
+    private static final long MAX_READ_BYTES = 32 << 20;
+    private static final int MAX_RESULT_BYTES = 16 << 20;
+    private static final int MAX_KEYS_SEARCHED_FOR_FIRST_ROW = 512;
+
+    private final RowBuffer buffer;
+    private final BaseTable table;
+    private final byte[] partitionPrefix;
+    private final long nowSeconds;
+    private final NavigableMap<byte[], VisibleRow> rows = new TreeMap<>(Arrays::compareUnsigned);
+    private long readBytes;
+
+    ConditionEvaluator(RowBuffer buffer, BaseTable table, byte[] partitionPrefix, long leaderTimeMicros) {
+        this.buffer = buffer;
+        this.table = table;
+        this.partitionPrefix = partitionPrefix;
+        this.nowSeconds = TimeUnit.MICROSECONDS.toSeconds(leaderTimeMicros);
+    }
+
+    /**
+     * Returns null if all conditions hold, and otherwise the rows that {@link ConditionResult} describes.
+     *
+     * @throws RequestException if a column was dropped, or the rows are too large
+     */
+    @Nullable
+    ReadResult findFailure(Conditions conditions) {
+        boolean areAllMet = true;
+        for (Condition condition : conditions.conditions()) {
+            areAllMet &= isMet(condition);
+        }
+        if (areAllMet) {
+            return null;
+        }
+        List<VisibleRow> resultRows = listResultRows(conditions);
+        ByteWriter output = new ByteWriter();
+        for (VisibleRow row : resultRows) {
+            for (int columnId : conditions.resultColumnIds()) {
+                RowProjector.appendValue(getValue(row, getColumn(columnId)), output);
+                table.checkLimit("the size of its result in bytes", output.getLength(), MAX_RESULT_BYTES);
+            }
+        }
+        return new ReadResult(resultRows.size(), output.toByteArray(), null, List.of());
+    }
+
+    private boolean isMet(Condition condition) {
+        VisibleRow row = getRow(condition.clustering());
+        return switch (condition) {
+            case Condition.RowExists exists -> row.isLive() == exists.isExpected();
+            case Condition.ColumnMatches matches -> isMatch(matches, row);
+        };
+    }
+
+    private boolean isMatch(Condition.ColumnMatches condition, VisibleRow row) {
+        Column column = getColumn(condition.columnId());
+        byte[] value = getValue(row, column);
+        byte[] elementKey = condition.elementKey();
+        if (elementKey == null) {
+            return compareValue(value, column.type(), condition);
+        }
+        if (column.type() instanceof CollectionType type) {
+            return compareValue(
+                    value == null ? null : findElement(type, value, elementKey), type.getValueType(), condition);
+        }
+        CompositeType type = (CompositeType) column.type();
+        int fieldIndex = (int) Values.decodeInteger(elementKey);
+        byte[] field = value == null ? null : type.decodeFields(value).get(fieldIndex);
+        return compareValue(field, type.fieldTypes().get(fieldIndex), condition);
+    }
+
+    private static byte @Nullable [] findElement(CollectionType type, byte[] collection, byte[] key) {
+        if (type.kind() != CollectionType.Kind.LIST) {
+            return type.findValue(collection, key);
+        }
+        List<byte[]> elements = type.decodeElements(collection);
+        long index = Values.decodeInteger(key);
+        return index >= 0 && index < elements.size() ? elements.get((int) index) : null;
+    }
+
+    private static boolean compareValue(byte @Nullable [] value, CqlType type, Condition.ColumnMatches condition) {
+        Operator operator = condition.operator();
+        if (operator != Operator.EQUAL && operator != Operator.NOT_EQUAL && operator != Operator.IN) {
+            byte[] operand = requireNonNull(condition.operands().getFirst());
+            return new ColumnFilter(condition.columnId(), type, operator, List.of(operand)).matches(value);
+        }
+        boolean isEqual = false;
+        for (byte[] operand : condition.operands()) {
+            isEqual |= (operand == null || isEmptyMultiCell(type, operand))
+                    ? value == null
+                    : value != null && type.compare(value, operand) == 0;
+        }
+        return isEqual != (operator == Operator.NOT_EQUAL);
+    }
+
+    private static boolean isEmptyMultiCell(CqlType type, byte[] value) {
+        if (!type.isMultiCell()) {
+            return false;
+        }
+        return type instanceof CollectionType collectionType
+                ? collectionType.decodeElements(value).isEmpty()
+                : type.compare(value, new byte[0]) == 0;
+    }
+
+    private List<VisibleRow> listResultRows(Conditions conditions) {
+        boolean namesOnlyStaticCells =
+                conditions.conditions().stream().map(Condition::clustering).allMatch(table::isStaticClustering);
+        boolean hasClustering = !table.getTable().clusteringKey().isEmpty();
+        if (namesOnlyStaticCells) {
+            loadFirstLiveRow();
+        }
+        Map<byte[], VisibleRow> namedRows = hasClustering ? rows.tailMap(encodeRowKey(List.of()), false) : rows;
+        List<VisibleRow> liveRows =
+                namedRows.values().stream().filter(VisibleRow::isLive).toList();
+        return liveRows.isEmpty() && hasClustering && getRow(List.of()).isLive()
+                ? List.of(getRow(List.of()))
+                : liveRows;
+    }
+
+    private void loadFirstLiveRow() {
+        KeyRange keys = RowKeys.getClusteredRowKeys(partitionPrefix);
+        for (byte[] key : buffer.listKeys(keys, MAX_KEYS_SEARCHED_FOR_FIRST_ROW)) {
+            if (getRowAt(key).isLive()) {
+                return;
+            }
+        }
+    }
+
+    private byte @Nullable [] getValue(VisibleRow row, Column column) {
+        return (column.isStatic() ? getRow(List.of()) : row).getValue(column.id());
+    }
+
+    private Column getColumn(int columnId) {
+        Column column = table.findColumn(columnId);
+        if (column == null) {
+            throw table.createRefusal(RequestException.Kind.STALE_SCHEMA, "column id " + columnId + " was dropped");
+        }
+        return column;
+    }
+
+    private VisibleRow getRow(List<byte[]> clustering) {
+        return getRowAt(encodeRowKey(clustering));
+    }
+
+    private VisibleRow getRowAt(byte[] key) {
+        return rows.computeIfAbsent(key, _ -> {
+            byte[] record = countRead(buffer.getRecord(key));
+            ValueLoader loader =
+                    cell -> cell.isLarge() ? requireNonNull(countRead(buffer.loadValue(key, cell))) : cell.payload();
+            return new VisibleRow(record, loader, nowSeconds);
+        });
+    }
+
+    private byte @Nullable [] countRead(byte @Nullable [] bytes) {
+        readBytes += bytes == null ? 0 : bytes.length;
+        table.checkLimit("the size in bytes of what its conditions read", readBytes, MAX_READ_BYTES);
+        return bytes;
+    }
+
+    private byte[] encodeRowKey(List<byte[]> clustering) {
+        return RowKeys.encodeRowKey(table.getTable(), partitionPrefix, clustering);
+    }
+}

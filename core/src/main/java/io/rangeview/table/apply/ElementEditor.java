@@ -1,0 +1,260 @@
+package io.rangeview.table.apply;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.schema.CollectionType;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.CompositeType;
+import io.rangeview.schema.CqlType;
+import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.Values;
+import io.rangeview.table.ElementUpdate;
+import io.rangeview.table.row.DriftException;
+import io.rangeview.table.row.ElementLayout;
+import io.rangeview.table.row.ElementStamps;
+import io.rangeview.table.row.Stamp;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges one log entry's operations into one multi-cell column. Each element conflicts on its own, like a cell.
+ *
+ * <p>The key of a field is its index, and that of a list element its index before the entry. Appended elements continue
+ * those indexes and prepended ones count down from -1, so the log orders a list, not a clock.
+ */
+final class ElementEditor {
+    private static final byte[] SET_MEMBER_VALUE = new byte[0];
+
+    private final Column column;
+    private final boolean isList;
+    private final NavigableMap<byte[], Element> elements;
+    private final List<byte[]> oldListValues = new ArrayList<>(0);
+    private @Nullable Stamp deletion;
+    private int appendedCount;
+    private int prependedCount;
+
+    /** A value, or with a null {@code value} a tombstone. */
+    private record Element(byte @Nullable [] value, Stamp stamp) {}
+
+    /** The column's value, which is null without live elements, and its stamps. */
+    record Result(byte @Nullable [] value, ElementStamps stamps) {}
+
+    private record Entry(byte[] key, byte @Nullable [] value) {}
+
+    ElementEditor(Column column) {
+        this.column = column;
+        this.isList = column.type() instanceof CollectionType type && type.kind() == CollectionType.Kind.LIST;
+        CqlType keyType = column.type() instanceof CollectionType type && !isList ? type.getKeyType() : ScalarType.INT;
+        this.elements = new TreeMap<>(keyType::compare);
+    }
+
+    /** Loads the stored column. Expired values become tombstones, and expired tombstones are dropped. */
+    void loadElements(byte @Nullable [] value, ElementStamps stamps, long leaderTimeMicros) {
+        deletion =
+                stamps.deletion() == null || stamps.deletion().isExpired(leaderTimeMicros) ? null : stamps.deletion();
+        for (ElementStamps.Tombstone tombstone : stamps.tombstones()) {
+            loadTombstone(tombstone.key(), tombstone.stamp(), leaderTimeMicros);
+        }
+        List<Entry> entries = value == null ? List.of() : decodeEntries(value);
+        for (int index = 0; index < entries.size(); index++) {
+            byte[] elementValue = entries.get(index).value();
+            if (elementValue == null) {
+                continue;
+            }
+            Stamp stamp =
+                    index < stamps.valueStamps().size() ? stamps.valueStamps().get(index) : null;
+            if (stamp == null) {
+                throw new DriftException("element " + index + " of stored column " + column.name() + " has no stamp");
+            }
+            if (stamp.isExpired(leaderTimeMicros)) {
+                loadTombstone(entries.get(index).key(), stamp.toExpiryTombstone(), leaderTimeMicros);
+            } else if (isList) {
+                elements.put(Values.encodeInt(oldListValues.size()), new Element(elementValue, stamp));
+                oldListValues.add(elementValue);
+            } else {
+                elements.put(entries.get(index).key(), new Element(elementValue, stamp));
+            }
+        }
+    }
+
+    int getColumnId() {
+        return column.id();
+    }
+
+    /**
+     * Replaces all elements, or deletes them if {@code value} is null. As in Cassandra, a replacement is a deletion one
+     * microsecond before the new elements.
+     */
+    void assignValue(byte @Nullable [] value, WriteOrder order, Stamp valueStamp) {
+        Stamp tombstone = order.createTombstoneStamp();
+        if (value == null) {
+            deletion = order.overrides(deletion) ? tombstone : deletion;
+            elements.values().removeIf(element -> order.overrides(element.stamp()));
+            return;
+        }
+        if (order.beats(deletion)) {
+            long micros = Math.max(Long.MIN_VALUE + 1, tombstone.micros()) - 1;
+            deletion = new Stamp(micros, tombstone.writerId(), tombstone.expiresAtSeconds(), true);
+        }
+        elements.values().removeIf(element -> order.beats(element.stamp()));
+        addElements(value, order, valueStamp);
+    }
+
+    /** Applies a row or range delete, which holds the tombstone. */
+    void removeElements(WriteOrder order) {
+        deletion = order.overrides(deletion) ? null : deletion;
+        elements.values().removeIf(element -> order.overrides(element.stamp()));
+    }
+
+    /** Returns why {@code update} names a list index that does not exist, or null if it does not. */
+    @Nullable
+    String findIndexError(ElementUpdate update) {
+        if (!isList || update.key() == null) {
+            return null;
+        }
+        long index = Values.decodeInteger(update.key());
+        return index >= 0 && index < oldListValues.size()
+                ? null
+                : "list index " + index + " is out of bounds; " + column.name() + " has " + oldListValues.size()
+                        + " elements";
+    }
+
+    void applyUpdate(ElementUpdate update, WriteOrder order, Stamp valueStamp) {
+        switch (update.kind()) {
+            case ADD -> addElements(requireNonNull(update.value()), order, valueStamp);
+            case PREPEND -> {
+                for (Entry entry : decodeEntries(requireNonNull(update.value())).reversed()) {
+                    putElement(Values.encodeInt(- ++prependedCount), entry.value(), order, valueStamp);
+                }
+            }
+            case REMOVE -> removeValues(requireNonNull(update.value()), order, valueStamp);
+            case SET -> putElement(requireNonNull(update.key()), update.value(), order, valueStamp);
+        }
+    }
+
+    /** Returns null if the column has neither elements nor tombstones. */
+    @Nullable
+    Result buildResult() {
+        List<Entry> liveEntries = new ArrayList<>(elements.size());
+        List<@Nullable Stamp> valueStamps = new ArrayList<>(elements.size());
+        List<ElementStamps.Tombstone> tombstones = new ArrayList<>(0);
+        for (Map.Entry<byte[], Element> entry : elements.entrySet()) {
+            Element element = entry.getValue();
+            if (element.value() != null) {
+                liveEntries.add(new Entry(entry.getKey(), element.value()));
+                valueStamps.add(element.stamp());
+            } else if (!isList) {
+                tombstones.add(new ElementStamps.Tombstone(entry.getKey(), element.stamp()));
+            }
+        }
+        if (liveEntries.isEmpty()) {
+            return deletion == null && tombstones.isEmpty()
+                    ? null
+                    : new Result(null, new ElementStamps(getLayout(), deletion, valueStamps, tombstones));
+        }
+        if (column.type() instanceof CollectionType type) {
+            return new Result(
+                    encodeCollection(type, liveEntries),
+                    new ElementStamps(getLayout(), deletion, valueStamps, tombstones));
+        }
+        return buildFields(tombstones);
+    }
+
+    private Result buildFields(List<ElementStamps.Tombstone> tombstones) {
+        List<byte @Nullable []> fields = new ArrayList<>();
+        List<@Nullable Stamp> valueStamps = new ArrayList<>();
+        for (int index = 0; index < column.type().getSubtypes().size(); index++) {
+            Element field = elements.get(Values.encodeInt(index));
+            fields.add(field == null ? null : field.value());
+            valueStamps.add(field == null || field.value() == null ? null : field.stamp());
+        }
+        return new Result(
+                Values.encodeFields(fields),
+                new ElementStamps(ElementLayout.FIELDS, deletion, valueStamps, tombstones));
+    }
+
+    private void loadTombstone(byte[] key, Stamp stamp, long leaderTimeMicros) {
+        if (!isList && !stamp.isExpired(leaderTimeMicros)) {
+            elements.put(key, new Element(null, stamp));
+        }
+    }
+
+    private void addElements(byte[] value, WriteOrder order, Stamp valueStamp) {
+        for (Entry entry : decodeEntries(value)) {
+            if (entry.value() != null) {
+                byte[] key = isList ? Values.encodeInt(oldListValues.size() + appendedCount++) : entry.key();
+                putElement(key, entry.value(), order, valueStamp);
+            }
+        }
+    }
+
+    private void removeValues(byte[] collection, WriteOrder order, Stamp valueStamp) {
+        CqlType keyType = ((CollectionType) column.type()).getKeyType();
+        NavigableSet<byte[]> values = new TreeSet<>(keyType::compare);
+        values.addAll(CollectionType.ofList(keyType).decodeElements(collection));
+        if (!isList) {
+            values.forEach(key -> putElement(key, null, order, valueStamp));
+        }
+        for (int index = 0; index < oldListValues.size(); index++) {
+            if (values.contains(oldListValues.get(index))) {
+                putElement(Values.encodeInt(index), null, order, valueStamp);
+            }
+        }
+    }
+
+    private void putElement(byte[] key, byte @Nullable [] value, WriteOrder order, Stamp valueStamp) {
+        Element stored = elements.get(key);
+        boolean overridesElement =
+                stored == null || order.overridesCell(stored.stamp(), stored::value, value, valueStamp);
+        if (order.beats(deletion) && overridesElement) {
+            elements.put(key, new Element(value, value == null ? order.createTombstoneStamp() : valueStamp));
+        }
+    }
+
+    private List<Entry> decodeEntries(byte[] value) {
+        List<Entry> entries = new ArrayList<>();
+        if (!(column.type() instanceof CollectionType type)) {
+            for (byte[] field : ((CompositeType) column.type()).decodeFields(value)) {
+                entries.add(new Entry(Values.encodeInt(entries.size()), field));
+            }
+            return entries;
+        }
+        Iterator<byte[]> values = type.decodeElements(value).iterator();
+        while (values.hasNext()) {
+            entries.add(
+                    switch (type.kind()) {
+                        case LIST -> new Entry(Values.encodeInt(entries.size()), values.next());
+                        case SET -> new Entry(values.next(), SET_MEMBER_VALUE);
+                        case MAP -> new Entry(values.next(), values.next());
+                    });
+        }
+        return entries;
+    }
+
+    private static byte[] encodeCollection(CollectionType type, List<Entry> liveEntries) {
+        List<byte[]> values = new ArrayList<>(2 * liveEntries.size());
+        for (Entry entry : liveEntries) {
+            if (type.kind() != CollectionType.Kind.LIST) {
+                values.add(entry.key());
+            }
+            if (type.kind() != CollectionType.Kind.SET) {
+                values.add(requireNonNull(entry.value()));
+            }
+        }
+        return type.encodeElements(values);
+    }
+
+    private ElementLayout getLayout() {
+        if (column.type() instanceof CollectionType type) {
+            return type.kind() == CollectionType.Kind.MAP ? ElementLayout.ENTRIES : ElementLayout.VALUES;
+        }
+        return ElementLayout.FIELDS;
+    }
+}

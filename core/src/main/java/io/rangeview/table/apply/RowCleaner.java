@@ -1,0 +1,100 @@
+package io.rangeview.table.apply;
+
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.table.internal.ExpiryIndex;
+import io.rangeview.table.internal.InternalTables;
+import io.rangeview.table.row.DriftException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Removes what has expired or was dropped from rows that no write touches. Each method is one bounded step, and one log
+ * entry, so views and digests follow it like any write.
+ */
+final class RowCleaner {
+    static final int MAX_ROWS_PER_STEP = PartitionEditor.MAX_DELETED_ROWS_PER_ENTRY;
+    private static final long MAX_BYTES_PER_STEP = PartitionEditor.MAX_DELETED_BYTES_PER_ENTRY;
+
+    private final RangeState state;
+    private final RowBuffer buffer;
+    private final ChangeRecorder recorder;
+    private int rowCount;
+    private long byteCount;
+
+    RowCleaner(RangeState state, RowBuffer buffer, ChangeRecorder recorder) {
+        this.state = state;
+        this.buffer = buffer;
+        this.recorder = recorder;
+    }
+
+    void purgeTombstones(List<byte[]> keys) {
+        keys.forEach(this::refreshRecord);
+    }
+
+    /** Expires the rows that are due, and returns when the first entry that it left in the index is due. */
+    long expireRows() {
+        long nextExpirySeconds = PendingWork.NO_EXPIRY;
+        for (int tableId : state.getSchema().listSchemaTableIds()) {
+            if (state.getTableDigest(InternalTables.getExpiryIndexId(tableId)) != 0) {
+                nextExpirySeconds = Math.min(nextExpirySeconds, expireRows(tableId));
+            }
+        }
+        return nextExpirySeconds;
+    }
+
+    /** Rewrites the next rows of a table that has lost a column. */
+    void continueSweep() {
+        KeyRange keys = state.getPendingWork().findSweep();
+        if (keys == null) {
+            return;
+        }
+        int tableId = RowKeys.getTableId(keys.start());
+        for (byte[] key : buffer.listKeys(keys, MAX_ROWS_PER_STEP + 1)) {
+            if (isStepFull()) {
+                state.setSweep(tableId, keys.withStart(key));
+                return;
+            }
+            refreshRecord(key);
+        }
+        state.setSweep(tableId, null);
+    }
+
+    private long expireRows(int tableId) {
+        long nowSeconds = TimeUnit.MICROSECONDS.toSeconds(state.getLeaderTimeMicros());
+        // Starting at the known bound skips the deleted entries of earlier steps, which the store may still hold.
+        KeyRange keys = ExpiryIndex.getKeys(
+                state.getKeyspace(), tableId, state.getPendingWork().getNextExpirySeconds());
+        KeyRange laterKeys = ExpiryIndex.getKeys(state.getKeyspace(), tableId, Math.max(0, nowSeconds + 1));
+        KeyRange dueKeys = keys.withEnd(laterKeys.start());
+        List<byte[]> indexKeys =
+                dueKeys.isEmpty() ? List.of() : buffer.listKeys(dueKeys, MAX_ROWS_PER_STEP - rowCount + 1);
+        for (byte[] indexKey : indexKeys) {
+            if (isStepFull()) {
+                return ExpiryIndex.getExpirySeconds(indexKey);
+            }
+            refreshRecord(ExpiryIndex.getRowKey(indexKey));
+            if (buffer.getRecord(indexKey) != null) {
+                throw new DriftException("the expiry index of table " + tableId
+                        + " names a row that does not expire at " + ExpiryIndex.getExpirySeconds(indexKey));
+            }
+        }
+        List<byte[]> nextKeys = buffer.listKeys(keys.intersect(laterKeys), 1);
+        return nextKeys.isEmpty() ? PendingWork.NO_EXPIRY : ExpiryIndex.getExpirySeconds(nextKeys.getFirst());
+    }
+
+    private boolean isStepFull() {
+        return rowCount >= MAX_ROWS_PER_STEP || byteCount >= MAX_BYTES_PER_STEP;
+    }
+
+    private void refreshRecord(byte[] key) {
+        BaseTable table = state.getSchema().findBaseTable(RowKeys.getTableId(key));
+        if (table != null) {
+            PartitionEditor partition =
+                    new PartitionEditor(buffer, table, RowKeys.getPartitionPrefix(key), state.getLeaderTimeMicros());
+            rowCount++;
+            byteCount += partition.refreshRecord(key);
+            recorder.recordPartition(partition);
+        }
+    }
+}

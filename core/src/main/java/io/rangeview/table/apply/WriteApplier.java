@@ -1,0 +1,222 @@
+package io.rangeview.table.apply;
+
+import io.rangeview.schema.RowKeys;
+import io.rangeview.table.Counters;
+import io.rangeview.table.FaultInjector;
+import io.rangeview.table.PartitionWrite;
+import io.rangeview.table.ReadResult;
+import io.rangeview.table.RequestException;
+import io.rangeview.table.RowOperation;
+import io.rangeview.table.WriteKind;
+import io.rangeview.table.changelog.WriteId;
+import io.rangeview.table.changelog.WriteOutcome;
+import io.rangeview.table.internal.BatchLog;
+import io.rangeview.table.row.DriftException;
+import io.rangeview.table.row.ViewFunction;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies clients' writes, and the later steps of those that take several entries, for one batch of entries. */
+final class WriteApplier {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WriteApplier.class);
+    private static final int MAX_PENDING_BATCHES = 1024;
+
+    private final RangeState state;
+    private final RowBuffer buffer;
+    private final ChangeRecorder recorder;
+    private final FaultInjector faults;
+    private final Counters counters;
+    private final List<WriteOutcome> unrecordedOutcomes;
+
+    /** Creates an applier that adds to {@code unrecordedOutcomes} the answers that the session table must not get. */
+    WriteApplier(
+            RangeState state,
+            RowBuffer buffer,
+            ChangeRecorder recorder,
+            FaultInjector faults,
+            Counters counters,
+            List<WriteOutcome> unrecordedOutcomes) {
+        this.state = state;
+        this.buffer = buffer;
+        this.recorder = recorder;
+        this.faults = faults;
+        this.counters = counters;
+        this.unrecordedOutcomes = unrecordedOutcomes;
+    }
+
+    /** Returns the write's outcome if this entry finished it. */
+    @Nullable
+    WriteOutcome applyWrite(Command.Write command) {
+        if (isRetry(command.id())) {
+            return null;
+        }
+        try {
+            return editPartition(command);
+        } catch (RequestException refusal) {
+            return command.kind() == WriteKind.BATCH_PART
+                    ? refusePart(command.id(), refusal)
+                    : new WriteOutcome(command.id(), refusal);
+        }
+    }
+
+    @Nullable
+    WriteOutcome continueDelete() {
+        PendingDelete pending = state.pollPendingDelete();
+        if (pending == null) {
+            return null;
+        }
+        byte[] partitionPrefix = pending.getPartitionPrefix();
+        BaseTable table = state.getSchema().findBaseTable(RowKeys.getTableId(partitionPrefix));
+        if (table == null) {
+            return new WriteOutcome(pending.id(), null);
+        }
+        PartitionEditor partition = new PartitionEditor(buffer, table, partitionPrefix, state.getLeaderTimeMicros());
+        pending.remainders().forEach(remainder -> partition.deleteRows(remainder.keys(), remainder.order()));
+        return finishStep(pending.id(), partition);
+    }
+
+    /** Stores a batch. From here on, every part will be applied. */
+    @Nullable
+    WriteOutcome logBatch(Command.LogBatch command, long index) {
+        if (isRetry(command.id())) {
+            return null;
+        }
+        if (state.getPendingWork().getBatchCount() >= MAX_PENDING_BATCHES) {
+            String message = "The batch was not applied: range "
+                    + state.getKeyspace().range() + " has " + MAX_PENDING_BATCHES + " unfinished batches";
+            return new WriteOutcome(command.id(), new RequestException(RequestException.Kind.OVERLOADED, message));
+        }
+        byte[] key = new BatchLog.Key(index, state.getEpoch(), command.id()).toRowKey(state.getKeyspace());
+        recorder.recordInternal(key, null, BatchLog.encodeRecord(command.leaderTimeMicros(), command.batch()));
+        return null;
+    }
+
+    /** Removes a batch whose parts are all applied, unless an earlier entry did. */
+    @Nullable
+    WriteOutcome finishBatch(long batchIndex) {
+        BatchLog.Key batch = state.getPendingWork().findBatch(batchIndex);
+        if (batch == null) {
+            return null;
+        }
+        byte[] key = batch.toRowKey(state.getKeyspace());
+        byte[] record = buffer.getRecord(key);
+        if (record == null) {
+            throw new DriftException("the batch that was logged at index " + batchIndex + " is missing");
+        }
+        recorder.recordInternal(key, record, null);
+        return new WriteOutcome(batch.writeId(), null);
+    }
+
+    /** Returns whether an earlier entry had {@code id}, and if that write has finished, repeats its outcome. */
+    private boolean isRetry(WriteId id) {
+        WriteOutcome earlierOutcome = state.getSessions().findOutcome(id);
+        if (earlierOutcome != null) {
+            unrecordedOutcomes.add(earlierOutcome);
+            return true;
+        }
+        return state.getPendingWork().hasWrite(id);
+    }
+
+    private @Nullable WriteOutcome editPartition(Command.Write command) {
+        PartitionWrite write = command.write();
+        BaseTable table = state.getSchema().findBaseTable(write.tableId());
+        if (table == null) {
+            throw RequestException.createStaleSchema(write.tableId());
+        }
+        byte[] partitionPrefix = RowKeys.encodePartitionPrefix(table.getTable(), write.partitionKey());
+        if (write.conditions() != null) {
+            ReadResult currentRows = new ConditionEvaluator(buffer, table, partitionPrefix, command.leaderTimeMicros())
+                    .findFailure(write.conditions());
+            if (currentRows != null) {
+                return new WriteOutcome(command.id(), null, currentRows);
+            }
+        }
+        boolean isLoggedPart = command.kind() == WriteKind.BATCH_PART;
+        PartitionEditor partition = new PartitionEditor(buffer, table, partitionPrefix, command.leaderTimeMicros());
+        partition.applyWrite(write, isLoggedPart);
+        if (!isLoggedPart) {
+            for (RowOperation operation : write.operations()) {
+                checkViewKeys(table, operation);
+            }
+            checkOwnDeletes(table, partition);
+        }
+        checkPendingDeletes(table, partition);
+        if (command.kind() == WriteKind.BATCH_CHECK) {
+            return new WriteOutcome(command.id(), null);
+        }
+        if (faults.consumeSkippedWrite()) {
+            counters.increment(Counters.Counter.SKIPPED_WRITES);
+            return new WriteOutcome(command.id(), null);
+        }
+        return finishStep(command.id(), partition);
+    }
+
+    /** A part that must wait for a delete is not recorded as refused, so that its next attempt applies it. */
+    private @Nullable WriteOutcome refusePart(WriteId id, RequestException refusal) {
+        if (refusal.getKind() == RequestException.Kind.OVERLOADED) {
+            unrecordedOutcomes.add(new WriteOutcome(id, refusal));
+            return null;
+        }
+        if (refusal.getKind() != RequestException.Kind.STALE_SCHEMA) {
+            LOGGER.error("A logged batch is incomplete. {}", refusal.getMessage());
+        }
+        return new WriteOutcome(id, refusal);
+    }
+
+    private @Nullable WriteOutcome finishStep(WriteId id, PartitionEditor partition) {
+        recorder.recordPartition(partition);
+        if (partition.getUnfinishedDeletes().isEmpty()) {
+            return new WriteOutcome(id, null);
+        }
+        state.addPendingDelete(new PendingDelete(id, partition.getUnfinishedDeletes()));
+        return null;
+    }
+
+    private static void checkOwnDeletes(BaseTable table, PartitionEditor partition) {
+        if (partition.conflictsWithDeletes(partition.getUnfinishedDeletes(), true)) {
+            throw table.createRefusal(
+                    RequestException.Kind.INVALID,
+                    "it deletes more than " + PartitionEditor.MAX_DELETED_ROWS_PER_ENTRY
+                            + " rows and rewrites some with USING TIMESTAMP. Give the DELETE a USING TIMESTAMP too");
+        }
+    }
+
+    private void checkPendingDeletes(BaseTable table, PartitionEditor partition) {
+        for (PendingDelete pending : state.getPendingWork().getDeletes()) {
+            if (partition.conflictsWithDeletes(pending.remainders(), false)) {
+                throw table.createRefusal(
+                        RequestException.Kind.OVERLOADED,
+                        "an earlier delete of more than " + PartitionEditor.MAX_DELETED_ROWS_PER_ENTRY
+                                + " rows has not reached this row yet. Retry the write");
+            }
+        }
+    }
+
+    /** Refuses a key value that is too long for a view which the coordinator did not know of yet. */
+    private static void checkViewKeys(BaseTable table, RowOperation operation) {
+        if (operation instanceof RowOperation.Timestamped timestamped) {
+            checkViewKeys(table, timestamped.operation());
+        } else if (operation instanceof RowOperation.Upsert upsert) {
+            for (RowOperation.Assignment assignment : upsert.assignments()) {
+                byte[] value = assignment.value();
+                if (value != null && value.length > ViewFunction.MAX_KEY_VALUE_BYTES) {
+                    refuseIfViewKey(table, assignment.columnId(), value.length);
+                }
+            }
+        }
+    }
+
+    private static void refuseIfViewKey(BaseTable table, int columnId, int valueLength) {
+        for (ViewFunction view : table.getViews()) {
+            if (view.isKeyColumn(columnId)) {
+                throw new RequestException(
+                        RequestException.Kind.INVALID,
+                        "A value of " + valueLength + " bytes is too long for the key of view "
+                                + view.getView().getQualifiedName() + "; the limit is "
+                                + ViewFunction.MAX_KEY_VALUE_BYTES);
+            }
+        }
+    }
+}

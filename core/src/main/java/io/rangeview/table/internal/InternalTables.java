@@ -1,0 +1,40 @@
+package io.rangeview.table.internal;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Schema;
+import io.rangeview.table.changelog.RangeKeyspace;
+
+/**
+ * The tables that no schema lists. Their records lie in the ROWS family like rows without cells, so digests, the change
+ * log, snapshots and scrubs cover them. Each key starts with the table id and the first token of its range.
+ */
+public final class InternalTables {
+    /** The id of the {@link BatchLog}. That of a table's {@link ExpiryIndex} is this plus the table's id. */
+    public static final int BATCH_LOG_ID = 1 << 30;
+
+    private InternalTables() {}
+
+    public static boolean isInternal(int tableId) {
+        return tableId >= BATCH_LOG_ID;
+    }
+
+    public static int getExpiryIndexId(int baseTableId) {
+        return BATCH_LOG_ID + baseTableId;
+    }
+
+    /** Returns whether a range with {@code schema} keeps the records of {@code tableId}, which may be internal. */
+    public static boolean isStored(int tableId, Schema schema) {
+        return tableId == BATCH_LOG_ID || schema.findTable(tableId % BATCH_LOG_ID) != null;
+    }
+
+    static ByteWriter startKey(RangeKeyspace keyspace, int tableId) {
+        return new ByteWriter().writeRaw(keyspace.getRowKeys(tableId).start());
+    }
+
+    /** Returns a reader of what follows {@link #startKey}. */
+    static ByteReader readKey(byte[] key) {
+        return new ByteReader(key, RowKeys.TOKEN_PREFIX_BYTES, key.length - RowKeys.TOKEN_PREFIX_BYTES);
+    }
+}

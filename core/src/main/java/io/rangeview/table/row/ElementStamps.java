@@ -1,0 +1,83 @@
+package io.rangeview.table.row;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Encodable;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stamps of one multi-cell column. Its live elements are stored as one CQL value, so reads and views do not need
+ * these, and a write decodes them only if it changes the column.
+ *
+ * <pre>
+ * layout (1 byte), the deletion, count (varint) and stamps of the elements
+ * count (varint) of the tombstones, and for each: key (length and bytes), stamp
+ * </pre>
+ *
+ * Stamps are {@link StampTable} references.
+ *
+ * @param deletion the tombstone of the whole column
+ * @param valueStamps one for each element of the value; null for a null field
+ * @param tombstones of set elements, map keys and fields; a list has none, because no write can name a removed element
+ */
+public record ElementStamps(
+        ElementLayout layout, @Nullable Stamp deletion, List<@Nullable Stamp> valueStamps, List<Tombstone> tombstones)
+        implements Encodable {
+
+    /** The deletion of one element. The key of a field is its index as an {@code int}. */
+    public record Tombstone(byte[] key, Stamp stamp) {}
+
+    /**
+     * Returns the stamp of the column's {@link Cell}, which takes part in no conflict. With live elements it has their
+     * highest timestamp and earliest expiry; otherwise it expires with the last tombstone.
+     */
+    public Stamp createSummary() {
+        long maxMicros = Long.MIN_VALUE;
+        long firstExpirySeconds = 0;
+        boolean hasValue = false;
+        for (Stamp stamp : valueStamps) {
+            if (stamp != null) {
+                hasValue = true;
+                maxMicros = Math.max(maxMicros, stamp.micros());
+                firstExpirySeconds = RowExpiry.getEarlier(firstExpirySeconds, stamp.expiresAtSeconds());
+            }
+        }
+        if (hasValue) {
+            return new Stamp(maxMicros, 0, firstExpirySeconds, false);
+        }
+        long purgeSeconds = deletion == null ? 0 : deletion.expiresAtSeconds();
+        for (Tombstone tombstone : tombstones) {
+            purgeSeconds = Math.max(purgeSeconds, tombstone.stamp().expiresAtSeconds());
+        }
+        return new Stamp(0, 0, purgeSeconds, false);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        StampTable stamps = new StampTable();
+        stamps.writeStamp(deletion, writer.writeEnum(layout));
+        writer.writeVarLong(valueStamps.size());
+        for (Stamp stamp : valueStamps) {
+            stamps.writeStamp(stamp, writer);
+        }
+        writer.writeList(
+                tombstones,
+                (tombstone, output) -> stamps.writeStamp(tombstone.stamp(), output.writeBytes(tombstone.key())));
+    }
+
+    public static ElementStamps decode(byte[] bytes) {
+        ByteReader reader = new ByteReader(bytes);
+        StampTable stamps = new StampTable();
+        ElementLayout layout = reader.readEnum(ElementLayout.LAYOUTS);
+        Stamp deletion = stamps.readNullableStamp(reader);
+        List<@Nullable Stamp> valueStamps = new ArrayList<>();
+        for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+            valueStamps.add(stamps.readNullableStamp(reader));
+        }
+        List<Tombstone> tombstones =
+                reader.readList(input -> new Tombstone(input.readBytes(), stamps.readStamp(input)));
+        return new ElementStamps(layout, deletion, valueStamps, tombstones);
+    }
+}

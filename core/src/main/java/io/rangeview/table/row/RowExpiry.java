@@ -1,0 +1,116 @@
+package io.rangeview.table.row;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Encodable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When a base or view row and its cells expire, so that a read hides them before a log entry removes them. Times are
+ * Unix seconds, or 0 for never. A row in which nothing expires has no {@code RowExpiry}. Immutable.
+ *
+ * <pre>
+ * expiry of the row (varint), count (varint) of the expiring cells, and for each:
+ *     column id, expiry, element count (varints); unless that is 0, layout (1 byte) and each element's expiry (varint)
+ * </pre>
+ */
+public final class RowExpiry implements Encodable {
+    private final long rowExpirySeconds;
+    private final List<CellExpiry> cells;
+
+    private RowExpiry(long rowExpirySeconds, List<CellExpiry> cells) {
+        this.rowExpirySeconds = rowExpirySeconds;
+        this.cells = cells;
+    }
+
+    /** Returns the expiry of a base row, which lives as long as its liveness marker or any of its values. */
+    static @Nullable RowExpiry ofBaseRow(@Nullable Stamp liveness, List<Cell> rowCells) {
+        boolean isPermanent = liveness != null && liveness.expiresAtSeconds() == 0;
+        long lastSeconds = liveness == null ? 0 : liveness.expiresAtSeconds();
+        List<CellExpiry> cells = List.of();
+        for (Cell cell : rowCells) {
+            if (!cell.isValue()) {
+                continue;
+            }
+            if (cell.stamp().expiresAtSeconds() == 0) {
+                isPermanent = true;
+                continue;
+            }
+            cells = cells.isEmpty() ? new ArrayList<>() : cells;
+            cells.add(CellExpiry.ofCell(cell));
+            isPermanent |= cells.getLast().expiresAtSeconds() == 0;
+            lastSeconds = Math.max(lastSeconds, cells.getLast().expiresAtSeconds());
+        }
+        return create(isPermanent ? 0 : lastSeconds, cells);
+    }
+
+    /** Returns the expiry of a view row, which ends with its base row or with any of the cells that it requires. */
+    @Nullable
+    RowExpiry deriveViewExpiry(IntPredicate isSelected, IntPredicate isRequired) {
+        long viewRowSeconds = rowExpirySeconds;
+        List<CellExpiry> selectedCells = new ArrayList<>(cells.size());
+        for (CellExpiry cell : cells) {
+            if (isRequired.test(cell.columnId())) {
+                viewRowSeconds = getEarlier(viewRowSeconds, cell.expiresAtSeconds());
+            }
+            if (isSelected.test(cell.columnId())) {
+                selectedCells.add(cell);
+            }
+        }
+        return create(viewRowSeconds, selectedCells);
+    }
+
+    /** Returns when the first value, or the row, expires. */
+    public long getFirstExpirySeconds() {
+        long firstSeconds = rowExpirySeconds;
+        for (CellExpiry cell : cells) {
+            firstSeconds = getEarlier(firstSeconds, cell.getFirstExpirySeconds());
+        }
+        return firstSeconds;
+    }
+
+    boolean isRowExpired(long nowSeconds) {
+        return isDue(rowExpirySeconds, nowSeconds);
+    }
+
+    @Nullable
+    CellExpiry findCell(int columnId) {
+        for (CellExpiry cell : cells) {
+            if (cell.columnId() == columnId) {
+                return cell;
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeVarLong(rowExpirySeconds).writeList(cells, CellExpiry::writeTo);
+    }
+
+    static RowExpiry decode(byte[] bytes) {
+        ByteReader reader = new ByteReader(bytes);
+        return new RowExpiry(reader.readVarLong(), reader.readList(CellExpiry::readFrom));
+    }
+
+    static boolean isDue(long expirySeconds, long nowSeconds) {
+        return expirySeconds != 0 && expirySeconds <= nowSeconds;
+    }
+
+    static long getEarlier(long firstSeconds, long secondSeconds) {
+        return firstSeconds == 0 || secondSeconds == 0
+                ? Math.max(firstSeconds, secondSeconds)
+                : Math.min(firstSeconds, secondSeconds);
+    }
+
+    static long getLater(long firstSeconds, long secondSeconds) {
+        return firstSeconds == 0 || secondSeconds == 0 ? 0 : Math.max(firstSeconds, secondSeconds);
+    }
+
+    private static @Nullable RowExpiry create(long rowExpirySeconds, List<CellExpiry> cells) {
+        return rowExpirySeconds == 0 && cells.isEmpty() ? null : new RowExpiry(rowExpirySeconds, cells);
+    }
+}
