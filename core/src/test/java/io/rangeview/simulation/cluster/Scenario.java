@@ -41,7 +41,18 @@ enum Scenario {
     TRUNCATION(Fault.TABLE_CHANGE, Fault.CRASH, Fault.PARTITION, Fault.CHANNEL_LOSS, Fault.SLOW_COPY, Fault.REPAIR),
     OVERRIDE(Fault.LOST_MAJORITY, Fault.SCHEMA_CHANGE, Fault.SLOW_COPY, Fault.REBUILD, Fault.REPAIR),
     /** A random subset of all other faults, because some bugs need the absence of a fault. */
-    MIXED(Fault.values());
+    MIXED(Fault.values()),
+    /** Slow peer copies are interrupted, and resume from later snapshots. */
+    PEER_COPY(
+            Fault.ADD_NODE,
+            Fault.REMOVE_NODE,
+            Fault.EMPTY_DISK,
+            Fault.SLOW_COPY,
+            Fault.CRASH,
+            Fault.CONNECTION_RESET,
+            Fault.CHANNEL_LOSS,
+            Fault.PAUSE,
+            Fault.REBUILD);
 
     private final Set<Fault> faults = EnumSet.noneOf(Fault.class);
 

@@ -1,0 +1,166 @@
+package io.rangeview.simulation.cluster;
+
+import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
+import static io.rangeview.simulation.cluster.ShipmentCluster.RANGE_COUNT;
+import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.repair.DriftInjector;
+import io.rangeview.repair.DriftKind;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.Values;
+import io.rangeview.simulation.SimulatedDisk;
+import io.rangeview.simulation.model.Shipments;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.table.Counters.Counter;
+import io.rangeview.table.RowOperation;
+import io.rangeview.transport.Channel;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The third of three nodes returns with an empty disk, and copies its view replicas from the other two. */
+final class PeerCopyTest {
+    private static final int ROW_COUNT = 200;
+    private static final int MANIFEST_BYTES = 2_000;
+
+    private final ShipmentCluster cluster = new ShipmentCluster(1, 3);
+    private final Machine target = cluster.getMachine(2);
+
+    @BeforeEach
+    void loadRows() {
+        cluster.createView(DRIVER_VIEW);
+        moveAllRows(500);
+        cluster.assertConvergence(ROW_COUNT);
+    }
+
+    @Test
+    void scansNoBaseRowWhileWritesContinue() {
+        AtomicBoolean isWriting = new AtomicBoolean(true);
+        IntStream.range(0, 10).forEach(id -> moveRowRepeatedly(id, 0, isWriting));
+        cluster.getMachine(1).getDisk().setLatencyNanos(Duration.ofMillis(30).toNanos());
+
+        emptyTargetDisk();
+        cluster.waitUntilHealthy();
+        isWriting.set(false);
+
+        cluster.assertConvergence(ROW_COUNT);
+        assertThat(cluster.getCounter(target, Counter.PEER_COPIES)).isEqualTo(RANGE_COUNT);
+        assertThat(cluster.sumCounter(Counter.SCANNED_BASE_ROWS)).isZero();
+    }
+
+    @Test
+    void resumesFromLaterSnapshotsAfterPowerLoss() {
+        delayChunks(Duration.ofSeconds(1));
+        emptyTargetDisk();
+        while (cluster.getCounter(target, Counter.COPIED_VIEW_BYTES) < ROW_COUNT * MANIFEST_BYTES * 2 / 3) {
+            cluster.runFor(Duration.ofMillis(100));
+        }
+        target.getProcess().cutPower();
+        moveAllRows(1_000);
+        target.start();
+
+        cluster.assertConvergence(ROW_COUNT);
+        assertThat(cluster.getCounter(target, Counter.COPIED_VIEW_BYTES))
+                .isBetween(1L, ROW_COUNT * MANIFEST_BYTES * 3L / 4);
+        assertThat(cluster.sumCounter(Counter.SCANNED_BASE_ROWS)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, MISSING", "0, EXTRA", "1, MISSING", "1, STALE"})
+    void rebuildsFromTheBaseOnlyTheSegmentsInWhichPeersDiffer(int peerIndex, DriftKind kind) {
+        SimulatedDisk disk = cluster.getMachine(peerIndex).getDisk();
+        ClusterMetadata metadata = cluster.getCluster().getLatestMetadata();
+        DriftInjector.injectDrift(disk.getBaseStore(), disk.getViewStore(), metadata, DRIVER_VIEW, kind, RANGE_COUNT);
+
+        emptyTargetDisk();
+        cluster.waitUntilHealthy();
+
+        assertTargetEqualsPeer(1 - peerIndex);
+        assertThat(cluster.getCounter(target, Counter.DRIFTED_SEGMENTS)).isEqualTo(RANGE_COUNT);
+        assertThat(cluster.getCounter(target, Counter.COPIED_VIEW_ROWS)).isBetween(1L, ROW_COUNT / 2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void switchesToTheOtherPeerAfterMissingLargeCell(int peerIndex) {
+        KeyRange keys = KeyRange.ofPrefix(Values.encodeInt(DRIVER_VIEW.id()));
+        WriteSet writes = new WriteSet();
+        writes.deleteRange(Family.LARGE_CELLS, keys.start(), keys.end());
+        cluster.getMachine(peerIndex).getDisk().getViewStore().write(writes);
+
+        emptyTargetDisk();
+        cluster.waitUntilHealthy();
+
+        assertTargetEqualsPeer(1 - peerIndex);
+        assertThat(cluster.sumCounter(Counter.SCANNED_BASE_ROWS)).isZero();
+    }
+
+    @Test
+    void rebuildsFromTheBaseIfPeersStopAnsweringInMidCopy() {
+        delayChunks(Duration.ofSeconds(1));
+        emptyTargetDisk();
+        while (cluster.getCounter(target, Counter.COPIED_VIEW_BYTES) == 0) {
+            cluster.runFor(Duration.ofMillis(100));
+        }
+        cluster.getCluster().getNetwork().setFilter((_, _, channel, _) -> channel == Channel.PEER_COPY);
+        moveAllRows(1_000);
+        delayChunks(Duration.ZERO);
+        cluster.runFor(Duration.ofMinutes(1));
+
+        cluster.assertConvergence(ROW_COUNT);
+        assertThat(cluster.getCounter(target, Counter.COPIED_VIEW_ROWS)).isEqualTo(ROW_COUNT);
+    }
+
+    private void emptyTargetDisk() {
+        target.replaceDisk(new SimulatedDisk(cluster.getSimulator()));
+        target.start();
+        cluster.runFor(Duration.ofSeconds(1));
+    }
+
+    private void delayChunks(Duration delay) {
+        cluster.getMachines()
+                .forEach(machine -> machine.callNode(node -> {
+                    node.getFaultInjector().setChunkDivisor(50);
+                    node.getFaultInjector().setCopyChunkDelay(delay);
+                }));
+    }
+
+    private void moveAllRows(int firstDriver) {
+        IntStream.range(0, ROW_COUNT)
+                .mapToObj(id -> moveRow(id, firstDriver + id))
+                .toList()
+                .forEach(cluster::waitFor);
+    }
+
+    private void moveRowRepeatedly(int id, int driver, AtomicBoolean isEnabled) {
+        moveRow(id, driver).whenComplete((_, _) -> {
+            if (isEnabled.get()) {
+                moveRowRepeatedly(id, driver + 1, isEnabled);
+            }
+        });
+    }
+
+    private CompletableFuture<Void> moveRow(int id, int driver) {
+        List<RowOperation.Assignment> assignments =
+                List.of(new RowOperation.Assignment(Shipments.DEPOT, Values.encodeInt(0)));
+        RowOperation depotUpdate = new RowOperation.Upsert(List.of(Values.encodeInt(0)), false, assignments);
+        return cluster.startWrite(
+                cluster.getMachine(0), id, List.of(createUpsert(0, driver, MANIFEST_BYTES), depotUpdate));
+    }
+
+    private void assertTargetEqualsPeer(int peerIndex) {
+        assertThat(cluster.listStoredRows(target, DRIVER_VIEW).toString())
+                .isEqualTo(cluster.listStoredRows(cluster.getMachine(peerIndex), DRIVER_VIEW)
+                        .toString());
+    }
+}
