@@ -1,55 +1,68 @@
 package io.rangeview.table.statistics;
 
 import io.rangeview.codec.ByteReader;
-import io.rangeview.codec.DecodingException;
+import io.rangeview.codec.ByteWriter;
 import io.rangeview.schema.KeyFormatter;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Tokens;
-import java.util.HexFormat;
+import io.rangeview.schema.ViewBuckets;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names a partition in bounded memory.
+ * Names a partition, or one bucket of a view's partition, in bounded memory. Two ids are equal if their table and token
+ * are.
  *
- * @param hexKey the serialized partition key, or the empty string if it exceeds {@link #MAX_KEY_BYTES}
+ * @param keyPrefix at most {@link #MAX_KEY_BYTES} of a stored key in the partition
  */
-public record PartitionId(int tableId, long token, String hexKey) {
+public record PartitionId(int tableId, long token, byte[] keyPrefix) {
     static final int MAX_KEY_BYTES = 256;
 
     public static PartitionId fromPartitionKey(int tableId, List<byte[]> partitionKey) {
         byte[] serializedKey = Tokens.serializePartitionKey(partitionKey);
-        return new PartitionId(tableId, Tokens.computeToken(serializedKey), encodeKey(serializedKey));
+        long token = Tokens.computeToken(serializedKey);
+        byte[] key = new ByteWriter()
+                .writeRaw(RowKeys.getTokenKeyRange(tableId, token, token).start())
+                .writeBytes(serializedKey)
+                .toByteArray();
+        return new PartitionId(tableId, token, truncateKey(key));
     }
 
-    /** Returns the partition of a key in the format of {@link RowKeys}, or null if {@code key} names none. */
+    /** Returns the partition of a stored key, or null if {@code key} is too short to name one. */
     public static @Nullable PartitionId fromRowKey(byte[] key) {
-        if (key.length <= RowKeys.TOKEN_PREFIX_BYTES) {
-            return null;
-        }
-        try {
-            ByteReader reader = new ByteReader(key);
-            reader.skip(RowKeys.TOKEN_PREFIX_BYTES);
-            return new PartitionId(RowKeys.getTableId(key), RowKeys.getToken(key), encodeKey(reader.readBytes()));
-        } catch (DecodingException _) {
-            return null;
-        }
+        return key.length <= RowKeys.TOKEN_PREFIX_BYTES
+                ? null
+                : new PartitionId(RowKeys.getTableId(key), RowKeys.getToken(key), truncateKey(key));
     }
 
-    /** Returns a restriction that selects the partition, such as {@code depot = 7}. */
+    /** Returns a restriction that selects the partition, such as {@code depot = 7}, or its token if the key is long. */
     public String formatKey(Table table) {
-        if (!hexKey.isEmpty()) {
-            try {
-                return KeyFormatter.formatPartitionKey(table, HexFormat.of().parseHex(hexKey));
-            } catch (RuntimeException _) {
-                // A damaged key must not fail the status request, which runs on the event loop.
-            }
+        long plainToken = token;
+        try {
+            byte[] plainKey = ViewBuckets.findBuckets(table) == null ? keyPrefix : ViewBuckets.toPlainKey(keyPrefix);
+            plainToken = RowKeys.getToken(plainKey);
+            ByteReader reader = new ByteReader(plainKey);
+            reader.skip(RowKeys.TOKEN_PREFIX_BYTES);
+            return KeyFormatter.formatPartitionKey(table, reader.readBytes());
+        } catch (RuntimeException _) {
+            // The key was truncated. A damaged one must not fail the status either, which runs on the event loop.
+            return "token = " + plainToken;
         }
-        return "token = " + token;
     }
 
-    private static String encodeKey(byte[] serializedKey) {
-        return serializedKey.length > MAX_KEY_BYTES ? "" : HexFormat.of().formatHex(serializedKey);
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof PartitionId id && tableId == id.tableId && token == id.token;
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * tableId + Long.hashCode(token);
+    }
+
+    private static byte[] truncateKey(byte[] key) {
+        return Arrays.copyOf(key, Math.min(key.length, MAX_KEY_BYTES));
     }
 }

@@ -183,6 +183,9 @@ class AdminServerTest {
         assertFailure(() -> logInAs(superuser, "dispatcher", "role password").listJobs(), 403, "needs ADMIN");
         assertFailure(() -> logInAs(superuser, "operator", "wrong").listJobs(), 401, "credentials");
         assertFailure(() -> logInAs(superuser, "admin", "").removeNode("127.0.0.2"), 401, "credentials");
+        node.roles.set(
+                0, new Role("operator", PasswordHash.create("new", new Random(2)), List.of(Grant.CLUSTER_ADMIN)));
+        assertFailure(() -> logInAs(superuser, "operator", "role password").listJobs(), 401, "credentials");
         assertFailure(plainClient::getStatus, AdminException.NO_RESPONSE, "no valid response");
         assertThat(node.commands).isEmpty();
     }

@@ -48,6 +48,8 @@ final class FakeNode implements AdministeredNode, MetadataService {
     final List<MetadataCommand> commands = new CopyOnWriteArrayList<>();
     final Map<Long, NodeStatus> statuses = new ConcurrentSkipListMap<>();
     volatile List<Long> replicas = List.of(1L, 2L, 3L);
+    volatile ClusterMetadata metadataOverride;
+    volatile boolean isServing = true;
     volatile boolean hasMetadataLeader = true;
     volatile String refusal = "";
     volatile TrafficFilter filter = TrafficFilter.NONE;
@@ -70,10 +72,10 @@ final class FakeNode implements AdministeredNode, MetadataService {
         members.add(new Member(info, (int) nodeId, MemberState.ACTIVE));
     }
 
-    void setStatus(long nodeId, boolean isServing, long leaderId, List<Integer> readableRanges) {
+    void setStatus(long nodeId, boolean isReplicaServing, long leaderId, List<Integer> readableRanges) {
         List<NodeStatus.Replica> reportedReplicas = List.of(
                 new NodeStatus.Replica(0, true, false, 1, 5, 5),
-                new NodeStatus.Replica(1, isServing, !isServing, leaderId, 5, 5));
+                new NodeStatus.Replica(1, isReplicaServing, !isReplicaServing, leaderId, 5, 5));
         NodeStatus.View view = new NodeStatus.View(
                 VIEW_ID, 2, readableRanges, 10 * nodeId, 2, readableRanges.size(), List.of("id = 7"), List.of(), 0);
         statuses.put(nodeId, createStatus(nodeId, reportedReplicas, List.of(view)));
@@ -85,6 +87,9 @@ final class FakeNode implements AdministeredNode, MetadataService {
 
     @Override
     public ClusterMetadata getMetadata() {
+        if (metadataOverride != null) {
+            return metadataOverride;
+        }
         List<Column> key = List.of(new Column(1, "id", ScalarType.INT, ColumnKind.PARTITION_KEY, false));
         ViewDefinition definition = new ViewDefinition(1, List.of(), "id IS NOT NULL", true, 8_000);
         Schema schema = Schema.EMPTY
@@ -134,7 +139,7 @@ final class FakeNode implements AdministeredNode, MetadataService {
 
     @Override
     public NodeDescription describeNode() {
-        return new NodeDescription(1, IDENTITY.clusterId().toString(), "127.0.0.1", 1, true);
+        return new NodeDescription(1, IDENTITY.clusterId().toString(), "127.0.0.1", 1, isServing);
     }
 
     @Override

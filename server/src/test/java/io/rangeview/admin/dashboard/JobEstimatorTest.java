@@ -1,0 +1,32 @@
+package io.rangeview.admin.dashboard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.admin.JobStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class JobEstimatorTest {
+    private final JobEstimator estimator = new JobEstimator();
+
+    @Test
+    void extrapolatesFromTheStartAtFirstAndFromRecentProgressLater() {
+        assertThat(estimateRemainingMillis("RUNNING", 0, 1_000)).isNull();
+        assertThat(estimateRemainingMillis("RUNNING", 10, 100_000)).isEqualTo(900_000);
+        assertThat(estimateRemainingMillis("RUNNING", 55, 300_000)).isEqualTo(200_000);
+    }
+
+    @Test
+    void ignoresTheTimeOfAPause() {
+        estimateRemainingMillis("RUNNING", 50, 10_000);
+
+        assertThat(estimateRemainingMillis("PAUSED", 50, 60_000)).isNull();
+        assertThat(estimateRemainingMillis("RUNNING", 60, 62_000)).isEqualTo(8_000);
+    }
+
+    private Long estimateRemainingMillis(String state, long percentage, long nowMillis) {
+        JobStatus job = new JobStatus(
+                1, "BUILD", "ks.v", 0, 1, false, state, 0, 1, percentage, 100, List.of(), 0, 0, 0, 0, 0, null);
+        return estimator.estimateJobs(List.of(job), nowMillis).getFirst().remainingMillis();
+    }
+}

@@ -1,0 +1,133 @@
+package io.rangeview.admin.service;
+
+import io.rangeview.cluster.ClusterIdentity;
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.Job;
+import io.rangeview.cluster.JobKind;
+import io.rangeview.cluster.JobProgress;
+import io.rangeview.cluster.JobSpecification;
+import io.rangeview.cluster.JobState;
+import io.rangeview.cluster.JobTotals;
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.MemberState;
+import io.rangeview.cluster.NodeInfo;
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.node.NodeStatus;
+import io.rangeview.node.PartitionReport;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import io.rangeview.table.statistics.Access;
+import io.rangeview.view.subscriber.SegmentCensus;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Makes a {@link FakeNode} a member of 300 nodes with 4,096 ranges. One node is down, and the first rack has rebuilt one
+ * quarter of the base ranges. Every name that a user can choose contains {@link #HOSTILE_NAME}.
+ */
+final class LargeCluster {
+    static final String HOSTILE_NAME = "<img src=x onerror=\"alert(1)\">\\";
+    static final int NODE_COUNT = 300;
+    static final int RANGE_COUNT = 4096;
+    static final long DOWN_NODE_ID = 8;
+
+    private static final int NODES_PER_RACK = NODE_COUNT / 3;
+
+    private LargeCluster() {}
+
+    static FakeNode createNode() {
+        FakeNode node = new FakeNode();
+        Schema schema = node.getMetadata().schema();
+        Table view = schema.findTable(FakeNode.VIEW_ID);
+        Table renamedView = new Table(
+                view.id(), "ks", HOSTILE_NAME, view.partitionKey(), List.of(), List.of(), Map.of(), view.view());
+        List<Member> members = LongStream.rangeClosed(1, NODE_COUNT)
+                .mapToObj(LargeCluster::createMember)
+                .toList();
+        List<RangePlacement> ranges = IntStream.range(0, RANGE_COUNT)
+                .mapToObj(LargeCluster::placeRange)
+                .toList();
+        node.metadataOverride = new ClusterMetadata(
+                1,
+                new ClusterIdentity(new UUID(1, 2), HOSTILE_NAME, RANGE_COUNT, 1, NODE_COUNT),
+                members,
+                ranges,
+                schema.withTables(List.of(schema.findTable(1), renamedView)),
+                List.of(createRebuild()),
+                List.of(),
+                List.of(),
+                JobTotals.ZERO);
+        members.forEach(member -> node.statuses.put(member.getId(), createStatus(member.getId(), ranges)));
+        node.statuses.remove(DOWN_NODE_ID);
+        return node;
+    }
+
+    private static Member createMember(long nodeId) {
+        String address = "127.0." + nodeId / 100 + "." + (nodeId % 100 + 1);
+        String rack = (nodeId - 1) % 3 + HOSTILE_NAME;
+        return new Member(
+                new NodeInfo(nodeId, rack, address, address, 7000, 9042, 7180), (int) nodeId, MemberState.ACTIVE);
+    }
+
+    private static RangePlacement placeRange(int range) {
+        long firstNodeId = 3L * (range % NODES_PER_RACK) + 1;
+        List<Long> replicas = List.of(firstNodeId, firstNodeId + 1, firstNodeId + 2);
+        return new RangePlacement(1, 1, replicas, replicas, null);
+    }
+
+    private static Job createRebuild() {
+        JobSpecification specification =
+                new JobSpecification(JobKind.REBUILD, FakeNode.VIEW_ID, 0, RANGE_COUNT - 1, false);
+        JobProgress progress =
+                new JobProgress(0, false, RANGE_COUNT / 4, RANGE_COUNT, List.of(), List.of(), 0, 0, 0, null);
+        long startMillis = System.currentTimeMillis() - TimeUnit.MINUTES.toMillis(10);
+        return new Job(
+                1,
+                specification,
+                false,
+                JobState.RUNNING,
+                0,
+                Map.of(1L, progress),
+                startMillis,
+                0,
+                JobTotals.ZERO,
+                null);
+    }
+
+    private static NodeStatus createStatus(long nodeId, List<RangePlacement> ranges) {
+        BitSet heldRanges = new BitSet();
+        IntStream.range(0, RANGE_COUNT)
+                .filter(range -> ranges.get(range).isHeldBy(nodeId))
+                .forEach(heldRanges::set);
+        boolean isRebuilding = nodeId % 3 == 1;
+        int finishedTaskCount = isRebuilding ? RANGE_COUNT / 4 : RANGE_COUNT;
+        SegmentCensus census = new SegmentCensus(RANGE_COUNT);
+        for (int baseRange = finishedTaskCount; baseRange < RANGE_COUNT; baseRange++) {
+            census.addSegments(SegmentCensus.Condition.BUILDING, baseRange, heldRanges);
+        }
+        NodeStatus.View view = new NodeStatus.View(
+                FakeNode.VIEW_ID,
+                heldRanges.cardinality(),
+                isRebuilding ? List.of() : heldRanges.stream().boxed().toList(),
+                250,
+                RANGE_COUNT,
+                finishedTaskCount,
+                List.of(),
+                census.listBlocks(),
+                0);
+        List<NodeStatus.Replica> replicas = heldRanges.stream()
+                .mapToObj(range -> new NodeStatus.Replica(
+                        range, true, false, ranges.get(range).replicas().getFirst(), 5, 5))
+                .toList();
+        PartitionReport partitions = new PartitionReport(
+                List.of(new PartitionReport.Busy(HOSTILE_NAME, "id = '" + HOSTILE_NAME + "'", 1, Access.VIEW_READ, 10)),
+                List.of(new PartitionReport.Large(
+                        HOSTILE_NAME, "id = '" + HOSTILE_NAME + "'", 1, 10_000_000, 3L << 30)));
+        return new NodeStatus(nodeId, 1, replicas, List.of(view), Map.of(), Map.of(), partitions, 1L << 40, 1L << 41);
+    }
+}
