@@ -4,10 +4,8 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
-import io.rangeview.schema.ViewBuckets;
 import io.rangeview.table.EncodedWrite;
 import io.rangeview.table.PartitionWrite;
-import io.rangeview.table.ReadRequest;
 import io.rangeview.table.WriteKind;
 import io.rangeview.table.statistics.Access;
 import io.rangeview.table.statistics.PartitionId;
@@ -33,9 +31,7 @@ final class RequestSampler {
         } else if (request instanceof RangeRequest.BaseRead baseRead && tableReads.countAccess()) {
             tableReads.addSample(findPartition(baseRead.read().keys()));
         } else if (request instanceof RangeRequest.ViewRead viewRead && viewReads.countAccess()) {
-            ReadRequest read = viewRead.read();
-            viewReads.addSample(
-                    read.bucketCount() > 1 ? findBucketedPartition(read.keys()) : findPartition(read.keys()));
+            viewReads.addSample(findPartition(viewRead.read().keys()));
         }
     }
 
@@ -50,13 +46,6 @@ final class RequestSampler {
             // The replica refuses a malformed write, whether or not it was sampled.
             return null;
         }
-    }
-
-    private static @Nullable PartitionId findBucketedPartition(KeyRange storedKeys) {
-        return RowKeys.getToken(storedKeys.start()) == RowKeys.getToken(storedKeys.end())
-                        && storedKeys.start().length > RowKeys.TOKEN_PREFIX_BYTES
-                ? PartitionId.fromRowKey(ViewBuckets.toPlainKey(storedKeys.start()))
-                : null;
     }
 
     /** Returns null for a scan of several partitions. */

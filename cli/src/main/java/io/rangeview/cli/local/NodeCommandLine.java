@@ -1,6 +1,7 @@
 package io.rangeview.cli.local;
 
 import io.rangeview.server.config.ConfigurationFile;
+import io.rangeview.server.config.MemoryBudget;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,19 +13,28 @@ import java.util.stream.Stream;
 public final class NodeCommandLine {
     private static final String MAIN_CLASS = "io.rangeview.server.NodeMain";
 
+    private static final String TUNABLES_VARIABLE = "GLIBC_TUNABLES";
+
     private NodeCommandLine() {}
 
     /** Returns the command. {@code extraJvmOptions} follow those of the memory setting, and so override them. */
     public static List<String> buildCommand(Path configurationFile, List<String> extraJvmOptions) {
-        List<String> command = new ArrayList<>();
+        MemoryBudget memory =
+                ConfigurationFile.readConfiguration(configurationFile).memory();
+        List<String> command = new ArrayList<>(List.of("/usr/bin/env", TUNABLES_VARIABLE + "=" + getTunables(memory)));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(
-                ConfigurationFile.readConfiguration(configurationFile).memory().getJvmOptions());
+        command.addAll(memory.getJvmOptions());
         command.addAll(extraJvmOptions);
         command.add("-Djava.library.path=" + getAbsolutePaths("java.library.path"));
         command.addAll(List.of("-cp", getAbsolutePaths("java.class.path"), MAIN_CLASS));
         command.add(configurationFile.toAbsolutePath().toString());
         return command;
+    }
+
+    /** The operator's tunables come last, and so take precedence. */
+    private static String getTunables(MemoryBudget memory) {
+        String inheritedTunables = System.getenv(TUNABLES_VARIABLE);
+        return memory.getMallocTunables() + (inheritedTunables == null ? "" : ":" + inheritedTunables);
     }
 
     private static String getAbsolutePaths(String propertyName) {

@@ -21,6 +21,14 @@ public record MemoryBudget(long totalBytes) {
     /** Memory beyond this heap size is more useful as block cache. */
     private static final long MAX_HEAP_BYTES = 8192 * MEBIBYTE;
 
+    /** Each arena keeps its own peak of freed memory, so only a large node can afford several. */
+    private static final long BYTES_PER_MALLOC_ARENA = 2048 * MEBIBYTE;
+
+    private static final int MAX_MALLOC_ARENA_COUNT = 4;
+
+    /** glibc's maximum. A smaller allocation reuses freed memory, whereas a new mapping takes a fault for each page. */
+    private static final long MMAP_THRESHOLD_BYTES = 32 * MEBIBYTE;
+
     public MemoryBudget {
         if (totalBytes < MIN_TOTAL_BYTES) {
             throw new ConfigurationException(
@@ -71,12 +79,20 @@ public record MemoryBudget(long totalBytes) {
                 "-XX:MaxGCPauseMillis=15",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",
-                // glibc keeps freed memtables in per-thread arenas, which would exceed the budget.
-                "-XX:TrimNativeHeapInterval=2000",
                 // The statistics file is memory-mapped, so a busy disk could block a safepoint.
                 "-XX:+PerfDisableSharedMem",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow");
+    }
+
+    /**
+     * Returns the value of {@code GLIBC_TUNABLES} for a node. By default, glibc keeps freed memory in up to eight arenas per
+     * core, which exceeds the budget. See journal/footprint.md.
+     */
+    public String getMallocTunables() {
+        return "glibc.malloc.arena_max=" + Math.clamp(totalBytes / BYTES_PER_MALLOC_ARENA, 1, MAX_MALLOC_ARENA_COUNT)
+                + ":glibc.malloc.mmap_threshold=" + MMAP_THRESHOLD_BYTES + ":glibc.malloc.trim_threshold="
+                + 2 * MMAP_THRESHOLD_BYTES;
     }
 
     private long getSharedBytes() {
