@@ -329,6 +329,9 @@ public final class ShardCoordinator {
         call.getAdmission()
                 .limiter()
                 .recordLatency(isSuccess ? call.getAdmission().permitCount() : 0, startNanos, nowNanos);
+        if (isWrite) {
+            context.getMaintenancePacer().recordWrite(startNanos, nowNanos);
+        }
         if (isSuccess) {
             context.getStatistics().recordRequest(findTable(call), isWrite, nowNanos - startNanos);
         }

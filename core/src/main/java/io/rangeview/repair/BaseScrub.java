@@ -85,7 +85,7 @@ final class BaseScrub {
                 .submit(() -> CheckedRead.run(() -> scan.scanChunk(ScrubOptions.CHUNK_BYTES, visitor)), hasMore -> {
                     purgeTombstones();
                     if (Boolean.TRUE.equals(hasMore.value()) && !replica.isClosed()) {
-                        options.scheduleNextChunk(runtime.loop(), () -> readChunk(scan, digests));
+                        options.scheduleNextChunk(context, () -> readChunk(scan, digests));
                     } else {
                         scan.close();
                         finishScan(scan, digests, hasMore.driftCause());

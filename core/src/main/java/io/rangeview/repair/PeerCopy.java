@@ -159,13 +159,17 @@ final class PeerCopy {
     void handleChunk(PeerCopyMessage.Chunk chunk) {
         PeerTransfer current = requireNonNull(transfer);
         failureCount = 0;
+        long byteCount =
+                chunk.rows().stream().mapToLong(RowMutation::getByteCount).sum();
+        context.getCounters().add(Counters.Counter.COPIED_VIEW_BYTES, byteCount);
         checkpoint = new PeerCopyCheckpoint(checkpoint.segments(), chunk.nextKey());
         PeerCopyCheckpoint reached = checkpoint;
         boolean storesSegments = !areSegmentsStored;
         areSegmentsStored |= !chunk.rows().isEmpty();
         runOnWorker(() -> storeRows(chunk.rows(), reached, storesSegments), () -> {
             targetSegments.recordProgress();
-            current.acknowledgeChunk();
+            context.getMaintenancePacer()
+                    .paceWrite(environment.viewStore(), byteCount, chunk.rows().size(), current::acknowledgeChunk);
         });
         finishIfComplete();
     }
@@ -218,7 +222,6 @@ final class PeerCopy {
         }
         WriteSet writes = new WriteSet();
         rows.forEach(row -> row.addTo(writes));
-        context.getCounters().add(Counters.Counter.COPIED_VIEW_BYTES, writes.getByteCount());
         if (storesSegments) {
             reached.writeSegments(keys, writes);
         }

@@ -83,7 +83,7 @@ final class PeerSession {
         int chunkBytes = context.getFaults().getChunkSize(ScrubOptions.CHUNK_BYTES);
         runOnWorker(() -> opened.hashRows(chunkBytes), hasMore -> {
             if (hasMore) {
-                hashRows(opened);
+                paceRead(chunkBytes, 0, () -> hashRows(opened));
             } else {
                 send(new PeerCopyMessage.Summary(id, opened.listSegments()));
             }
@@ -114,8 +114,17 @@ final class PeerSession {
 
         if (Arrays.equals(rows.nextKey(), viewRange.getKeys(context.getLayout()).end())) {
             close();
+        } else {
+            paceRead(
+                    context.getFaults().getChunkSize(CHUNK_BYTES),
+                    rows.mutations().size(),
+                    this::readNextChunk);
         }
-        readNextChunk();
+    }
+
+    private void paceRead(long byteCount, long rowCount, Runnable action) {
+        isBusy = true;
+        context.getMaintenancePacer().paceRead(byteCount, rowCount, () -> resume(action));
     }
 
     private <T> void runOnWorker(Supplier<T> read, Consumer<T> callback) {

@@ -1,6 +1,6 @@
 package io.rangeview.repair;
 
-import io.rangeview.runtime.EventLoop;
+import io.rangeview.table.replica.ShardContext;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -13,11 +13,12 @@ record ScrubOptions(boolean isDryRun, boolean isRateLimited) {
     static final int CHUNK_BYTES = 4 << 20;
     private static final long CHUNK_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
-    void scheduleNextChunk(EventLoop loop, Runnable readChunk) {
+    void scheduleNextChunk(ShardContext context, Runnable readChunk) {
+        Runnable pacedRead = () -> context.getMaintenancePacer().paceRead(CHUNK_BYTES, 0, readChunk);
         if (isRateLimited) {
-            loop.schedule(CHUNK_PAUSE_NANOS, readChunk);
+            context.getRuntime().loop().schedule(CHUNK_PAUSE_NANOS, pacedRead);
         } else {
-            readChunk.run();
+            pacedRead.run();
         }
     }
 }

@@ -108,7 +108,7 @@ final class ViewRepairUnit implements RepairUnit {
         int chunkBytes = environment.context().getFaults().getChunkSize(ScrubOptions.CHUNK_BYTES);
         getWorkers().submit(() -> scan.scanChunk(chunkBytes), hasMore -> {
             if (hasMore) {
-                options.scheduleNextChunk(environment.getLoop(), () -> scanChunks(scan, callback));
+                options.scheduleNextChunk(environment.context(), () -> scanChunks(scan, callback));
             } else {
                 scan.close();
                 environment

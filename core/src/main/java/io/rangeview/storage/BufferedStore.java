@@ -125,6 +125,11 @@ final class BufferedStore implements Store, AutoCloseable {
     }
 
     @Override
+    public boolean hasWriteBacklog() {
+        return getBacklog() != Backlog.NONE;
+    }
+
+    @Override
     public long getDiskBytes() {
         return database.getDiskBytes();
     }

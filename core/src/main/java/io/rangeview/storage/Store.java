@@ -19,6 +19,11 @@ public interface Store extends StoreReader {
     /** Returns whether flushes or compactions lag so far that writes will soon block. Never blocks. */
     boolean isNearWriteStall();
 
+    /** Returns whether flushes or compactions lag at all, so that bulk writes should slow down. Never blocks. */
+    default boolean hasWriteBacklog() {
+        return isNearWriteStall();
+    }
+
     /** Returns a recent size of the store's files. Never blocks. */
     long getDiskBytes();
 }

@@ -130,6 +130,7 @@ public final class RangeMember implements StateMachine {
     }
 
     void handleSnapshotStored(RangeState state) {
+        host.startSnapshotTransfers();
         host.getFlusher().flushStore(() -> {
             if (!isClosed) {
                 LOGGER.info(
@@ -138,7 +139,6 @@ public final class RangeMember implements StateMachine {
                         state.getPosition().index());
                 group.restoreFromSnapshot(state.getPosition());
                 startServing(state);
-                host.startSnapshotTransfers();
             }
         });
     }

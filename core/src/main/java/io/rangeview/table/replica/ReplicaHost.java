@@ -145,7 +145,7 @@ public final class ReplicaHost {
             SnapshotReceiver receiver = member.getReceiver();
             if (receiver != null && receiver.isTransferring()) {
                 transferCount++;
-            } else if (receiver != null) {
+            } else if (receiver != null && receiver.needsTransfer()) {
                 idleReceivers.add(receiver);
             }
         }

@@ -27,6 +27,7 @@ public final class ShardContext {
     private final FaultInjector faults;
     private final Counters counters;
     private final ShardStatistics statistics;
+    private final MaintenancePacer maintenancePacer;
     private final long queueBytes;
     private final ReadThrottle readThrottle;
     private final RangeLayout layout;
@@ -48,6 +49,7 @@ public final class ShardContext {
         this.faults = faults;
         this.counters = counters;
         this.statistics = new ShardStatistics(runtime);
+        this.maintenancePacer = new MaintenancePacer(runtime.clock(), runtime.loop());
         this.queueBytes = queueBytes;
         this.readThrottle = new ReadThrottle(runtime, queueBytes);
         this.metadata = metadataService.getMetadata();
@@ -72,6 +74,10 @@ public final class ShardContext {
 
     public Counters getCounters() {
         return counters;
+    }
+
+    public MaintenancePacer getMaintenancePacer() {
+        return maintenancePacer;
     }
 
     public ShardStatistics getStatistics() {

@@ -53,7 +53,7 @@ sealed interface SnapshotMessage extends Encodable {
         }
     }
 
-    /** The receiver has stored the first {@code chunkCount} chunks. */
+    /** The receiver has stored the first {@code chunkCount} chunks. It repeats this while it is slow to take more. */
     record Acknowledgement(long transferId, int chunkCount) implements SnapshotMessage {
         @Override
         public void writeTo(ByteWriter writer) {
@@ -72,6 +72,13 @@ sealed interface SnapshotMessage extends Encodable {
             byte @Nullable [] checkpoint,
             byte @Nullable [] schemaJson)
             implements SnapshotMessage {
+
+        long countBytes() {
+            return rows.stream().mapToLong(RowMutation::getByteCount).sum()
+                    + changeLogRecords.stream()
+                            .mapToLong(record -> record.length)
+                            .sum();
+        }
 
         boolean isLast() {
             return checkpoint != null && schemaJson != null;

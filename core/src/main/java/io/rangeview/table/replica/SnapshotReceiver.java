@@ -27,13 +27,14 @@ final class SnapshotReceiver {
     private long minIndex;
     private int nextSlot;
     private @Nullable Transfer transfer;
+    private boolean isStored;
 
     private static final class Transfer {
         final long id;
         final long sourceId;
         final SnapshotWriter writer;
         int receivedChunkCount;
-        int unstoredChunkCount;
+        int acknowledgedChunkCount;
         boolean isComplete;
         long lastProgressNanos;
 
@@ -68,7 +69,11 @@ final class SnapshotReceiver {
     }
 
     boolean isTransferring() {
-        return transfer != null;
+        return transfer != null && !isStored;
+    }
+
+    boolean needsTransfer() {
+        return transfer == null;
     }
 
     void startTransfer() {
@@ -85,11 +90,14 @@ final class SnapshotReceiver {
     }
 
     void handleTick() {
-        if (transfer != null && !transfer.isComplete && transfer.unstoredChunkCount == 0) {
-            boolean isStalled = context.getNowNanos() - transfer.lastProgressNanos >= PROGRESS_TIMEOUT_NANOS;
-            if (isStalled || !context.getTransport().isReachable(transfer.sourceId)) {
-                transfer = null;
-            }
+        if (transfer == null || transfer.isComplete) {
+            return;
+        }
+        boolean isStalled = context.getNowNanos() - transfer.lastProgressNanos >= PROGRESS_TIMEOUT_NANOS;
+        if (transfer.acknowledgedChunkCount < transfer.receivedChunkCount) {
+            send(transfer, new SnapshotMessage.Acknowledgement(transfer.id, transfer.acknowledgedChunkCount));
+        } else if (isStalled || !context.getTransport().isReachable(transfer.sourceId)) {
+            transfer = null;
         }
     }
 
@@ -110,25 +118,27 @@ final class SnapshotReceiver {
         }
         RangeState state = chunk.decodeState(member.getKeyspace());
         current.receivedChunkCount++;
-        current.unstoredChunkCount++;
         current.isComplete = state != null;
         member.getBarrier()
                 .runExclusively(
                         context.getRuntime().backgroundWorkers(),
-                        () -> context.getCounters()
-                                .add(Counters.Counter.RESTORED_BYTES, current.writer.storeChunk(chunk)),
-                        () -> finishChunk(current, chunk.sequence(), state));
+                        () -> current.writer.storeChunk(chunk),
+                        () -> finishChunk(current, chunk, state));
     }
 
-    private void finishChunk(Transfer current, int sequence, @Nullable RangeState state) {
+    private void finishChunk(Transfer current, SnapshotMessage.Chunk chunk, @Nullable RangeState state) {
+        long byteCount = chunk.countBytes();
         context.getCounters().increment(Counters.Counter.RECOVERY_CHUNKS);
-        current.unstoredChunkCount--;
-        current.lastProgressNanos = context.getNowNanos();
-        if (state == null) {
-            send(current, new SnapshotMessage.Acknowledgement(current.id, sequence + 1));
-        } else {
+        context.getCounters().add(Counters.Counter.RESTORED_BYTES, byteCount);
+        if (state != null) {
+            isStored = true;
             member.handleSnapshotStored(state);
+            return;
         }
+        context.getMaintenancePacer().paceWrite(store, byteCount, chunk.rows().size(), () -> {
+            current.lastProgressNanos = context.getNowNanos();
+            send(current, new SnapshotMessage.Acknowledgement(current.id, ++current.acknowledgedChunkCount));
+        });
     }
 
     private void send(Transfer current, SnapshotMessage message) {

@@ -166,9 +166,12 @@ final class SnapshotSender {
         }
         context.getTransport().send(transfer.receiverId, Channel.SNAPSHOT, chunk);
         transfer.sentChunkCount++;
-        transfer.isBusy = false;
-        if (chunk.checkpoint() == null) {
-            readNextChunk(transfer);
+        if (!chunk.isLast()) {
+            context.getMaintenancePacer()
+                    .paceRead(chunk.countBytes(), chunk.rows().size(), () -> {
+                        transfer.isBusy = false;
+                        readNextChunk(transfer);
+                    });
         } else {
             endTransfer(transfer);
         }

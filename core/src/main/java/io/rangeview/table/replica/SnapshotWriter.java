@@ -43,10 +43,10 @@ final class SnapshotWriter {
         this.isDrifted = isDrifted;
     }
 
-    /** Stores the next chunk and returns its size. After the last chunk, the store holds the snapshot as the range. */
-    long storeChunk(SnapshotMessage.Chunk chunk) {
+    /** Stores the next chunk. After the last chunk, the store holds the snapshot as the range. */
+    void storeChunk(SnapshotMessage.Chunk chunk) {
         if (chunk.isEmpty()) {
-            return 0;
+            return;
         }
         WriteSet writes = new WriteSet();
         if (!hasStarted) {
@@ -58,7 +58,6 @@ final class SnapshotWriter {
             addChunk(store, keyspace, chunk, writes);
             store.write(writes);
         }
-        return writes.getByteCount();
     }
 
     /** Completes an installation that a crash interrupted, or else discards the staged chunks. */

@@ -36,6 +36,7 @@ final class CopyReader {
     private final int chunkBytes;
     private final List<OmittedRows.Row> omittedRows = new ArrayList<>(0);
     private long byteCount;
+    private long rowCount;
 
     /** One feed's share of the chunk: the rows of {@code viewRanges} from base keys of at least {@code startKey}. */
     record Destination(ViewFunction view, BitSet viewRanges, byte[] startKey, List<RowMutation> mutations) {}
@@ -65,7 +66,6 @@ final class CopyReader {
         }
 
         byte[] nextKey = null;
-        long rowCount = 0;
         try (RowScanner rows = new RowScanner(snapshot, tableKeys.withStart(getStartKey()), copiesMostRows())) {
             while (nextKey == null && rows.next()) {
                 if (byteCount >= chunkBytes) {
@@ -78,6 +78,14 @@ final class CopyReader {
         }
         counters.add(Counters.Counter.SCANNED_BASE_ROWS, rowCount);
         return Optional.of(new ChunkEnd(lastRecord.getLastIndex(), lastRecord.getLastChain(), nextKey));
+    }
+
+    long getByteCount() {
+        return byteCount;
+    }
+
+    long getRowCount() {
+        return rowCount;
     }
 
     /** Passes the rows that the chunk omits to {@code report}. */

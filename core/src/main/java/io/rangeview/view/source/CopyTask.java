@@ -89,7 +89,7 @@ final class CopyTask {
             if (injectedDelayNanos > 0) {
                 pauseFor(injectedDelayNanos);
             } else {
-                resume();
+                context.getMaintenancePacer().paceRead(reader.getByteCount(), reader.getRowCount(), this::resume);
             }
         });
     }

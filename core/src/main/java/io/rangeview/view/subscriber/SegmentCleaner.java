@@ -37,6 +37,7 @@ final class SegmentCleaner {
     private final Set<SegmentGroup> waitingGroups = new LinkedHashSet<>();
     private Set<ViewRangeId> scannedRanges = new HashSet<>();
     private boolean isRunning;
+    private int scannedRowCount;
 
     /** The part of a view range that is still to be scanned for rows from {@code baseRanges}. */
     private record Scan(KeyRange keys, BitSet baseRanges) {}
@@ -103,7 +104,8 @@ final class SegmentCleaner {
         context.getRuntime().backgroundWorkers().submit(() -> findRows(scans), deletes -> {
             context.getCounters().increment(Counters.Counter.RECOVERY_CHUNKS);
             writer.addMutations(deletes);
-            writer.runAfterWrite(() -> continueRound(groups, scans));
+            writer.runAfterWrite(() -> context.getMaintenancePacer()
+                    .paceWrite(store, 0, scannedRowCount, () -> continueRound(groups, scans)));
         });
     }
 
@@ -111,12 +113,12 @@ final class SegmentCleaner {
     private List<RowMutation> findRows(ArrayDeque<Scan> scans) {
         List<RowMutation> deletes = new ArrayList<>();
         int maxRowCount = context.getFaults().getChunkSize(MAX_CHUNK_ROWS);
-        int rowCount = 0;
+        scannedRowCount = 0;
         while (!scans.isEmpty()) {
             Scan scan = scans.removeFirst();
             try (StoreIterator rows = RowStorage.scanRows(store, scan.keys())) {
                 while (rows.next()) {
-                    if (rowCount++ == maxRowCount) {
+                    if (scannedRowCount++ == maxRowCount) {
                         scans.addFirst(new Scan(scan.keys().withStart(rows.getKey()), scan.baseRanges()));
                         return deletes;
                     }

@@ -25,6 +25,7 @@ final class SegmentLifecycle {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentLifecycle.class);
 
     private final ShardContext context;
+    private final Store store;
     private final FeedRegistry registry;
     private final ViewWriter writer;
     private final BuildCheckpointer checkpointer;
@@ -39,6 +40,7 @@ final class SegmentLifecycle {
             BuildCheckpointer checkpointer,
             long maxQueuedBytes) {
         this.context = context;
+        this.store = store;
         this.registry = registry;
         this.writer = writer;
         this.checkpointer = checkpointer;
@@ -68,6 +70,18 @@ final class SegmentLifecycle {
                         !registry.getOrCreateView(group.getFeed().getViewId()).isPaused(group.getViewRanges());
                     case COMPLETE -> true;
                 };
+    }
+
+    /** Runs {@code acknowledgement} once the frame is stored and the shard is ready for the next one. */
+    void acknowledgeFrame(SubscriberMessage.Frame frame, Runnable acknowledgement) {
+        if (frame.kind() == SubscriberMessage.FrameKind.COPY) {
+            long byteCount = countBytes(frame);
+            int rowCount = frame.mutations().size();
+            writer.runAfterWrite(
+                    () -> context.getMaintenancePacer().paceWrite(store, byteCount, rowCount, acknowledgement));
+        } else {
+            writer.runAfterWrite(acknowledgement);
+        }
     }
 
     void applyFrame(SegmentGroup group, SubscriberMessage.Frame frame) {
@@ -246,12 +260,7 @@ final class SegmentLifecycle {
         context.getCounters().increment(Counters.Counter.RECOVERY_CHUNKS);
         context.getCounters()
                 .add(Counters.Counter.COPIED_VIEW_ROWS, frame.mutations().size());
-        context.getCounters()
-                .add(
-                        Counters.Counter.COPIED_VIEW_BYTES,
-                        frame.mutations().stream()
-                                .mapToLong(RowMutation::getByteCount)
-                                .sum());
+        context.getCounters().add(Counters.Counter.COPIED_VIEW_BYTES, countBytes(frame));
         if (group.getState() == SegmentState.COMPLETE) {
             context.getCounters().increment(Counters.Counter.COMPLETED_TASKS);
             if (group.hasUnreportedDrift()) {
@@ -260,6 +269,10 @@ final class SegmentLifecycle {
                                 context.getNodeId(), group.getViewRanges().cardinality(), group.getCopiedRowCount()));
             }
         }
+    }
+
+    private static long countBytes(SubscriberMessage.Frame frame) {
+        return frame.mutations().stream().mapToLong(RowMutation::getByteCount).sum();
     }
 
     private void markChanged(IncomingFeed feed) {

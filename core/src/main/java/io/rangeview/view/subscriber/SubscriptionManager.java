@@ -168,7 +168,7 @@ final class SubscriptionManager {
             long sourceId = subscription.getSourceId();
             SourceMessage acknowledgement =
                     new SourceMessage.Acknowledgement(subscription.getId(), subscription.getFrameCount());
-            writer.runAfterWrite(() -> send(sourceId, acknowledgement));
+            segments.acknowledgeFrame(frame, () -> send(sourceId, acknowledgement));
         }
         if (frame.kind() != SubscriberMessage.FrameKind.KEEP_ALIVE) {
             segments.applyFrame(group, frame);
