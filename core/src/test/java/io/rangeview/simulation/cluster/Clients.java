@@ -92,7 +92,7 @@ final class Clients {
     /** Reads every range of every table through a random node, half of them serially. */
     void readEverything() {
         ClusterMetadata metadata = cluster.getLatestMetadata();
-        for (Table table : metadata.schema().tables()) {
+        for (Table table : Shipments.listTables(metadata.schema())) {
             for (int range = 0; range < metadata.identity().rangeCount(); range++) {
                 KeyRange keys = RowKeys.getKeyRange(table.id(), metadata.getLayout(), range);
                 long version = metadata.schema().version();
@@ -115,10 +115,14 @@ final class Clients {
         }
     }
 
+    boolean canSend(Machine machine) {
+        pendingRequests.removeIf(request -> !request.process().isAlive());
+        return !isSuspended && machine.isRunning() && pendingRequests.size() < MAX_PENDING_REQUESTS;
+    }
+
     private void sendRequest() {
         Machine machine = cluster.drawMachine();
-        pendingRequests.removeIf(request -> !request.process().isAlive());
-        if (isSuspended || !machine.isRunning() || pendingRequests.size() >= MAX_PENDING_REQUESTS) {
+        if (!canSend(machine)) {
             return;
         }
         ClusterMetadata metadata = machine.getMetadata();
@@ -126,7 +130,7 @@ final class Clients {
             return;
         }
         if (random.nextInt(3) > 0) {
-            Table table = cluster.drawElement(metadata.schema().tables().stream()
+            Table table = cluster.drawElement(Shipments.listTables(metadata.schema()).stream()
                     .filter(candidate -> !candidate.isView())
                     .toList());
             int writeId = cluster.getHistory(table).getNextWriteId();
@@ -135,7 +139,7 @@ final class Clients {
                     table,
                     generator.drawWrite(table, writeId, metadata.schema().version()));
         } else {
-            Table table = cluster.drawElement(metadata.schema().tables());
+            Table table = cluster.drawElement(Shipments.listTables(metadata.schema()));
             sendRead(machine, table, drawRead(metadata, table));
         }
     }
@@ -222,7 +226,7 @@ final class Clients {
         }
     }
 
-    private boolean isCausedByDrop(RequestException failure, Table table) {
+    boolean isCausedByDrop(RequestException failure, Table table) {
         return failure.getKind() == RequestException.Kind.STALE_SCHEMA
                 && cluster.getLatestMetadata().schema().findTable(table.id()) == null;
     }
@@ -236,11 +240,11 @@ final class Clients {
     }
 
     /** Records a failure, and returns whether it is the right answer to its request. */
-    private interface FailureHandler {
+    interface FailureHandler {
         boolean handleFailure(RequestException failure);
     }
 
-    private <T> void send(
+    <T> void send(
             Machine machine,
             int tableId,
             String name,

@@ -1,9 +1,9 @@
 package io.rangeview.simulation.cluster;
 
-import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.schema.Table;
 import io.rangeview.simulation.Simulator;
 import io.rangeview.simulation.model.History;
+import io.rangeview.simulation.model.Ledger;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>that a job fails only for the cause that {@link OutageTracker} allows;
  *   <li>that all jobs and moves end (I9), and that every stored replica then equals the model and its peers.
  * </ul>
+ *
+ * <p>With {@link Workload#LEDGER} it also checks {@link AccountHistory}, {@link LeaseHistory} and {@link StoredLedger}.
  */
 final class ClusterSimulation {
     private static final Duration FAULT_DURATION = Duration.ofSeconds(40);
@@ -37,12 +39,18 @@ final class ClusterSimulation {
     private final Simulator simulator;
     private final SimulatedCluster cluster;
     private final Clients clients;
+    private final @Nullable LedgerClients ledgerClients;
 
     ClusterSimulation(Scenario scenario, long seed) {
+        this(scenario, Workload.SHIPMENTS, seed);
+    }
+
+    ClusterSimulation(Scenario scenario, Workload workload, long seed) {
         this.scenario = scenario;
         this.simulator = new Simulator(seed);
         this.cluster = new SimulatedCluster(simulator);
         this.clients = new Clients(cluster);
+        this.ledgerClients = workload == Workload.LEDGER ? new LedgerClients(cluster, clients) : null;
     }
 
     /** Runs to the end, or throws an {@link AssertionError} whose message starts with the command that replays it. */
@@ -84,11 +92,16 @@ final class ClusterSimulation {
         simulator.runFor(Duration.ofSeconds(2));
         operator.createPermanentViews();
         waitForTables(Operator.PERMANENT_TABLE_IDS.size());
+        if (ledgerClients != null) {
+            operator.changeSchema(Ledger::addTables);
+            waitForTables(Operator.PERMANENT_TABLE_IDS.size() + 1);
+            ledgerClients.start();
+        }
     }
 
     private void runFaults() {
         if (scenario.isFullyAvailable()) {
-            clients.requireAvailability(Operator.PERMANENT_TABLE_IDS);
+            clients.requireAvailability(listTableIds());
         }
         FaultSchedule faults = new FaultSchedule(cluster, scenario);
         faults.start();
@@ -108,19 +121,39 @@ final class ClusterSimulation {
 
     private void checkConvergence() {
         clients.stop();
+        if (ledgerClients != null) {
+            ledgerClients.stop();
+        }
         simulator.runFor(Duration.ofSeconds(10));
         checkAllRequestsAnswered();
         waitUntilSolved("recovery", RECOVERY_TIMEOUT, this::findRecoveryProblem);
-        ClusterMetadata metadata = cluster.getLatestMetadata();
-        clients.requireAvailability(
-                metadata.schema().tables().stream().map(Table::id).toList());
+        clients.requireAvailability(listTableIds());
         clients.readEverything();
         simulator.runFor(Duration.ofSeconds(2));
         checkAllRequestsAnswered();
         waitUntilSolved("cleanup", RECOVERY_TIMEOUT, () -> StoredRows.findLeftover(cluster));
+        if (ledgerClients != null) {
+            checkLedger(ledgerClients);
+        }
         StoredRows.addToHistory(cluster);
         StoredRows.checkReplicasAreEqual(cluster);
         StoredRows.checkChangeLogsAreComplete(cluster);
+    }
+
+    private void checkLedger(LedgerClients ledger) {
+        waitUntilSolved("ledger cleanup", RECOVERY_TIMEOUT, () -> StoredLedger.findUnfinishedWork(cluster));
+        StoredLedger.checkViews(cluster);
+        // A lost majority may lose any recent write, and so any part of a batch.
+        if (scenario != Scenario.OVERRIDE) {
+            Table accounts = Ledger.findAccounts(cluster.getLatestMetadata().schema());
+            ledger.checkHistories(StoredLedger.readRows(cluster, accounts));
+        }
+    }
+
+    private List<Integer> listTableIds() {
+        return cluster.getLatestMetadata().schema().tables().stream()
+                .map(Table::id)
+                .toList();
     }
 
     private @Nullable String findRecoveryProblem() {
@@ -158,9 +191,10 @@ final class ClusterSimulation {
         String location = simulator.getCurrentAddress() == null ? "" : " on " + simulator.getCurrentAddress();
         return String.format(
                 Locale.ROOT,
-                "replay with: scripts/simulate --scenario %s --seed %d%nat %.6f s%s: %s",
+                "replay with: scripts/simulate --scenario %s --seed %d%s%nat %.6f s%s: %s",
                 scenario.name().toLowerCase(Locale.ROOT),
                 simulator.getSeed(),
+                ledgerClients == null ? "" : " --workload ledger",
                 simulator.getNowNanos() / 1e9,
                 location,
                 failure);

@@ -41,6 +41,16 @@ final class ClusterSimulationTest {
         assertThat(result.readCount()).isPositive();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"OPERATIONS", "CRASHES", "NETWORK", "DRIFT"})
+    void keepsThePromisesOfConditionsBatchesAndExpiry(Scenario scenario) {
+        ClusterSimulation simulation = new ClusterSimulation(scenario, Workload.LEDGER, scenario.ordinal());
+        simulation.run();
+
+        assertThat(simulation.getCluster().getEventCounts())
+                .containsKeys("logged_batch", "applied_condition", "failed_condition", "write_with_ttl", "ledger_read");
+    }
+
     @Test
     void oneSeedGivesOneTrace() {
         ClusterSimulation.Result result = new ClusterSimulation(Scenario.MIXED, 1).run();

@@ -82,6 +82,7 @@ final class FaultSchedule {
             case CLOCK_JUMP -> {
                 long offsetMicros = (random.nextBoolean() ? 1 : -1) * simulator.drawDelayNanos(1_000, 600_000_000);
                 process.getClock().setWallClockOffsetMicros(offsetMicros);
+                cluster.recordClockOffset(offsetMicros);
                 undoLater(
                         "clock offset of " + offsetMicros + " us on " + machine,
                         () -> process.getClock().setWallClockOffsetMicros(0));

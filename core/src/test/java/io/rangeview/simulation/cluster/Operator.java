@@ -9,6 +9,7 @@ import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.simulation.Simulator;
+import io.rangeview.simulation.model.Ledger;
 import io.rangeview.simulation.model.Shipments;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +68,7 @@ final class Operator {
         changeSchema(schema -> {
             List<Table> tables = new ArrayList<>(schema.getViewsOf(Shipments.TABLE.id()));
             tables.addFirst(Shipments.TABLE);
+            tables.addAll(Ledger.listTables(schema));
             if (!isDropPreferred || tables.size() == schema.tables().size()) {
                 Table table = Shipments.createTable(schema.nextTableId());
                 Table view = Shipments.createDriverView(table.id() + 1);
@@ -128,14 +130,14 @@ final class Operator {
         return Shipments.withBuckets(view, BUCKET_COUNTS.get(Math.floorMod(number, BUCKET_COUNTS.size())));
     }
 
-    private void changeSchema(UnaryOperator<Schema> change) {
+    void changeSchema(UnaryOperator<Schema> change) {
         cluster.logEvent("request a schema change");
         List<Table> droppedTables = new ArrayList<>();
         UnaryOperator<Schema> recordingChange = schema -> {
             Schema newSchema = change.apply(schema);
             droppedTables.clear();
             droppedTables.addAll(schema.tables());
-            droppedTables.removeAll(newSchema.tables());
+            droppedTables.removeIf(table -> newSchema.findTable(table.id()) != null);
             return newSchema;
         };
         cluster.drawMachine()

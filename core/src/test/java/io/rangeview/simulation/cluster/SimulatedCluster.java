@@ -37,6 +37,7 @@ final class SimulatedCluster {
     private CatchUpListener catchUpListener = (_, _, _) -> {};
     private long loggedEventCount;
     private boolean isDriftExpected;
+    private long maxClockErrorMicros;
     private long damageEndNanos = -1;
 
     /** Learns that a machine has just stored a segment whose cursor is below its high-water mark. */
@@ -154,6 +155,15 @@ final class SimulatedCluster {
 
     void setCatchUpListener(CatchUpListener listener) {
         catchUpListener = listener;
+    }
+
+    void recordClockOffset(long offsetMicros) {
+        maxClockErrorMicros = Math.max(maxClockErrorMicros, Math.abs(offsetMicros));
+    }
+
+    /** Returns the most by which any wall clock has been wrong. */
+    long getMaxClockErrorMicros() {
+        return maxClockErrorMicros;
     }
 
     /** Allows any node to report any drift from now on. */

@@ -22,10 +22,10 @@ import org.slf4j.LoggerFactory;
 /** The program behind scripts/simulate: it replays one seed with its log, or runs many seeds on many threads. */
 final class SimulationMain {
     private static final String USAGE = """
-            usage: scripts/simulate --scenario NAME --seed N [--log-level debug]
-                   scripts/simulate [--scenario NAME] [--first-seed N] [--count N] [--threads N]""";
+            usage: scripts/simulate --scenario NAME --seed N [--workload ledger] [--log-level debug]
+                   scripts/simulate [--scenario NAME] [--workload shipments|ledger] [--first-seed N] [--count N] [--threads N]""";
     private static final Set<String> OPTION_NAMES =
-            Set.of("--scenario", "--seed", "--log-level", "--first-seed", "--count", "--threads");
+            Set.of("--scenario", "--workload", "--seed", "--log-level", "--first-seed", "--count", "--threads");
 
     private final LongAdder runCount = new LongAdder();
     private final LongAdder failedRunCount = new LongAdder();
@@ -49,11 +49,14 @@ final class SimulationMain {
         List<Scenario> scenarios = options.containsKey("--scenario")
                 ? List.of(Scenario.valueOf(options.get("--scenario").toUpperCase(Locale.ROOT)))
                 : List.of(Scenario.values());
+        List<Workload> workloads = options.containsKey("--workload")
+                ? List.of(Workload.valueOf(options.get("--workload").toUpperCase(Locale.ROOT)))
+                : List.of(Workload.values());
         Logger rootLogger = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
         rootLogger.detachAndStopAllAppenders();
         if (options.containsKey("--seed")) {
-            ClusterSimulation simulation =
-                    new ClusterSimulation(scenarios.getFirst(), Long.parseLong(options.get("--seed")));
+            ClusterSimulation simulation = new ClusterSimulation(
+                    scenarios.getFirst(), workloads.getFirst(), Long.parseLong(options.get("--seed")));
             printLog(
                     rootLogger,
                     options.getOrDefault("--log-level", "info"),
@@ -61,12 +64,12 @@ final class SimulationMain {
             System.out.println(simulation.run());
         } else {
             rootLogger.setLevel(Level.OFF);
-            System.exit(new SimulationMain().runSeeds(scenarios, options) ? 0 : 1);
+            System.exit(new SimulationMain().runSeeds(scenarios, workloads, options) ? 0 : 1);
         }
     }
 
-    /** Runs each seed in one of {@code scenarios}, in turn, and returns whether all passed. */
-    private boolean runSeeds(List<Scenario> scenarios, Map<String, String> options) {
+    /** Runs each seed with one pair of {@code scenarios} and {@code workloads}, in turn, and returns whether all passed. */
+    private boolean runSeeds(List<Scenario> scenarios, List<Workload> workloads, Map<String, String> options) {
         AtomicLong nextSeed = new AtomicLong(Long.parseLong(options.getOrDefault("--first-seed", "0")));
         long endSeed = nextSeed.get() + Long.parseLong(options.getOrDefault("--count", "100"));
         int threadCount = Integer.parseInt(options.getOrDefault(
@@ -75,7 +78,8 @@ final class SimulationMain {
             for (int thread = 0; thread < threadCount; thread++) {
                 executor.execute(() -> {
                     for (long seed = nextSeed.getAndIncrement(); seed < endSeed; seed = nextSeed.getAndIncrement()) {
-                        runSeed(scenarios.get(Math.floorMod(seed, scenarios.size())), seed);
+                        Workload workload = workloads.get(Math.floorMod(seed / scenarios.size(), workloads.size()));
+                        runSeed(scenarios.get(Math.floorMod(seed, scenarios.size())), workload, seed);
                     }
                 });
             }
@@ -91,9 +95,9 @@ final class SimulationMain {
         return failedRunCount.sum() == 0;
     }
 
-    private void runSeed(Scenario scenario, long seed) {
+    private void runSeed(Scenario scenario, Workload workload, long seed) {
         runCount.increment();
-        ClusterSimulation simulation = new ClusterSimulation(scenario, seed);
+        ClusterSimulation simulation = new ClusterSimulation(scenario, workload, seed);
         try {
             ClusterSimulation.Result result = simulation.run();
             writeCount.add(result.writeCount());

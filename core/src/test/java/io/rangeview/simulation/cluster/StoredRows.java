@@ -8,6 +8,7 @@ import io.rangeview.schema.Table;
 import io.rangeview.simulation.SimulatedStore;
 import io.rangeview.simulation.model.ModelRead;
 import io.rangeview.simulation.model.ModelRow;
+import io.rangeview.simulation.model.Shipments;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreIterator;
@@ -18,6 +19,7 @@ import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.EntryChanges;
 import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.internal.InternalTables;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,7 +38,7 @@ final class StoredRows {
     /** Adds every replica's rows to the history as a current read, so that the model judges them (P1, P3). */
     static void addToHistory(SimulatedCluster cluster) {
         ClusterMetadata metadata = cluster.getLatestMetadata();
-        for (Table table : metadata.schema().tables()) {
+        for (Table table : Shipments.listTables(metadata.schema())) {
             for (int range = 0; range < metadata.ranges().size(); range++) {
                 KeyRange keys = RowKeys.getKeyRange(table.id(), metadata.getLayout(), range);
                 ReadRequest request = ModelRow.createRequest(table, 0, keys, false, Integer.MAX_VALUE, true);
@@ -118,7 +120,7 @@ final class StoredRows {
             while (iterator.next()) {
                 byte[] key = iterator.getKey();
                 int range = metadata.getLayout().getRange(RowKeys.getToken(key));
-                if (metadata.schema().findTable(RowKeys.getTableId(key)) == null
+                if (!InternalTables.isStored(RowKeys.getTableId(key), metadata.schema())
                         || !metadata.ranges()
                                 .get(range)
                                 .isHeldBy(machine.getDisk().getNodeId())) {
@@ -149,7 +151,7 @@ final class StoredRows {
         return List.copyOf(changes);
     }
 
-    private static List<Machine> findHolders(SimulatedCluster cluster, ClusterMetadata metadata, int range) {
+    static List<Machine> findHolders(SimulatedCluster cluster, ClusterMetadata metadata, int range) {
         return cluster.getMachines().stream()
                 .filter(machine -> metadata.ranges()
                         .get(range)
@@ -178,7 +180,7 @@ final class StoredRows {
         return records;
     }
 
-    private static SimulatedStore getStore(Machine machine, boolean isView) {
+    static SimulatedStore getStore(Machine machine, boolean isView) {
         return isView ? machine.getDisk().getViewStore() : machine.getDisk().getBaseStore();
     }
 }

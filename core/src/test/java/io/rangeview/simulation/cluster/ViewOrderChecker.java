@@ -58,14 +58,18 @@ final class ViewOrderChecker {
         int viewRange =
                 cluster.getSimulator().getRandom().nextInt(metadata.identity().rangeCount());
         FeedPosition position = feed.findPosition(viewRange);
-        if (view != null && position != null && position.state() == SegmentState.COMPLETE && !position.isExact()) {
+        if (isModelled(view) && position != null && position.state() == SegmentState.COMPLETE && !position.isExact()) {
             cluster.getCatchUpListener().handleInexactSegment(machine, view, viewRange);
         }
     }
 
+    private static boolean isModelled(Table view) {
+        return view != null && view.keyspace().equals(Shipments.KEYSPACE);
+    }
+
     private void checkRow(byte[] key) {
         Table view = machine.getMetadata().schema().findTable(RowKeys.getTableId(key));
-        if (view == null) {
+        if (!isModelled(view)) {
             return;
         }
         KeyRange keys = new KeyRange(key, KeyRange.getSuccessor(key));

@@ -6,6 +6,7 @@ import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.Operator;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.schema.ViewBuckets;
@@ -49,6 +50,13 @@ public final class Shipments {
             null);
 
     private Shipments() {}
+
+    /** Returns the tables and views of {@code schema} that this model describes. */
+    public static List<Table> listTables(Schema schema) {
+        return schema.tables().stream()
+                .filter(table -> table.keyspace().equals(KEYSPACE))
+                .toList();
+    }
 
     /** Returns a view of all columns. */
     public static Table createDriverView(int tableId) {

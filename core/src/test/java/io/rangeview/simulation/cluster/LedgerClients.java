@@ -1,0 +1,287 @@
+package io.rangeview.simulation.cluster;
+
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
+import io.rangeview.simulation.Simulator;
+import io.rangeview.simulation.model.AccountHistory;
+import io.rangeview.simulation.model.AccountHistory.Append;
+import io.rangeview.simulation.model.LeaseHistory;
+import io.rangeview.simulation.model.Ledger;
+import io.rangeview.simulation.model.LedgerRow;
+import io.rangeview.simulation.model.ModelWrite;
+import io.rangeview.simulation.model.Request;
+import io.rangeview.table.Condition;
+import io.rangeview.table.Conditions;
+import io.rangeview.table.ElementUpdate;
+import io.rangeview.table.PartitionWrite;
+import io.rangeview.table.ReadRequest;
+import io.rangeview.table.RequestException;
+import io.rangeview.table.RowOperation;
+import io.rangeview.table.WriteTimestamp;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The workload on the {@link Ledger} tables: list appends, conditional writes, logged batches, TTLs, added and dropped
+ * columns, and reads of all of them. It runs beside the {@link Clients}, and sends through them.
+ */
+final class LedgerClients {
+    private static final long MEAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+    private static final int MAX_TTL_SECONDS = 6;
+    private static final int RECENT_LEASE_COUNT = 40;
+
+    private final SimulatedCluster cluster;
+    private final Simulator simulator;
+    private final Clients clients;
+    private final Operator operator;
+    private final SplittableRandom random;
+    private final AccountHistory accounts = new AccountHistory();
+    private final LeaseHistory leases = new LeaseHistory();
+    private final int[] lastSeenHeads = new int[Ledger.ACCOUNT_COUNT];
+    private final ArrayDeque<Integer> renewableLeases = new ArrayDeque<>();
+    private boolean isStopped;
+
+    LedgerClients(SimulatedCluster cluster, Clients clients) {
+        this.cluster = cluster;
+        this.simulator = cluster.getSimulator();
+        this.clients = clients;
+        this.operator = new Operator(cluster);
+        this.random = simulator.getRandom().split();
+        Arrays.fill(lastSeenHeads, Ledger.NONE);
+    }
+
+    void start() {
+        simulator.schedule(random.nextLong(2 * MEAN_INTERVAL_NANOS), () -> {
+            if (!isStopped) {
+                for (int count = random.nextInt(20) == 0 ? 8 : 1; count > 0; count--) {
+                    sendRequest(cluster.drawMachine());
+                }
+                start();
+            }
+        });
+    }
+
+    void stop() {
+        isStopped = true;
+    }
+
+    /** Checks every answer against the accounts that the replicas finally store. */
+    void checkHistories(List<LedgerRow> finalAccounts) {
+        accounts.check(finalAccounts);
+        leases.check(TimeUnit.MICROSECONDS.toNanos(cluster.getMaxClockErrorMicros()));
+    }
+
+    private void sendRequest(Machine machine) {
+        Schema schema = machine.getMetadata().schema();
+        if (!clients.canSend(machine) || Ledger.findAccounts(schema) == null) {
+            return;
+        }
+        int choice = random.nextInt(200);
+        int account = random.nextInt(Ledger.ACCOUNT_COUNT);
+        if (choice < 2) {
+            operator.changeSchema(Ledger::addOrDropColumn);
+        } else if (choice < 3) {
+            int tableId = (random.nextBoolean() ? Ledger.findAccounts(schema) : Ledger.findLeases(schema)).id();
+            operator.changeSchema(latest -> Ledger.createOrDropView(latest, tableId));
+        } else if (choice < 20) {
+            sendAppend(machine, schema, List.of(account));
+        } else if (choice < 55) {
+            sendAppend(
+                    machine,
+                    schema,
+                    random.ints(4, 0, Ledger.ACCOUNT_COUNT).distinct().boxed().toList());
+        } else if (choice < 95) {
+            sendConditionalAppend(machine, schema, account);
+        } else if (choice < 130) {
+            readAccounts(machine, schema, account);
+        } else if (choice < 155 || leases.getLeaseCount() == 0) {
+            writeLease(machine, schema);
+        } else {
+            readLease(machine, schema);
+        }
+    }
+
+    private void sendAppend(Machine machine, Schema schema, List<Integer> accountIds) {
+        Table table = Ledger.findAccounts(schema);
+        Append append = accounts.addAppend(accountIds, null, Ledger.getExtraColumnId(table), simulator.getNowNanos());
+        List<PartitionWrite> writes = accountIds.stream()
+                .map(account -> createAppend(schema, append, account))
+                .toList();
+        clients.send(
+                machine,
+                table.id(),
+                append.toString(),
+                database -> database.writeBatch(writes),
+                _ -> recordApplied(append, writes.size() == 1 ? "list_append" : "logged_batch"),
+                failure -> recordFailure(append.request(), failure));
+    }
+
+    private void sendConditionalAppend(Machine machine, Schema schema, int account) {
+        Table table = Ledger.findAccounts(schema);
+        int head = lastSeenHeads[account];
+        Append append =
+                accounts.addAppend(List.of(account), head, Ledger.getExtraColumnId(table), simulator.getNowNanos());
+        Condition condition = head == Ledger.NONE
+                ? new Condition.RowExists(List.of(), false)
+                : new Condition.ColumnMatches(
+                        List.of(),
+                        Ledger.HEAD,
+                        null,
+                        io.rangeview.schema.Operator.EQUAL,
+                        List.of(Values.encodeInt(head)));
+        PartitionWrite write = createAppend(schema, append, account)
+                .withConditions(new Conditions(List.of(condition), List.of(Ledger.HEAD)));
+        clients.send(
+                machine,
+                table.id(),
+                append.toString(),
+                database -> database.writeIf(write),
+                result -> {
+                    if (result.isApplied()) {
+                        recordApplied(append, "applied_condition");
+                        return;
+                    }
+                    cluster.countEvent("failed_condition");
+                    lastSeenHeads[account] = Ledger.decodeInt(
+                            result.rows().isEmpty()
+                                    ? null
+                                    : result.rows().getFirst().getFirst());
+                    accounts.addFailedCondition(append, lastSeenHeads[account], simulator.getNowNanos());
+                },
+                failure -> recordFailure(append.request(), failure));
+    }
+
+    private void writeLease(Machine machine, Schema schema) {
+        boolean isRenewal = !renewableLeases.isEmpty() && random.nextInt(3) == 0;
+        int lease = isRenewal ? renewableLeases.removeLast() : leases.getLeaseCount();
+        int ttlSeconds = random.nextInt(isRenewal ? 0 : 1, MAX_TTL_SECONDS + 1);
+        Request request = leases.addWrite(lease, ttlSeconds, simulator.getNowNanos());
+        Table table = Ledger.findLeases(schema);
+        PartitionWrite write = createWrite(
+                schema,
+                table,
+                lease,
+                new RowOperation.Upsert(
+                        List.of(), true, List.of(assignInt(Ledger.OWNER, lease)), List.of(), ttlSeconds));
+        clients.send(
+                machine,
+                table.id(),
+                "write of lease " + lease,
+                database -> database.write(write),
+                _ -> {
+                    cluster.countEvent("write_with_ttl");
+                    request.complete(ModelWrite.Outcome.APPLIED, simulator.getNowNanos());
+                    if (!isRenewal) {
+                        renewableLeases.addLast(lease);
+                    }
+                },
+                failure -> recordFailure(request, failure));
+    }
+
+    private void readAccounts(Machine machine, Schema schema, int account) {
+        Table table = drawTableOrView(schema, Ledger.findAccounts(schema));
+        int keyValue = table.isView() ? account % Ledger.OWNER_COUNT : account;
+        sendRead(machine, schema, table, keyValue, (rows, stalenessNanos, startNanos, source) -> {
+            int extraColumnId = Ledger.getExtraColumnId(table);
+            boolean isDropped =
+                    Ledger.findAccounts(cluster.getLatestMetadata().schema()).findColumn(extraColumnId) == null;
+            long nowNanos = simulator.getNowNanos();
+            for (LedgerRow row : rows) {
+                accounts.addRow(
+                        row, isDropped ? Ledger.NONE : extraColumnId, startNanos - stalenessNanos, nowNanos, source);
+            }
+            if (rows.isEmpty() && !table.isView()) {
+                accounts.addAbsence(account, startNanos, nowNanos, source);
+            }
+        });
+    }
+
+    private void readLease(Machine machine, Schema schema) {
+        int lease = random.nextInt(Math.max(0, leases.getLeaseCount() - RECENT_LEASE_COUNT), leases.getLeaseCount());
+        sendRead(
+                machine,
+                schema,
+                drawTableOrView(schema, Ledger.findLeases(schema)),
+                lease,
+                (rows, stalenessNanos, startNanos, source) -> leases.addRead(
+                        lease, !rows.isEmpty(), stalenessNanos, startNanos, simulator.getNowNanos(), source));
+    }
+
+    private interface RowHandler {
+        void handleRows(List<LedgerRow> rows, long stalenessNanos, long startNanos, String source);
+    }
+
+    private void sendRead(Machine machine, Schema schema, Table table, int keyValue, RowHandler handler) {
+        KeyRange keys = KeyRange.ofPrefix(RowKeys.encodeRowKey(table, List.of(Values.encodeInt(keyValue)), List.of()));
+        ReadRequest request = Ledger.createRead(table, schema.version(), keys, random.nextBoolean());
+        long stalenessNanos = table.isView() && !request.isSerial() ? Ledger.MAX_STALENESS_NANOS : 0;
+        long startNanos = simulator.getNowNanos();
+        String source = "read of " + table.name() + " through " + machine;
+        clients.send(
+                machine,
+                table.id(),
+                source,
+                database -> database.read(request),
+                result -> {
+                    if (!cluster.wasDamagedSince(startNanos)) {
+                        cluster.countEvent("ledger_read");
+                        handler.handleRows(Ledger.decodeRows(request, result), stalenessNanos, startNanos, source);
+                    }
+                },
+                failure -> clients.isCausedByDrop(failure, table));
+    }
+
+    private Table drawTableOrView(Schema schema, Table baseTable) {
+        return random.nextBoolean() ? baseTable : cluster.drawElement(schema.getViewsOf(baseTable.id()));
+    }
+
+    private void recordApplied(Append append, String eventName) {
+        cluster.countEvent(eventName);
+        append.request().complete(ModelWrite.Outcome.APPLIED, simulator.getNowNanos());
+        append.accounts().forEach(account -> lastSeenHeads[account] = append.id());
+    }
+
+    /** Returns false, because no failure is the right answer to a write of this workload. */
+    private boolean recordFailure(Request request, RequestException failure) {
+        if (failure.getKind() != RequestException.Kind.TIMEOUT) {
+            request.complete(ModelWrite.Outcome.NOT_APPLIED, simulator.getNowNanos());
+        }
+        return false;
+    }
+
+    private static PartitionWrite createAppend(Schema schema, Append append, int account) {
+        List<RowOperation.Assignment> assignments = new ArrayList<>(List.of(
+                assignInt(Ledger.OWNER, append.id() % Ledger.OWNER_COUNT), assignInt(Ledger.HEAD, append.id())));
+        if (append.extraColumnId() != Ledger.NONE) {
+            assignments.add(assignInt(append.extraColumnId(), append.id()));
+        }
+        byte[] entry = Values.encodeElements(List.of(Values.encodeInt(append.id())));
+        List<ElementUpdate> updates = List.of(new ElementUpdate(Ledger.ENTRIES, ElementUpdate.Kind.ADD, null, entry));
+        return createWrite(
+                schema,
+                Ledger.findAccounts(schema),
+                account,
+                new RowOperation.Upsert(List.of(), false, assignments, updates, 0));
+    }
+
+    private static PartitionWrite createWrite(Schema schema, Table table, int id, RowOperation operation) {
+        return new PartitionWrite(
+                table.id(),
+                schema.version(),
+                List.of(Values.encodeInt(id)),
+                List.of(operation),
+                WriteTimestamp.NONE,
+                true);
+    }
+
+    private static RowOperation.Assignment assignInt(int columnId, int value) {
+        return new RowOperation.Assignment(columnId, Values.encodeInt(value));
+    }
+}

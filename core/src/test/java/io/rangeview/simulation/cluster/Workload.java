@@ -1,0 +1,9 @@
+package io.rangeview.simulation.cluster;
+
+/** What the clients of a run send. */
+enum Workload {
+    /** Plain writes with timestamps, and reads; see {@link Clients}. */
+    SHIPMENTS,
+    /** The same, and the {@link LedgerClients}. */
+    LEDGER
+}
