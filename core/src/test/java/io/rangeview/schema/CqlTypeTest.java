@@ -27,6 +27,8 @@ class CqlTypeTest {
                 Arrays.stream(ScalarType.values()),
                 Stream.of(
                         CollectionType.ofList(ScalarType.BLOB),
+                        new TupleType(List.of(
+                                ScalarType.BOOLEAN, ScalarType.BLOB, CollectionType.ofList(ScalarType.TINYINT))),
                         CollectionType.ofMap(
                                 ScalarType.TINYINT,
                                 CollectionType.ofSet(ScalarType.VARINT).toFrozen())));
@@ -55,6 +57,18 @@ class CqlTypeTest {
     @MethodSource("getTypes")
     void parsesItsOwnName(CqlType type) {
         assertThat(CqlType.parseName(type.getCqlName())).isEqualTo(type);
+    }
+
+    @Test
+    void keepsKeyOfUserTypeValueWhenTypeGainsField() {
+        UserType oldType = new UserType("shop", "size", List.of("width"), List.of(ScalarType.INT), true);
+        UserType newType =
+                new UserType("shop", "size", List.of("width", "unit"), List.of(ScalarType.INT, ScalarType.TEXT), true);
+        byte[] oldValue = Values.encodeFields(List.of(Values.encodeInt(1)));
+        byte[] newValue = Values.encodeFields(Arrays.asList(Values.encodeInt(1), null));
+
+        assertThat(newType.normalize(oldValue)).isEqualTo(oldValue);
+        assertThat(encodeComparable(newType, newValue, true)).isEqualTo(encodeComparable(oldType, oldValue, true));
     }
 
     @Test
@@ -126,6 +140,10 @@ class CqlTypeTest {
             duration  | 020100
             duration  | 02020200
             duration  | f2000000000000
+            tuple<int> | 000000
+            tuple<int> | 0000000101
+            tuple<int> | ffffffffffffffff
+            tuple<int> | 7fffffff00
             list<int> | 00000001
             list<int> | 00000001ffffffff
             list<int> | 7fffffff0000000400000001
@@ -179,6 +197,12 @@ class CqlTypeTest {
             return collection.kind() == CollectionType.Kind.MAP
                     ? Values.encodeMap(elements)
                     : Values.encodeElements(elements);
+        }
+        if (type instanceof CompositeType composite) {
+            return Values.encodeFields(composite.fieldTypes().stream()
+                    .limit(random.nextInt(4))
+                    .map(fieldType -> random.nextInt(3) == 0 ? null : generateValue(fieldType, random))
+                    .toList());
         }
         if (type == ScalarType.DECIMAL) {
             return Values.encodeDecimal(BigDecimal.valueOf(random.nextInt(-120, 120), random.nextInt(-2, 3)));

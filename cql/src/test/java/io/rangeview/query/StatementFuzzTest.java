@@ -25,8 +25,8 @@ class StatementFuzzTest {
 
     private static final String CREATE_TABLE =
             "CREATE TABLE t ( a int , b text , c timeuuid , d decimal , e timestamp ,"
-                    + " f duration , g blob , PRIMARY KEY ( ( a , b ) , c , d ) ) WITH CLUSTERING ORDER BY ( c DESC )";
-    private static final String CREATE_VIEW = "CREATE MATERIALIZED VIEW v AS SELECT * FROM t WHERE e IS NOT NULL"
+                    + " f duration , g blob , l list < int > , m map < text , frozen < set < int > > > , u p , s tuple < int , text > STATIC , PRIMARY KEY ( ( a , b ) , c , d ) ) WITH CLUSTERING ORDER BY ( c DESC )";
+    private static final String CREATE_VIEW = "CREATE MATERIALIZED VIEW v AS SELECT g , m FROM t WHERE e IS NOT NULL"
             + " AND a IN ( 1 , 2 ) AND d > 0.5 PRIMARY KEY ( e , a , b , c , d ) WITH max_staleness = 9s";
     private static final List<String> STATEMENTS = List.of(
             CREATE_TABLE.replace(" t ", " u "),
@@ -43,6 +43,11 @@ class StatementFuzzTest {
             "ALTER MATERIALIZED VIEW v WITH max_staleness = '1m' AND gc_grace_seconds = 1",
             "GRANT SELECT , MODIFY ON KEYSPACE library TO r",
             "DROP ROLE IF EXISTS r",
+            "UPDATE t USING TTL ? SET l = [ 1 , ? ] + l , m [ 'k' ] = { 1 } , u . x = 1 + 2 * - ? , s = ( 1 , ? ) WHERE a = 1 AND b = 'x' AND c = now ( ) AND d = 1",
+            "DELETE m [ ? ] , u . y FROM t WHERE a = 1 AND b = 'x' AND c = now ( ) AND d = 1 IF l [ 0 ] IN ( 1 , null ) AND m CONTAINS KEY 'k' AND u > { x : 1 }",
+            "BEGIN BATCH INSERT INTO t ( a , b , s ) VALUES ( 1 , 'x' , ( 1 ) ) IF NOT EXISTS ; DELETE FROM t WHERE a = 1 AND b = 'x' APPLY BATCH",
+            "INSERT INTO t JSON '{\"a\":1,\"b\":\"x\",\"c\":\"00000000-0000-1000-8000-000000000000\",\"d\":1,\"l\":[1],\"m\":{\"k\":[2]},\"u\":{\"x\":1},\"e\":1}' DEFAULT UNSET",
+            "SELECT toJson ( m [ 'a' .. ? ] ) , cast ( d / a AS text ) , e + 1d , collection_sum ( l ) , ttl ( u . x ) , ( int ) 1 FROM t",
             "TRUNCATE t");
     private static final List<String> TOKENS = Stream.concat(
                     STATEMENTS.stream(),
@@ -64,7 +69,7 @@ class StatementFuzzTest {
         int successCount = 0;
         for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
             if (iteration % ITERATIONS_PER_SCHEMA == 0) {
-                fixture = new QueryFixture(CREATE_TABLE, CREATE_VIEW);
+                fixture = new QueryFixture("CREATE TYPE p ( x int , y text )", CREATE_TABLE, CREATE_VIEW);
             }
             String text = generateStatement();
             try {

@@ -54,15 +54,19 @@ class WriteTest {
     }
 
     @Test
-    void deletesRangeOnlyIfClusteringKeyIsIncomplete() {
+    void deletesRangeOnlyIfClusteringKeyIsPartlyRestricted() {
         fixture.executeQuery("DELETE FROM books WHERE isbn = 'a'");
         fixture.executeQuery("DELETE FROM copies WHERE city = '' AND branch = '' AND copy = 1");
         fixture.executeQuery("DELETE FROM copies WHERE city = '' AND branch = ''");
+        fixture.executeQuery("DELETE FROM copies WHERE city = '' AND branch = '' AND copy > 1");
 
         assertThat(writes)
                 .flatMap(PartitionWrite::operations)
                 .hasExactlyElementsOfTypes(
-                        RowOperation.DeleteRow.class, RowOperation.DeleteRow.class, RowOperation.DeleteRange.class);
+                        RowOperation.DeleteRow.class,
+                        RowOperation.DeleteRow.class,
+                        RowOperation.DeleteRow.class,
+                        RowOperation.DeleteRange.class);
     }
 
     @Test
@@ -139,7 +143,7 @@ class WriteTest {
                 "size of the write");
         assertWriteRefused("DELETE FROM copies WHERE " + lists + " AND copy IN (1, 2)", bindValues(), "is 20000");
         assertWriteRefused(
-                "DELETE FROM copies WHERE city = ? AND branch IN " + formatTextList(1000),
+                "DELETE FROM copies WHERE city = ? AND copy > 0 AND branch IN " + formatTextList(1000),
                 bindValues(new byte[60_000]),
                 "size of the selected keys");
     }

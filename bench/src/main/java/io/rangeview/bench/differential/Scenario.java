@@ -54,7 +54,7 @@ public final class Scenario {
         return tables.stream().map(RandomTable::formatContentQuery).toList();
     }
 
-    List<String> listDropStatements() {
+    public List<String> listDropStatements() {
         return tables.stream()
                 .map(table -> "DROP TABLE IF EXISTS " + table.getName())
                 .toList();

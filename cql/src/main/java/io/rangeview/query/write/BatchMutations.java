@@ -12,8 +12,10 @@ import io.rangeview.table.RowOperation;
 import io.rangeview.table.WriteTimestamp;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Groups the operations of one execution of a batch by partition. */
@@ -21,6 +23,7 @@ final class BatchMutations {
     private record Partition(int tableId, List<byte[]> key, List<RowOperation> operations) {}
 
     private final Map<byte[], Partition> partitionsByPrefix = new TreeMap<>(Arrays::compareUnsigned);
+    private final Map<Integer, Table> tablesById = new HashMap<>();
     private final List<Condition> conditions = new ArrayList<>();
 
     private final Map<byte[], Condition> conditionsByRow = new TreeMap<>(Arrays::compareUnsigned);
@@ -28,6 +31,7 @@ final class BatchMutations {
     private long byteCount;
 
     void addStatement(CompiledWrite write, Scope scope) {
+        tablesById.put(write.table().id(), write.table());
         long timestampMicros = write.using().evaluateTimestampMicros(scope);
         for (CompiledWrite.Mutation mutation : write.evaluateMutations(scope)) {
             byteCount = WriteSizes.addMutation(byteCount, mutation);
@@ -44,6 +48,10 @@ final class BatchMutations {
             }
             mutation.conditions().forEach(condition -> addCondition(write.table(), prefix, condition));
         }
+    }
+
+    Table getTable(int tableId) {
+        return Objects.requireNonNull(tablesById.get(tableId));
     }
 
     List<Condition> getConditions() {

@@ -2,6 +2,7 @@ package io.rangeview.query.write;
 
 import static io.rangeview.query.api.QueryException.createInvalid;
 
+import io.rangeview.coordinator.Database;
 import io.rangeview.query.api.ColumnSpecification;
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.api.QueryResult;
@@ -122,8 +123,16 @@ public final class BatchPlan implements Plan {
             return conditionalWriter.sendWrite(
                     execution.database(), partitionWrites.getFirst(), mutations.getConditions());
         }
-        return isLogged && partitionWrites.size() > 1
-                ? execution.database().writeBatch(partitionWrites).thenApply(_ -> QueryResult.Empty.INSTANCE)
-                : WriteDispatcher.sendWrites(execution.database(), partitionWrites);
+        Database database = execution.database();
+        if (partitionWrites.size() <= 1) {
+            return WriteDispatcher.sendWrites(database, partitionWrites);
+        }
+        return ListIndexCheck.checkAndSend(
+                database,
+                partitionWrites,
+                mutations::getTable,
+                () -> isLogged
+                        ? database.writeBatch(partitionWrites).thenApply(_ -> QueryResult.Empty.INSTANCE)
+                        : WriteDispatcher.sendWrites(database, partitionWrites));
     }
 }

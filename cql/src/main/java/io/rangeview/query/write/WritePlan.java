@@ -55,6 +55,13 @@ public final class WritePlan implements Plan {
                         mutations.size() == 1));
             }
         }
+        if (writes.size() > 1) {
+            return ListIndexCheck.checkAndSend(
+                    execution.database(),
+                    writes,
+                    _ -> write.table(),
+                    () -> WriteDispatcher.sendWrites(execution.database(), writes));
+        }
         return conditionalWriter == null
                 ? WriteDispatcher.sendWrites(execution.database(), writes)
                 : conditionalWriter.sendWrite(

@@ -122,9 +122,7 @@ public final class WritePlanner {
         }
         return new CompiledWrite(
                 table,
-                isRange && (restrictsClustering(relations) || !table.hasStaticColumns())
-                        ? OperationKind.DELETE_RANGES
-                        : kind,
+                isRange && restrictsClustering(relations) ? OperationKind.DELETE_RANGES : kind,
                 CellUpdates.selectUpdates(updates, true),
                 CellUpdates.selectUpdates(updates, false),
                 restrictions,

@@ -1,0 +1,80 @@
+package io.rangeview.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.query.api.PreparedStatement;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ExpressionTest {
+    private final QueryFixture fixture = new QueryFixture(
+            "CREATE TABLE t (id int PRIMARY KEY, small tinyint, price decimal, weight float, name text, due date, seen timestamp, stock map<int, int>, tags set<int>)",
+            "INSERT INTO t (id, small, price, weight, name, due, seen, stock, tags) VALUES (3 + 4, 100, 1.50, -2.5, 'a', '2032-01-31', 0, {1: 10, 2: 20, 3: 35}, {1, 4})");
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            1 + id * 2 - 9 / 2 % 3         | int       | 14
+            (1 + id) * -id                 | int       | -56
+            small + small                  | tinyint   | -56
+            small + 100                    | int       | 200
+            id * 3000000000                | bigint    | 21000000000
+            id / weight                    | float     | -2.8
+            price / 4                      | decimal   | 0.375
+            name + '!'                     | text      | "a!"
+            due + 1mo                      | date      | "2032-02-29"
+            seen - 1h30m                   | timestamp | "1969-12-31 22:30:00.000Z"
+            cast(weight AS int)            | int       | -2
+            cast(price AS text)            | text      | "1.50"
+            cast(due AS timestamp)         | timestamp | "2032-01-31 00:00:00.000Z"
+            abs(weight)                    | float     | 2.5
+            round(price)                   | decimal   | 2
+            stock[2]                       | int       | 20
+            stock[2..]                     | map<int, int> | {"2": 20, "3": 35}
+            tags[1..3]                     | set<int>  | [1]
+            map_values(stock)              | list<int> | [10, 20, 35]
+            collection_count(stock)        | int       | 3
+            collection_avg(tags)           | int       | 2
+            {id: [small]}                  | frozen<map<int, frozen<list<tinyint>>>> | {"7": [100]}
+            """)
+    void computesSelector(String selector, String expectedType, String expectedJson) {
+        PreparedStatement statement = fixture.prepareStatement("SELECT " + selector + " FROM t");
+
+        assertThat(statement.resultColumns().getFirst().type().getCqlName()).isEqualTo(expectedType);
+        assertThat(fixture.selectValues("SELECT toJson(" + selector + ") FROM t"))
+                .containsExactly(expectedJson);
+    }
+
+    @Test
+    void computesLiteralsInTypeOfTheirColumn() {
+        fixture.executeQuery("UPDATE t SET weight = 1 / 2, seen = '1970-01-02' - 1d + 1ms WHERE id = 7");
+
+        assertThat(fixture.selectRows("SELECT weight, toUnixTimestamp(seen) FROM t"))
+                .containsExactly(List.of(0.5f, 1L));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            id / 0                              | divide by zero
+            id + name                           | not defined between int and text
+            due + 1h                            | whole number of days
+            cast(name AS int)                   | cannot be cast
+            cast(weight / 0 AS decimal)         | not a finite number
+            cast((decimal) 1e999999999 AS varint) | scale
+            price % (decimal) 1e-999999999      | scale
+            map_keys(tags)                      | no overload
+            fromJson(name)                      | type of its result is known
+            []                                  | ambiguous
+            """)
+    void refusesSelector(String selector, String expectedText) {
+        fixture.assertInvalid("SELECT " + selector + " FROM t", expectedText);
+    }
+
+    @Test
+    void limitsSizeOfExpression() {
+        fixture.assertInvalid("SELECT id" + " + 1".repeat(10_000) + " FROM t", "number of operators");
+        fixture.assertInvalid("SELECT " + "- ".repeat(30_000) + "id FROM t", "nesting depth");
+        fixture.assertInvalid("SELECT id" + ".a".repeat(30_000) + " FROM t", "nesting depth");
+    }
+}

@@ -1,0 +1,188 @@
+package io.rangeview.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.DriverException;
+import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import io.rangeview.bench.differential.Outcome;
+import io.rangeview.bench.differential.RandomView;
+import io.rangeview.bench.differential.Scenario;
+import io.rangeview.bench.differential.Server;
+import io.rangeview.bench.differential.Step;
+import io.rangeview.server.config.NodeConfiguration;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Every view equals its {@code SELECT} over the base table, on three whole nodes. The random tables have collections,
+ * user types and static columns, and take writes with timestamps, TTLs, conditions, batches and JSON, and schema changes.
+ * One view of each scenario is built over existing rows. {@code -Dviews.seed} and {@code -Dviews.count} vary the run.
+ */
+@Timeout(value = 30, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ViewEqualityTest {
+    private static final long FIRST_SEED = Long.getLong("views.seed", 1);
+    private static final int SEED_COUNT = Integer.getInteger("views.count", 12);
+    private static final int THREAD_COUNT = 12;
+    private static final int WRITE_COUNT = 100;
+    private static final int WRITES_PER_CHECK = 10;
+    private static final Duration SETTLING_TIMEOUT = Duration.ofSeconds(60);
+
+    private EmbeddedCluster cluster;
+    private Server server;
+
+    @BeforeAll
+    void startCluster(@TempDir Path root) throws InterruptedException {
+        cluster = EmbeddedCluster.startCluster(root, 3, Map.of());
+        server = new Server(new InetSocketAddress(cluster.getAddress(1), NodeConfiguration.DEFAULT_CQL_PORT), "views");
+    }
+
+    @AfterAll
+    void stopCluster() {
+        server.close();
+        cluster.close();
+    }
+
+    @Test
+    void everyViewEqualsItsSelectOverTheBaseTable() {
+        try (ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
+            List<CompletableFuture<Integer>> rowCounts = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+                    .mapToObj(seed -> CompletableFuture.supplyAsync(() -> runScenario(seed), executor))
+                    .toList();
+
+            assertThat(rowCounts.stream().mapToInt(CompletableFuture::join).sum())
+                    .isGreaterThan(10 * SEED_COUNT);
+        }
+    }
+
+    @Test
+    void reportsMissingExtraAndStaleRows() {
+        executeStatement("CREATE TABLE parcels (id int PRIMARY KEY, number int, tags set<int>)");
+        executeStatement("INSERT INTO parcels (id, number, tags) VALUES (1, 1, {1})");
+        executeStatement("CREATE TABLE copies (id int PRIMARY KEY, tags set<int>)");
+        RandomView copy = new RandomView("copies", "parcels", "", List.of("id", "tags"), 1, "number = 1");
+
+        assertThatThrownBy(() -> checkView(copy, "missing")).isInstanceOf(AssertionError.class);
+        executeStatement("INSERT INTO copies (id, tags) VALUES (1, {1, 2})");
+        assertThatThrownBy(() -> checkView(copy, "stale")).isInstanceOf(AssertionError.class);
+        executeStatement("DELETE tags[2] FROM copies WHERE id = 1");
+        assertThat(checkView(copy, "equal")).isEqualTo(1);
+        executeStatement("UPDATE parcels SET number = 2 WHERE id = 1");
+        assertThatThrownBy(() -> checkView(copy, "extra")).isInstanceOf(AssertionError.class);
+    }
+
+    /** Returns the number of view rows that were compared. */
+    private int runScenario(long seed) {
+        Scenario scenario = new Scenario(seed, 2);
+        scenario.generateTableDefinitions().forEach(this::executeStatement);
+        List<RandomView> views = new ArrayList<>(List.of(createView(scenario), createView(scenario)));
+        int rowCount = 0;
+        for (int index = 1; index <= WRITE_COUNT; index++) {
+            Step step = scenario.generateWrite();
+            String location = "-Dviews.seed=" + seed + " -Dviews.count=1, write " + index + ": " + step;
+            Outcome outcome = server.executeStep(step);
+            assertThat(!outcome.isError() || outcome.isRefusal())
+                    .as("%s: %s", location, outcome)
+                    .isTrue();
+            step.waitForExpiry();
+            if (index == WRITE_COUNT / 2) {
+                views.add(createView(scenario));
+            }
+            if (step.expiresAfterSeconds() > 0) {
+                views.forEach(view -> waitUntil(() -> selectViewRows(view).equals(selectExpectedRows(view)), location));
+            }
+            if (index % WRITES_PER_CHECK == 0) {
+                rowCount += views.stream()
+                        .mapToInt(view -> checkView(view, location))
+                        .sum();
+            }
+        }
+        views.forEach(view -> executeStatement("DROP MATERIALIZED VIEW " + view.name()));
+        scenario.listDropStatements().forEach(this::executeStatement);
+        return rowCount;
+    }
+
+    private RandomView createView(Scenario scenario) {
+        RandomView view = scenario.generateView();
+        executeStatement(view.definition());
+        waitUntil(() -> isReadable(view), view.definition());
+        return view;
+    }
+
+    private int checkView(RandomView view, String location) {
+        List<String> expectedRows = selectExpectedRows(view);
+        assertThat(selectViewRows(view))
+                .as("%s, %s", location, view.definition())
+                .isEqualTo(expectedRows);
+        return expectedRows.size();
+    }
+
+    private List<String> selectViewRows(RandomView view) {
+        return selectRows(view, view.name()).map(Server::formatRow).sorted().toList();
+    }
+
+    /** A partition with only static cells has null clustering values, so the test of the key also excludes it. */
+    private List<String> selectExpectedRows(RandomView view) {
+        String where = view.filter().isEmpty() ? "" : " WHERE " + view.filter() + " ALLOW FILTERING";
+        return selectRows(view, view.tableName() + where)
+                .filter(row -> IntStream.range(0, view.keyColumnCount()).noneMatch(row::isNull))
+                .map(Server::formatRow)
+                .sorted()
+                .toList();
+    }
+
+    private Stream<Row> selectRows(RandomView view, String source) {
+        SimpleStatement query =
+                SimpleStatement.newInstance("SELECT " + String.join(", ", view.columnNames()) + " FROM " + source);
+        return server
+                .getSession()
+                .execute(query.setConsistencyLevel(ConsistencyLevel.SERIAL).setPageSize(100))
+                .all()
+                .stream();
+    }
+
+    private boolean isReadable(RandomView view) {
+        try {
+            selectViewRows(view);
+            return true;
+        } catch (DriverException stillBuilding) {
+            return false;
+        }
+    }
+
+    private void executeStatement(String text) {
+        server.getSession().execute(text);
+    }
+
+    private static void waitUntil(BooleanSupplier condition, String description) {
+        long deadlineNanos = System.nanoTime() + SETTLING_TIMEOUT.toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(deadlineNanos - System.nanoTime())
+                    .as("the time left for %s", description)
+                    .isPositive();
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+        }
+    }
+}
