@@ -103,7 +103,7 @@ final class WriteGenerator {
         List<RandomColumn> testedColumns = choices.isChosen(25) ? List.of() : pickCellColumns();
         List<RandomColumn> columns = new ArrayList<>(changedColumns);
         columns.addAll(options.isConditional() ? testedColumns : List.of());
-        boolean isStaticOnly = !columns.isEmpty() && columns.stream().allMatch(column -> column.role() == Role.STATIC);
+        boolean isStaticOnly = !changedColumns.isEmpty() && columns.stream().allMatch(column -> column.role() == Role.STATIC);
         List<String> restrictions = generatePartitionRestrictions();
         if (choices.isChosen(isStaticOnly ? 4 : 99)) {
             restrictions.addAll(

@@ -5,6 +5,7 @@ import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.CqlType;
+import io.rangeview.schema.UserType;
 import io.rangeview.schema.Values;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,7 +71,10 @@ public sealed interface Term {
             for (Term part : parts) {
                 byte[] value = part.evaluate(scope);
                 if (QueryOptions.isUnset(value)) {
-                    throw QueryException.createInvalid("invalid unset value inside a " + type.getCqlName());
+                    if (!(type instanceof UserType) || !type.isMultiCell()) {
+                        throw QueryException.createInvalid("invalid unset value inside a " + type.getCqlName());
+                    }
+                    value = null;
                 }
                 values.add(value);
                 byteCount += Integer.BYTES + (value == null ? 0 : value.length);

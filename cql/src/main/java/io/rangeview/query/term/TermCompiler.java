@@ -166,6 +166,8 @@ public final class TermCompiler {
     private static boolean isAssignable(CqlType actualType, CqlType expectedType) {
         return actualType.toFrozen().equals(expectedType.toFrozen())
                 || (actualType == ScalarType.ASCII && expectedType == ScalarType.TEXT)
+                || ((actualType == ScalarType.INT || actualType == ScalarType.BIGINT)
+                        && expectedType == ScalarType.VARINT)
                 || (actualType == ScalarType.TIMEUUID && expectedType == ScalarType.UUID)
                 || (actualType == ScalarType.TIMESTAMP && expectedType == ScalarType.BIGINT)
                 || (actualType == ScalarType.BIGINT && expectedType == ScalarType.TIMESTAMP);

@@ -4,6 +4,7 @@ import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.restriction.KeyTerms;
 import io.rangeview.query.term.Scope;
 import io.rangeview.query.term.Term;
+import io.rangeview.schema.CollectionType;
 import io.rangeview.table.ElementUpdate;
 import io.rangeview.table.RowOperation;
 import java.util.ArrayList;
@@ -56,6 +57,11 @@ record CellUpdates(List<CellUpdate> updates) {
             Scope scope,
             List<ElementUpdate> elementUpdates) {
         Term keyTerm = update.key();
+        boolean isList =
+                update.column().type() instanceof CollectionType type && type.kind() == CollectionType.Kind.LIST;
+        if (isList && value == null && keyTerm != null && QueryOptions.isUnset(keyTerm.evaluate(scope))) {
+            return;
+        }
         byte[] key = keyTerm == null
                 ? null
                 : keyTerm.evaluateRequired(

@@ -66,26 +66,27 @@ record Comparison(
             if (isListMarker) {
                 values.addAll(Values.decodeNullableElements(operand.evaluateRequired(scope, "IN on " + column.name())));
             } else {
-                values.add(evaluateOperand(operand, scope));
+                values.add(operand.evaluate(scope));
             }
         }
-        if (part == null
-                && column.type() instanceof CollectionType
-                && column.type().isMultiCell()
-                && acceptsNull()) {
-            // A collection that is not frozen is null when it is empty.
-            values.replaceAll(value -> value != null && value.length == Integer.BYTES ? null : value);
+        if (operator == Operator.IN) {
+            values.removeIf(QueryOptions::isUnset);
         }
+        values.replaceAll(this::checkOperand);
         return new Condition.ColumnMatches(clustering, column.id(), evaluateKey(scope), operator, values);
     }
 
-    private byte @Nullable [] evaluateOperand(Term operand, Scope scope) {
-        byte[] value = operand.evaluate(scope);
-        if (QueryOptions.isUnset(value) || (value == null && !acceptsNull())) {
-            throw createInvalid("invalid " + (value == null ? "null" : "unset") + " value for IF " + column.name() + " "
-                    + operator.getSymbol());
+    /** Returns null for an empty collection that is compared with one that is not frozen, because those are equal. */
+    private byte @Nullable [] checkOperand(byte @Nullable [] value) {
+        boolean comparesCollections =
+                part == null && column.type() instanceof CollectionType && (acceptsNull() || operator.isSlice());
+        boolean isNull =
+                value == null || (comparesCollections && column.type().isMultiCell() && value.length == Integer.BYTES);
+        if (QueryOptions.isUnset(value) || (isNull && !acceptsNull())) {
+            throw createInvalid("invalid " + (isNull ? "empty or null" : "unset") + " value for IF " + column.name()
+                    + " " + operator.getSymbol());
         }
-        return value;
+        return isNull ? null : value;
     }
 
     private byte @Nullable [] evaluateKey(Scope scope) {

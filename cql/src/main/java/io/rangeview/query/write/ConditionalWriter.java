@@ -4,6 +4,7 @@ import io.rangeview.coordinator.Database;
 import io.rangeview.query.api.ColumnSpecification;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
@@ -12,9 +13,9 @@ import io.rangeview.table.ConditionResult;
 import io.rangeview.table.Conditions;
 import io.rangeview.table.PartitionWrite;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,54 +24,80 @@ import org.jspecify.annotations.Nullable;
  * Sends a write with conditions, and shapes its result as Cassandra does. The first column is {@code [applied]}. If it
  * is false and the conditions met stored values, the other columns hold them: every column for {@code IF EXISTS} and
  * {@code IF NOT EXISTS}, otherwise the compared columns, in a batch after the primary key.
+ *
+ * <p>A static column that is not compared counts as null unless the write changes a static column.
  */
 final class ConditionalWriter {
-    private final List<Integer> resultColumnIds = new ArrayList<>();
     private final List<ColumnSpecification> appliedColumn;
     private final List<ColumnSpecification> allColumns;
+    private final List<Column> resultColumns;
+
+    /** The result columns that can have a value, and the columns that show whether a row has content. */
+    private final List<Column> readColumns;
 
     /** {@code writes} are on one table. */
     ConditionalWriter(List<CompiledWrite> writes, boolean isBatch) {
         Table table = writes.getFirst().table();
+        List<ConditionClause> clauses = writes.stream()
+                .map(CompiledWrite::condition)
+                .filter(Objects::nonNull)
+                .toList();
+        Set<Column> columns = new LinkedHashSet<>(isBatch ? table.getPrimaryKey() : List.of());
+        clauses.forEach(clause -> columns.addAll(clause.getColumns()));
+        boolean testsExistence =
+                clauses.stream().anyMatch(clause -> clause.comparisons().isEmpty());
+        resultColumns = testsExistence ? table.getColumns() : List.copyOf(columns);
+
+        if (writes.stream().anyMatch(write -> !write.staticUpdates().updates().isEmpty())) {
+            columns.addAll(table.staticColumns());
+        }
+        columns.addAll(table.clusteringKey());
+        resultColumns.stream().filter(column -> !column.isStatic()).forEach(columns::add);
+        readColumns = List.copyOf(columns);
+
         appliedColumn =
                 List.of(new ColumnSpecification(table.keyspace(), table.name(), "[applied]", ScalarType.BOOLEAN));
         allColumns = new ArrayList<>(appliedColumn);
-        for (Column column : listResultColumns(table, writes, isBatch)) {
-            resultColumnIds.add(column.id());
+        for (Column column : resultColumns) {
             allColumns.add(new ColumnSpecification(table.keyspace(), table.name(), column.name(), column.type()));
         }
     }
 
     CompletableFuture<QueryResult> sendWrite(Database database, PartitionWrite write, List<Condition> conditions) {
-        return database.writeIf(write.withConditions(new Conditions(conditions, resultColumnIds)))
+        List<Integer> columnIds = readColumns.stream().map(Column::id).toList();
+        return database.writeIf(write.withConditions(new Conditions(conditions, columnIds)))
                 .thenApply(this::createResult);
     }
 
     private QueryResult createResult(ConditionResult result) {
         byte[] isApplied = Values.encodeFields(List.of(Values.encodeBoolean(result.isApplied())));
-        if (result.rows().isEmpty()) {
+        if (result.rows().isEmpty() || !hasContent(result.rows().getFirst())) {
             return new QueryResult.Rows(appliedColumn, 1, List.of(isApplied), null, List.of());
         }
+        int[] readIndexes =
+                resultColumns.stream().mapToInt(readColumns::indexOf).toArray();
         List<byte[]> chunks = new ArrayList<>();
         for (List<byte @Nullable []> row : result.rows()) {
+            List<byte @Nullable []> values = new ArrayList<>(readIndexes.length);
+            for (int index : readIndexes) {
+                values.add(index < 0 ? null : row.get(index));
+            }
             chunks.add(isApplied);
-            chunks.add(Values.encodeFields(row));
+            chunks.add(Values.encodeFields(values));
         }
         return new QueryResult.Rows(allColumns, result.rows().size(), chunks, null, List.of());
     }
 
-    private static Collection<Column> listResultColumns(Table table, List<CompiledWrite> writes, boolean isBatch) {
-        Set<Column> columns = new LinkedHashSet<>(isBatch ? table.getPrimaryKey() : List.of());
-        for (CompiledWrite write : writes) {
-            ConditionClause condition = write.condition();
-            if (condition == null) {
-                continue;
+    /** Returns false for the row of a partition's static cells if none of those that were read has a value. */
+    private boolean hasContent(List<byte @Nullable []> row) {
+        boolean hasClustering = false;
+        for (int index = 0; index < row.size(); index++) {
+            Column column = readColumns.get(index);
+            if (row.get(index) != null && column.kind() != ColumnKind.PARTITION_KEY) {
+                return true;
             }
-            if (condition.comparisons().isEmpty()) {
-                return table.getColumns();
-            }
-            columns.addAll(condition.getColumns());
+            hasClustering |= column.kind() == ColumnKind.CLUSTERING;
         }
-        return columns;
+        return !hasClustering;
     }
 }

@@ -106,7 +106,7 @@ public final class WritePlanner {
         KeyRestrictions restrictions = RestrictionCompiler.compileForWrite(relations, compiler);
         WriteStatement.Condition syntax = statement.condition();
         ConditionClause condition = syntax == null ? null : ConditionClause.compileClause(syntax, compiler);
-        boolean isStaticOnly = isStaticOnly(updates, condition);
+        boolean isStaticOnly = kind != OperationKind.DELETE_ROWS && isStaticOnly(updates, condition);
         if (isStaticOnly && kind != OperationKind.INSERT && restrictsClustering(relations)) {
             throw createInvalid("a statement on only static columns cannot restrict clustering columns");
         }
