@@ -22,7 +22,7 @@ final class ClusterInitCommand extends LocalClusterCommand {
             names = "--hosts",
             required = true,
             paramLabel = "FILE",
-            description = "One line for each machine: HOST RACK NODE_COUNT.")
+            description = "One line for each machine: HOST RACK NODES.")
     Path hostsFile;
 
     @Option(names = "--name", paramLabel = "NAME", description = "The cluster's name (default: rangeview).")

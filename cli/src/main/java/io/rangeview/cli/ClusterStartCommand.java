@@ -44,7 +44,7 @@ final class ClusterStartCommand extends LocalClusterCommand {
     @Nullable
     Integer nodeNumber;
 
-    @Option(names = "--hosts", paramLabel = "FILE", description = "One line for each machine: HOST RACK NODE_COUNT.")
+    @Option(names = "--hosts", paramLabel = "FILE", description = "One line for each machine: HOST RACK NODES.")
     @Nullable
     Path hostsFile;
 

@@ -82,8 +82,10 @@ final class Outbox {
     }
 
     private void sendBatch(Batch batch) {
-        if (audit.maySend()) {
+        if (audit.maySend() && batch.isUrgent) {
             transport.send(batch.peerId, Channel.RAFT, out -> writeBatch(batch, out));
+        } else if (audit.maySend()) {
+            transport.sendDeferrable(batch.peerId, Channel.RAFT, out -> writeBatch(batch, out));
         }
         batch.messages.clear();
         batch.entryBytes = 0;

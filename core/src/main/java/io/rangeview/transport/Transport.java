@@ -34,7 +34,7 @@ public interface Transport {
     void send(long nodeId, Channel channel, Encodable message);
 
     /**
-     * Like {@link #send}, but in a large cluster the message may wait up to 50 ms for others to the same node. The order of
+     * Like {@link #send}, but in a large cluster the message may wait up to 150 ms for others to the same node. The order of
      * messages is kept, and a later {@link #send} ends the wait.
      */
     default void sendDeferrable(long nodeId, Channel channel, Encodable message) {

@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The machines of a cluster. The file has one line for each, {@code HOST RACK NODE_COUNT}; {@code #} starts a comment.
+ * The machines of a cluster. The file has one line for each, {@code HOST RACK NODES}; {@code #} starts a comment.
  * The first node of the first machine creates the cluster.
  */
 public record HostList(List<Host> hosts) {
@@ -67,7 +67,7 @@ public record HostList(List<Host> hosts) {
         List<String> fields = List.of(text.split("\\s+"));
         int nodeCount = fields.size() == 3 && fields.get(2).matches("[0-9]{1,3}") ? Integer.parseInt(fields.get(2)) : 0;
         if (nodeCount < 1 || nodeCount > MAX_NODES_PER_HOST) {
-            throw new LocalClusterException(location + ": expected HOST RACK NODE_COUNT with 1 to " + MAX_NODES_PER_HOST
+            throw new LocalClusterException(location + ": expected HOST RACK NODES with 1 to " + MAX_NODES_PER_HOST
                     + " nodes, got '" + text + "'");
         }
         return new Host(fields.get(0), fields.get(1), nodeCount);

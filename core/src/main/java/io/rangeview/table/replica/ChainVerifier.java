@@ -116,7 +116,18 @@ public final class ChainVerifier {
             markVerified(replica.getAppliedIndex(), replica.getAppliedChain());
         }
         for (long nodeId : membership.isJoint() ? membership.listMembers() : membership.voters()) {
-            sendReport(nodeId, kind, replica.getAppliedIndex(), replica.getAppliedChain());
+            if (kind != ChainReport.Kind.ANNOUNCEMENT) {
+                sendReport(nodeId, kind, replica.getAppliedIndex(), replica.getAppliedChain());
+            } else if (nodeId != context.getNodeId()) {
+                // Only view deltas wait for it. A read that needs a confirmation starts a check.
+                var report = new ChainReport(
+                        kind,
+                        replica.getRange(),
+                        replica.getEpoch(),
+                        replica.getAppliedIndex(),
+                        replica.getAppliedChain());
+                context.getTransport().sendDeferrable(nodeId, Channel.CHAIN, report);
+            }
         }
     }
 

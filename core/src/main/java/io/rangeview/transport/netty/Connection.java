@@ -134,9 +134,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return isNew;
     }
 
-    void runDeferredFlush() {
+    /** Returns false if the deferred frames have already left with others. */
+    boolean runDeferredFlush() {
+        boolean hasFrames = frameWriter.getLength() > 0;
         isFlushDeferred = false;
         flushFrames();
+        return hasFrames;
     }
 
     void sendFrameNow(int type, Encodable payload) {

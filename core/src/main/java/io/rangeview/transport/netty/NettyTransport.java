@@ -16,12 +16,13 @@ import org.jspecify.annotations.Nullable;
 /** The {@link Transport} of one shard. {@link Preamble} describes the wire protocol. */
 public final class NettyTransport implements Transport {
     /**
-     * A socket write costs more than the frame in it, and the more peers a node has, the fewer frames share one. A wait
-     * that grows with the peer count keeps the deferred writes of a shard below 5,000 a second.
+     * A socket write costs more than the frames in it, and the more peers a node has, the fewer frames share one. So each
+     * deferred write postpones the next round of them by this long, which allows 1,000 a second. See journal/scaling.md.
      */
-    private static final long DEFERRAL_NANOS_PER_PEER = TimeUnit.MICROSECONDS.toNanos(200);
+    private static final long DEFERRAL_NANOS_PER_WRITE = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private static final long MAX_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long MIN_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MAX_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
     private static final int MAX_PEER_COUNT_WITHOUT_DEFERRAL = 12;
 
     private final long nodeId;
@@ -33,6 +34,7 @@ public final class NettyTransport implements Transport {
     private final List<Connection> deferredConnections = new ArrayList<>();
     private final LocalQueue localQueue;
     private final ConnectionManager connectionManager;
+    private long nextDeferredFlushNanos = System.nanoTime();
 
     NettyTransport(ShardRuntime runtime, NettyEventLoop loop, TransportOptions options) {
         this.nodeId = runtime.nodeId();
@@ -63,8 +65,7 @@ public final class NettyTransport implements Transport {
 
     @Override
     public void sendDeferrable(long recipientId, Channel channel, Encodable message) {
-        int peerCount = peers.getConnectionCount();
-        if (peerCount <= MAX_PEER_COUNT_WITHOUT_DEFERRAL || recipientId == nodeId) {
+        if (peers.getConnectionCount() <= MAX_PEER_COUNT_WITHOUT_DEFERRAL || recipientId == nodeId) {
             send(recipientId, channel, message);
             return;
         }
@@ -74,9 +75,8 @@ public final class NettyTransport implements Transport {
                 && connection.queueFrame(channel.ordinal(), message)
                 && connection.requestDeferredFlush()) {
             if (deferredConnections.isEmpty()) {
-                loop.schedule(
-                        Math.min(MAX_DEFERRAL_NANOS, peerCount * DEFERRAL_NANOS_PER_PEER),
-                        this::flushDeferredConnections);
+                long delayNanos = Math.max(MIN_DEFERRAL_NANOS, nextDeferredFlushNanos - System.nanoTime());
+                loop.schedule(delayNanos, this::flushDeferredConnections);
             }
             deferredConnections.add(connection);
         }
@@ -137,7 +137,12 @@ public final class NettyTransport implements Transport {
     }
 
     private void flushDeferredConnections() {
-        deferredConnections.forEach(Connection::runDeferredFlush);
+        int writeCount = 0;
+        for (Connection connection : deferredConnections) {
+            writeCount += connection.runDeferredFlush() ? 1 : 0;
+        }
+        nextDeferredFlushNanos =
+                System.nanoTime() + Math.min(MAX_DEFERRAL_NANOS, writeCount * DEFERRAL_NANOS_PER_WRITE);
         deferredConnections.clear();
     }
 

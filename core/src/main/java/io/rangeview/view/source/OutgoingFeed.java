@@ -135,7 +135,7 @@ final class OutgoingFeed {
     }
 
     void sendKeepAlive() {
-        sendFrame(SubscriberMessage.FrameKind.KEEP_ALIVE, position, List.of(), null, false);
+        sendFrame(SubscriberMessage.FrameKind.KEEP_ALIVE, position, List.of(), null, frameCount == 0);
     }
 
     /** Returns whether this is the first call with {@code releasedIndex}, which must not decrease. */
