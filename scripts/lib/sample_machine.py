@@ -1,4 +1,4 @@
-"""Prints this machine's cumulative CPU time, traffic and node counters as JSON lines, for scripts/scale-report.
+"""Prints this machine's cumulative CPU time and node counters as JSON lines, for scripts/scale-report.
 
 Usage: sample_machine.py NODE_DIRECTORY [--until-stopped]
 """
@@ -56,13 +56,9 @@ def sample_nodes(directory, includes_counters):
 
 def sample_machine(directory, includes_counters):
     user, nice, system, _, _, interrupt, soft_interrupt = map(int, Path("/proc/stat").read_text().split()[1:8])
-    tcp_names, tcp_values = [line.split() for line in open("/proc/net/snmp") if line.startswith("Tcp:")]
     return {
         "unix_seconds": time.time(),
-        "machine": {
-            "busy_seconds": (user + nice + system + interrupt + soft_interrupt) / TICKS_PER_SECOND,
-            "sent_segments": int(tcp_values[tcp_names.index("OutSegs")]),
-        },
+        "machine": {"busy_seconds": (user + nice + system + interrupt + soft_interrupt) / TICKS_PER_SECOND},
         "disk_used_bytes": shutil.disk_usage(directory).used,
         "nodes": sample_nodes(directory, includes_counters),
     }
