@@ -26,6 +26,7 @@ import picocli.CommandLine.TypeConversionException;
             ClusterCommand.class,
             InitCommand.class,
             NodeCommand.class,
+            ArchiveClassesCommand.class,
             StatusCommand.class,
             RepairCommand.class,
             RebuildCommand.class,

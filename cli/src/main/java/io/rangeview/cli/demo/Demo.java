@@ -5,15 +5,27 @@ import io.rangeview.bench.NiloWorkload;
 import io.rangeview.bench.Workload;
 import io.rangeview.bench.WorkloadOptions;
 import io.rangeview.cli.console.FailureMessages;
+import io.rangeview.cli.local.CpuList;
+import io.rangeview.cli.local.LaunchOptions;
 import io.rangeview.cli.local.LocalCluster;
 import io.rangeview.cli.local.LocalNode;
 import io.rangeview.cli.local.NodeController;
+import io.rangeview.cli.local.TemporaryCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Map;
 
 /** Sets up the cluster and the client around a {@link DemoScenario}, and reports its outcome. */
 public final class Demo {
+    private static final int NODE_COUNT = 6;
+
+    /** Six nodes and the client stay below 6 GiB. */
+    private static final String NODE_MEMORY = "768m";
+
+    /** Below this, six optimizing compilers take more CPU time than their code saves in two minutes. */
+    private static final int MIN_CPUS_FOR_OPTIMIZING_COMPILER = 12;
+
     private Demo() {}
 
     /** Returns only if every phase took place and the checker found no violation. */
@@ -22,7 +34,8 @@ public final class Demo {
             throws IOException {
         output.println("Rangeview demo, seed " + options.seed());
         var report = new PhaseReport(output);
-        try (var temporaryCluster = new TemporaryCluster(isDirectoryKept, output)) {
+        try (var temporaryCluster =
+                new TemporaryCluster("demo", NODE_COUNT, createLaunchOptions(), isDirectoryKept, output)) {
             try {
                 runPhases(temporaryCluster, options, writesPerSecond, report, output);
             } catch (IOException | InterruptedException | RuntimeException failure) {
@@ -63,5 +76,13 @@ public final class Demo {
             report.endPhase();
             new DemoScenario(nodes, controller, workload, options, report, output).runPhases(writesPerSecond);
         }
+    }
+
+    private static LaunchOptions createLaunchOptions() {
+        boolean hasFewCpus = Runtime.getRuntime().availableProcessors() < MIN_CPUS_FOR_OPTIMIZING_COMPILER;
+        return new LaunchOptions(
+                Map.of("memory", NODE_MEMORY, "fault_injection", "true"),
+                hasFewCpus ? List.of("-XX:TieredStopAtLevel=1") : List.of(),
+                CpuList.UNPINNED);
     }
 }

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node of a local cluster, and its directory:
@@ -54,10 +55,15 @@ public record LocalNode(int number, String address, int cqlPort, Path directory)
 
     public AdminClient createAdminClient() {
         NodeConfiguration configuration = ConfigurationFile.readConfiguration(getConfigurationFile());
-        ClientCredentials credentials = configuration.requiresCredentials()
+        return new AdminClient(configuration.address().getHostAddress(), configuration.adminPort(), readCredentials());
+    }
+
+    /** Returns the superuser's credentials, or null if the node requires none. */
+    public @Nullable ClientCredentials readCredentials() {
+        NodeConfiguration configuration = ConfigurationFile.readConfiguration(getConfigurationFile());
+        return configuration.requiresCredentials()
                 ? new ClusterDirectory(configuration.clusterDirectory()).readClientCredentials()
                 : null;
-        return new AdminClient(configuration.address().getHostAddress(), configuration.adminPort(), credentials);
     }
 
     /** Returns this node's process, or empty if the node is not running. */

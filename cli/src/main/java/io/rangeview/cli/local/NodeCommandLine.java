@@ -24,6 +24,7 @@ public final class NodeCommandLine {
         List<String> command = new ArrayList<>(List.of("/usr/bin/env", TUNABLES_VARIABLE + "=" + getTunables(memory)));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(memory.getJvmOptions());
+        command.addAll(ClassArchive.getJvmOptions(extraJvmOptions));
         command.addAll(extraJvmOptions);
         command.add("-Djava.library.path=" + getAbsolutePaths("java.library.path"));
         command.addAll(List.of("-cp", getAbsolutePaths("java.class.path"), MAIN_CLASS));

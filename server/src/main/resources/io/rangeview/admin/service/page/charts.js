@@ -9,30 +9,33 @@ const PLOT_BOTTOM = HEIGHT - 16;
 const PLOT_LEFT = 44;
 const SECTION_PADDING = 30;
 const MINUTE_MILLIS = 60_000;
-const MAX_SERIES_COUNT = 8;
 const MAX_REFRESH_INTERVALS_PER_LINE = 6;
 
+/** Proofs arrive twice a second, so a healthy lag bound is a sawtooth, which must not fill the chart. */
+const MIN_LAG_AXIS_MILLIS = 2000;
+
 export function renderCharts(dashboard) {
-  renderChart(getElement('throughput-chart'), dashboard, formatRate, [
+  renderChart(getElement('throughput-chart'), dashboard, {minLimit: 10, formatValue: formatRate}, [
     {label: 'writes', colourClass: 'series-0', getValue: sample => sample.writes_per_second},
     {label: 'reads', colourClass: 'series-1', getValue: sample => sample.reads_per_second},
     {label: 'refused', colourClass: 'down', getValue: sample => sample.refusals_per_second},
   ]);
-  renderChart(getElement('latency-chart'), dashboard, formatMillis, [
+  renderChart(getElement('latency-chart'), dashboard, {minLimit: 10, formatValue: formatMillis}, [
     {label: 'writes', colourClass: 'series-0', getValue: sample => sample.write_p99_millis},
     {label: 'reads', colourClass: 'series-1', getValue: sample => sample.read_p99_millis},
   ]);
-  const viewNames = Object.keys(dashboard.history.at(-1)?.lag_millis_by_view ?? {}).slice(0, MAX_SERIES_COUNT);
-  renderChart(getElement('lag-chart'), dashboard, formatMillis, viewNames.map((name, index) => (
+  const viewNames = Object.keys(dashboard.history.at(-1)?.lag_millis_by_view ?? {});
+  const lagAxis = {minLimit: MIN_LAG_AXIS_MILLIS, formatValue: formatMillis};
+  renderChart(getElement('lag-chart'), dashboard, lagAxis, viewNames.map((name, index) => (
     {label: name, colourClass: `series-${index}`, getValue: sample => sample.lag_millis_by_view[name] ?? null})));
 }
 
-function renderChart(section, dashboard, formatValue, seriesList) {
+function renderChart(section, dashboard, {minLimit, formatValue}, seriesList) {
   const {history, time_millis: nowMillis} = dashboard;
   const width = section.offsetWidth - SECTION_PADDING;
   const historyMillis = nowMillis - (history[0]?.time_millis ?? nowMillis);
   const spanMillis = Math.max(1, Math.ceil(historyMillis / MINUTE_MILLIS)) * MINUTE_MILLIS;
-  const maxValue = roundUpAxisLimit(Math.max(1, ...seriesList.flatMap(series => history.map(series.getValue))));
+  const maxValue = roundUpAxisLimit(Math.max(minLimit, ...seriesList.flatMap(series => history.map(series.getValue))));
   const getX = timeMillis => width - 1 - (width - 1 - PLOT_LEFT) * (nowMillis - timeMillis) / spanMillis;
   const getY = value => PLOT_BOTTOM - (PLOT_BOTTOM - PLOT_TOP) * value / maxValue;
 

@@ -24,13 +24,13 @@ export function createLegendEntry(colourClass, label, value) {
   return createElement('span', `swatch ${colourClass}`, `${label} `, createElement('b', '', value));
 }
 
-/** Each column is {title, isNumeric, getContent(row)}. */
+/** Each column is {title, className, getContent(row)}. The class "number" aligns right, and "name" truncates. */
 export function createTable(columns, rows, emptyMessage) {
   if (rows.length === 0) {
     return createElement('span', 'muted', emptyMessage);
   }
   const createRow = (tagName, getContent) => createElement('tr', '', ...columns.map(
-    column => createCell(tagName, column.isNumeric ? 'number' : '', getContent(column))));
+    column => createCell(tagName, column.className ?? '', getContent(column))));
   return createElement('table', '',
     createElement('thead', '', createRow('th', column => column.title)),
     createElement('tbody', '', ...rows.map(row => createRow('td', column => column.getContent(row)))));

@@ -8,7 +8,7 @@ const STATES = ['DOWN', 'STALE', 'BUILDING', 'CATCHING_UP'];
 
 /** One replica among thousands must still be visible. */
 const MIN_BAND_FRACTION = 0.25;
-const HINT = 'Each cell is filled by the states of its segment replicas. Point at one for its counts.';
+const HINT = 'A cell shows the states of its replicas. Point at one for the counts.';
 
 export class GridPanel {
   #canvas = getElement('grid');
@@ -74,7 +74,7 @@ export class GridPanel {
           const bandHeight = band.state === 'FRESH' ? y - top : Math.min(y - top, Math.ceil(band.fraction * height));
           y -= bandHeight;
           context.fillStyle = colours.get(band.state);
-          context.globalAlpha = band.state === 'FRESH' ? 0.5 : 1;
+          context.globalAlpha = band.state === 'FRESH' ? 0.4 : 1;
           context.fillRect(left, y, width, bandHeight);
         }
       }

@@ -25,16 +25,16 @@ export function renderViews(dashboard, selectedName, selectView) {
     return button;
   };
   replaceContent(getElement('views'), createTable([
-    {title: 'View', getContent: createButton},
+    {title: 'View', className: 'name', getContent: createButton},
     {title: 'State', getContent: view => createBadge(view.state)},
     {
       title: 'Fresh replicas',
-      isNumeric: true,
+      className: 'number',
       getContent: view => `${formatCount(view.fresh_replica_count)} of ${formatCount(view.replica_count)}`,
     },
     {
       title: 'Lag bound',
-      isNumeric: true,
+      className: 'number',
       getContent: view => view.complete_replica_count === 0 ? '–' : formatMillis(view.max_lag_millis),
     },
   ], dashboard.views, 'No views.'));
@@ -43,27 +43,27 @@ export function renderViews(dashboard, selectedName, selectView) {
 export function renderJobs(dashboard) {
   replaceContent(getElement('jobs'), createTable([
     {title: 'Job', getContent: ({status}) => `${formatConstant(status.kind)} ${status.id}`},
-    {title: 'View', getContent: ({status}) => status.view ?? 'all'},
+    {title: 'View', className: 'name', getContent: ({status}) => status.view ?? 'all'},
     {title: 'State', getContent: ({status}) => createBadge(status.state)},
     {title: 'Progress', getContent: createProgress},
-    {title: 'Time', isNumeric: true, getContent: describeTime},
+    {title: 'Time', className: 'number', getContent: describeTime},
   ], dashboard.jobs, 'No jobs.'));
 }
 
 export function renderPartitions({partitions}) {
   const partitionColumns = [
-    {title: 'Partition', getContent: partition => createElement('code', '', partition.key)},
-    {title: 'Table or view', getContent: partition => partition.table},
+    {title: 'Partition', className: 'name', getContent: partition => createElement('code', '', partition.key)},
+    {title: 'Table or view', className: 'name', getContent: partition => partition.table},
   ];
   replaceContent(getElement('busiest'), createTable([
     ...partitionColumns,
     {title: 'Access', getContent: partition => formatConstant(partition.access)},
-    {title: 'Per second', isNumeric: true, getContent: partition => formatRate(partition.rate_per_second)},
+    {title: 'Per second', className: 'number', getContent: partition => formatRate(partition.rate_per_second)},
   ], partitions.busiest, 'No partition stands out.'));
   replaceContent(getElement('largest'), createTable([
     ...partitionColumns,
-    {title: 'Rows', isNumeric: true, getContent: partition => formatCount(partition.row_count)},
-    {title: 'Size', isNumeric: true, getContent: partition => formatBytes(partition.byte_count)},
+    {title: 'Rows', className: 'number', getContent: partition => formatCount(partition.row_count)},
+    {title: 'Size', className: 'number', getContent: partition => formatBytes(partition.byte_count)},
   ], partitions.largest, 'Not measured yet. "rangeview repair --dry-run" measures them.'));
 }
 
