@@ -21,6 +21,8 @@ public record MemoryBudget(long totalBytes) {
     /** Memory beyond this heap size is more useful as block cache. */
     private static final long MAX_HEAP_BYTES = 8192 * MEBIBYTE;
 
+    private static final long MAX_STORE_HEAP_BYTES = 512 * MEBIBYTE;
+
     /** Each arena keeps its own peak of freed memory, so only a large node can afford several. */
     private static final long BYTES_PER_MALLOC_ARENA = 2048 * MEBIBYTE;
 
@@ -41,6 +43,7 @@ public record MemoryBudget(long totalBytes) {
         return new MemoryBudget(Units.parseByteCount("memory", text));
     }
 
+    /** Returns the heap without the part that it takes from {@link #getStoreBytes}. */
     public long getHeapBytes() {
         return Math.min(MAX_HEAP_BYTES, getSharedBytes() / 2);
     }
@@ -63,14 +66,19 @@ public record MemoryBudget(long totalBytes) {
         return getDirectBytes() - getInternodeQueueBytes();
     }
 
-    /** Returns the limit for the memtables and block caches of both stores together. */
+    /** Returns the budget of both stores: block cache, flushes and half of the write buffers, which are on the heap. */
     public long getStoreBytes() {
         return getSharedBytes() - getHeapBytes() - getDirectBytes();
     }
 
+    /** Returns the JVM's heap limit. */
+    public long getMaxHeapBytes() {
+        return getHeapBytes() + Math.min(MAX_STORE_HEAP_BYTES, getStoreBytes() / 4);
+    }
+
     /** Returns the options of the {@code java} command that runs a node within this budget. */
     public List<String> getJvmOptions() {
-        long heapMebibytes = getHeapBytes() / MEBIBYTE;
+        long heapMebibytes = getMaxHeapBytes() / MEBIBYTE;
         return List.of(
                 "-Xms" + heapMebibytes + "m",
                 "-Xmx" + heapMebibytes + "m",

@@ -96,7 +96,8 @@ class ConfigurationFileTest {
                 .allMatch(byteCount -> byteCount >= 32 << 20);
         assertThat(budget.getHeapBytes() + budget.getDirectBytes() + budget.getStoreBytes())
                 .isLessThan(budget.totalBytes() - (128 << 20));
-        assertThat(budget.getJvmOptions()).contains("-Xmx" + (budget.getHeapBytes() >> 20) + "m");
+        assertThat(budget.getJvmOptions()).contains("-Xmx" + (budget.getMaxHeapBytes() >> 20) + "m");
+        assertThat(budget.getMallocTunables()).contains(size.equals("64g") ? "arena_max=4:" : "arena_max=1:");
     }
 
     private NodeConfiguration readConfiguration(String content) throws IOException {
