@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rangeview.codec.DecodingException;
+import io.rangeview.query.api.QueryOptions;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
@@ -90,11 +91,20 @@ final class ByteBufCodec implements PrimitiveCodec<ByteBuf> {
     /** Also decodes bound values, which is why it recognizes the length that means unset. */
     @Override
     public @Nullable ByteBuffer readBytes(ByteBuf source) {
-        int length = readInt(source);
+        byte[] value = readValue(source);
+        if (value == null) {
+            return null;
+        }
+        return QueryOptions.isUnset(value) ? ProtocolConstants.UNSET_VALUE : ByteBuffer.wrap(value);
+    }
+
+    /** Returns a bound value: null, {@link QueryOptions#UNSET} or its bytes. */
+    static byte @Nullable [] readValue(ByteBuf source) {
+        int length = checkReadable(source, Integer.BYTES).readInt();
         return switch (length) {
             case NULL_LENGTH -> null;
-            case UNSET_LENGTH -> ProtocolConstants.UNSET_VALUE;
-            default -> ByteBuffer.wrap(readArray(source, length));
+            case UNSET_LENGTH -> QueryOptions.UNSET;
+            default -> readArray(source, length);
         };
     }
 

@@ -2,12 +2,11 @@ package io.rangeview.protocol;
 
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.FrameFlag;
+import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
 import com.datastax.oss.protocol.internal.request.AuthResponse;
 import com.datastax.oss.protocol.internal.request.Batch;
-import com.datastax.oss.protocol.internal.request.Execute;
 import com.datastax.oss.protocol.internal.request.Options;
 import com.datastax.oss.protocol.internal.request.Prepare;
-import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.request.Register;
 import com.datastax.oss.protocol.internal.request.Startup;
 import io.netty.buffer.ByteBuf;
@@ -29,9 +28,7 @@ final class RequestDecoder {
                 new Startup.Codec(version),
                 new AuthResponse.Codec(version),
                 new Register.Codec(version),
-                new Query.Codec(version),
                 new Prepare.Codec(version),
-                new Execute.Codec(version),
                 new Batch.Codec(version));
         for (Message.Codec codec : codecs) {
             codecsByOpcode[codec.opcode] = codec;
@@ -45,7 +42,8 @@ final class RequestDecoder {
      */
     Message decode(FrameHeader header, ByteBuf body) {
         Message.Codec codec = codecsByOpcode[header.opcode()];
-        if (codec == null) {
+        boolean isStatement = header.opcode() == Opcode.EXECUTE || header.opcode() == Opcode.QUERY;
+        if (codec == null && !isStatement) {
             throw new DecodingException("opcode " + header.opcode() + " is not a request");
         }
         if ((header.flags() & FrameFlag.COMPRESSED) != 0) {
@@ -55,7 +53,9 @@ final class RequestDecoder {
             if ((header.flags() & FrameFlag.CUSTOM_PAYLOAD) != 0) {
                 primitives.readBytesMap(body);
             }
-            return codec.decode(body, primitives);
+            return codec == null
+                    ? new StatementRequest(header.opcode(), body, primitives)
+                    : codec.decode(body, primitives);
         } catch (IllegalArgumentException exception) { // How the library reports a duplicate map key.
             throw new DecodingException(String.valueOf(exception.getMessage()), exception);
         }

@@ -25,6 +25,9 @@ import java.util.Map;
  * prepared ids, and version 4 cannot tell a client that the columns it remembers are obsolete.
  */
 final class ResponseEncoder {
+    /** Covers the frame header, the counts and a usual paging state. */
+    private static final int ESTIMATED_HEADER_BYTES = 160;
+
     private final ByteBufCodec primitives = new ByteBufCodec();
     private final FrameCodec<ByteBuf> frameCodec =
             new FrameCodec<>(primitives, Compressor.none(), new ProtocolV4ServerCodecs());
@@ -42,7 +45,9 @@ final class ResponseEncoder {
 
     /** Leaves {@code queue} without a partial frame if it throws. */
     void writeRows(int streamId, QueryResult.Rows rows, ResponseQueue queue) {
-        writeRowsHeader(streamId, rows, queue.getOpenBuffer());
+        byte[] columns = resultMetadata.getEncodedColumns(rows.columns());
+        int estimatedBytes = ESTIMATED_HEADER_BYTES + columns.length + countRowBytes(rows);
+        writeRowsHeader(streamId, rows, columns, queue.getOpenBuffer(estimatedBytes));
         for (byte[] chunk : rows.chunks()) {
             queue.appendBytes(chunk);
         }
@@ -51,7 +56,7 @@ final class ResponseEncoder {
     /** Returns the frame that {@link #writeRows} writes. */
     byte[] encodeRows(int streamId, QueryResult.Rows rows) {
         ByteBuf header = Unpooled.buffer();
-        writeRowsHeader(streamId, rows, header);
+        writeRowsHeader(streamId, rows, resultMetadata.getEncodedColumns(rows.columns()), header);
         ByteBuffer frame = ByteBuffer.allocate(header.readableBytes() + countRowBytes(rows));
         frame.put(header.nioBuffer());
         rows.chunks().forEach(frame::put);
@@ -59,8 +64,7 @@ final class ResponseEncoder {
     }
 
     /** Writes the frame up to its first row, or nothing if it throws. */
-    private void writeRowsHeader(int streamId, QueryResult.Rows rows, ByteBuf buffer) {
-        byte[] columns = resultMetadata.getEncodedColumns(rows.columns());
+    private void writeRowsHeader(int streamId, QueryResult.Rows rows, byte[] columns, ByteBuf buffer) {
         byte[] pagingState = rows.pagingState();
         boolean hasWarnings = !rows.warnings().isEmpty();
         int frameOffset = buffer.writerIndex();

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ResponseQueue {
     private static final int INITIAL_BUFFER_BYTES = 512;
-    private static final int MAX_COPIED_BYTES = 8 * 1024;
+    private static final int MAX_SHARED_BUFFER_BYTES = 8 * 1024;
+    private static final int MAX_RESERVED_BYTES = 96 * 1024;
     private static final int MAX_SLICE_BYTES = 128 * 1024;
     private static final int MAX_BACKLOG_BYTES_WHILE_READING = 1 << 20;
 
@@ -37,23 +38,31 @@ final class ResponseQueue {
 
     /** Returns the buffer at the end of the queue. It is valid until the next call of any method. */
     ByteBuf getOpenBuffer() {
+        return getOpenBuffer(0);
+    }
+
+    /** As {@link #getOpenBuffer()}, with room for {@code byteCount} bytes unless they are too many to be copied. */
+    ByteBuf getOpenBuffer(int byteCount) {
         requestFlush();
-        if (openBuffer != null && openBuffer.readableBytes() >= MAX_COPIED_BYTES) {
+        int reservedBytes = byteCount <= MAX_RESERVED_BYTES ? byteCount : 0;
+        if (openBuffer != null && openBuffer.readableBytes() >= MAX_SHARED_BUFFER_BYTES) {
             sealOpenBuffer();
         }
         if (openBuffer == null) {
-            // A backlog means that these bytes may wait long, which is what direct memory is too small for.
-            openBuffer = isSocketFull()
-                    ? Unpooled.buffer(INITIAL_BUFFER_BYTES)
-                    : channel.alloc().ioBuffer(INITIAL_BUFFER_BYTES);
+            int capacity = Math.max(reservedBytes, INITIAL_BUFFER_BYTES);
+            openBuffer = shouldUseHeap()
+                    ? Unpooled.buffer(capacity)
+                    : channel.alloc().ioBuffer(capacity);
         }
-        return openBuffer;
+        return openBuffer.ensureWritable(reservedBytes);
     }
 
     /** Appends {@code bytes}, which must not change afterwards. */
     void appendBytes(byte[] bytes) {
-        if (bytes.length <= MAX_COPIED_BYTES) {
-            getOpenBuffer().writeBytes(bytes);
+        if (openBuffer != null && bytes.length <= openBuffer.writableBytes()) {
+            openBuffer.writeBytes(bytes);
+        } else if (bytes.length <= MAX_SHARED_BUFFER_BYTES) {
+            getOpenBuffer(bytes.length).writeBytes(bytes);
         } else {
             sealOpenBuffer();
             addToBacklog(Unpooled.wrappedBuffer(bytes));
@@ -87,8 +96,9 @@ final class ResponseQueue {
         }
     }
 
-    private boolean isSocketFull() {
-        return !channel.config().isAutoRead();
+    /** A backlog means that new bytes may wait long, which is what direct memory is too small for. */
+    private boolean shouldUseHeap() {
+        return !channel.config().isAutoRead() || usage.getResponseBytes() >= MAX_SLICE_BYTES;
     }
 
     private void requestFlush() {

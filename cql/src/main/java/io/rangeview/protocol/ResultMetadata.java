@@ -5,8 +5,6 @@ import com.datastax.oss.protocol.internal.response.result.ColumnSpec;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.RawType;
 import com.datastax.oss.protocol.internal.response.result.RowsMetadata;
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -23,25 +21,37 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /** Describes result columns and bind variables in the native protocol's terms. Thread-safe. */
 final class ResultMetadata {
     /** Version 4 has no code for {@code duration}; drivers recognize this custom type instead. */
     private static final String DURATION_CLASS_NAME = "org.apache.cassandra.db.marshal.DurationType";
 
-    private static final int MAX_CACHED_BYTES = 4 << 20;
+    private static final int CACHE_SLOT_COUNT = 1024;
+    private static final int MAX_CACHED_ENCODING_BYTES = 4096;
+
+    private record Encoding(List<ColumnSpecification> columns, byte[] bytes) {}
 
     private final ByteBufCodec primitives = new ByteBufCodec();
-    private final Cache<List<ColumnSpecification>, byte[]> encodingsByIdentity = Caffeine.newBuilder()
-            .weakKeys()
-            .maximumWeight(MAX_CACHED_BYTES)
-            .weigher((List<ColumnSpecification> _, byte[] encoding) -> encoding.length)
-            .executor(Runnable::run)
-            .build();
+
+    /** Direct-mapped by the identity of a plan's column list, so a hit writes no shared memory. */
+    private final AtomicReferenceArray<@Nullable Encoding> cache = new AtomicReferenceArray<>(CACHE_SLOT_COUNT);
 
     /** Returns the global table specification and the column specifications of a ROWS result. */
+    @SuppressWarnings("ReferenceEquality")
     byte[] getEncodedColumns(List<ColumnSpecification> columns) {
-        return Objects.requireNonNull(encodingsByIdentity.get(columns, this::encodeColumns));
+        int slot = Math.floorMod(System.identityHashCode(columns), CACHE_SLOT_COUNT);
+        Encoding encoding = cache.get(slot);
+        if (encoding != null && encoding.columns() == columns) {
+            return encoding.bytes();
+        }
+        byte[] bytes = encodeColumns(columns);
+        if (bytes.length <= MAX_CACHED_ENCODING_BYTES) {
+            cache.set(slot, new Encoding(columns, bytes));
+        }
+        return bytes;
     }
 
     static Prepared describeStatement(PreparedStatement statement) {

@@ -6,9 +6,7 @@ import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ConsistencyLevel;
 import com.datastax.oss.protocol.internal.request.Batch;
-import com.datastax.oss.protocol.internal.request.Execute;
 import com.datastax.oss.protocol.internal.request.Prepare;
-import com.datastax.oss.protocol.internal.request.Query;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.rangeview.query.QueryProcessor;
@@ -33,16 +31,16 @@ import org.slf4j.LoggerFactory;
 /** Passes QUERY, PREPARE, EXECUTE and BATCH requests to the query layer, and describes their failures. Thread-safe. */
 final class StatementDispatcher {
     private static final Logger LOGGER = LoggerFactory.getLogger(StatementDispatcher.class);
-    private static final String SELECT_KEYWORD = "SELECT";
-    private static final int MAX_REMEMBERED_SELECT_IDS = 10_000;
+    private static final List<String> READ_PREFIXES = List.of("SELECT", "DESC");
+    private static final int MAX_REMEMBERED_READ_IDS = 10_000;
     private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final QueryProcessor processor;
     private final AtomicLong nextRefusalLogNanos = new AtomicLong(System.nanoTime());
     private final AtomicLong nextInternalErrorLogNanos = new AtomicLong(System.nanoTime());
     /** The prepared ids known to be read-only. Any other id is treated as a write. */
-    private final Cache<ByteBuffer, Boolean> selectIds = Caffeine.newBuilder()
-            .maximumSize(MAX_REMEMBERED_SELECT_IDS)
+    private final Cache<ByteBuffer, Boolean> readIds = Caffeine.newBuilder()
+            .maximumSize(MAX_REMEMBERED_READ_IDS)
             .executor(Runnable::run)
             .build();
 
@@ -54,9 +52,7 @@ final class StatementDispatcher {
     CompletableFuture<?> dispatchRequest(Message request, ClientState client) {
         try {
             return switch (request) {
-                case Execute execute ->
-                    processor.executePrepared(execute.queryId, convertOptions(execute.options), client);
-                case Query query -> processor.executeQuery(query.query, convertOptions(query.options), client);
+                case StatementRequest statement -> executeStatement(statement, client);
                 case Prepare prepare -> prepareStatement(prepare.cqlQuery, client);
                 case Batch batch -> executeBatch(batch, client);
                 default -> throw new IllegalArgumentException("opcode " + request.opcode + " is not a statement");
@@ -68,18 +64,19 @@ final class StatementDispatcher {
 
     /** Returns true only if {@code request} certainly changes nothing. */
     boolean isReadOnly(Message request) {
-        return switch (request) {
-            case Execute execute -> selectIds.getIfPresent(ByteBuffer.wrap(execute.queryId)) != null;
-            case Query query -> isSelect(query.query);
-            default -> request instanceof Prepare;
-        };
+        if (request instanceof StatementRequest statement) {
+            return statement.text == null
+                    ? readIds.getIfPresent(ByteBuffer.wrap(statement.preparedId)) != null
+                    : isRead(statement.text);
+        }
+        return request instanceof Prepare;
     }
 
     Message describeFailure(Message request, Throwable failure) {
         Throwable cause =
                 failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
         if (cause instanceof QueryException exception) {
-            byte[] preparedId = request instanceof Execute execute ? execute.queryId : new byte[0];
+            byte[] preparedId = request instanceof StatementRequest statement ? statement.preparedId : new byte[0];
             if (exception instanceof QueryException.UnpreparedBatchEntry unprepared) {
                 preparedId = unprepared.getId();
             }
@@ -96,10 +93,17 @@ final class StatementDispatcher {
         return ErrorResponses.createInternalError(cause, isReadOnly(request), getConsistency(request));
     }
 
+    private CompletableFuture<?> executeStatement(StatementRequest statement, ClientState client) {
+        checkConsistency(statement.consistency);
+        return statement.text == null
+                ? processor.executePrepared(statement.preparedId, statement.options, client)
+                : processor.executeQuery(statement.text, statement.options, client);
+    }
+
     private CompletableFuture<PreparedStatement> prepareStatement(String text, ClientState client) {
         return processor.prepareStatement(text, client).thenApply(statement -> {
-            if (isSelect(text)) {
-                selectIds.put(ByteBuffer.wrap(statement.id()), true);
+            if (isRead(text)) {
+                readIds.put(ByteBuffer.wrap(statement.id()), true);
             }
             return statement;
         });
@@ -135,33 +139,17 @@ final class StatementDispatcher {
         return nowNanos - dueNanos >= 0 && nextLogNanos.compareAndSet(dueNanos, nowNanos + LOG_INTERVAL_NANOS);
     }
 
-    private static boolean isSelect(String text) {
-        return text.stripLeading().regionMatches(true, 0, SELECT_KEYWORD, 0, SELECT_KEYWORD.length());
+    private static boolean isRead(String text) {
+        String statement = text.stripLeading();
+        return READ_PREFIXES.stream().anyMatch(prefix -> statement.regionMatches(true, 0, prefix, 0, prefix.length()));
     }
 
     private static int getConsistency(Message request) {
         return switch (request) {
-            case Execute execute -> execute.options.consistency;
-            case Query query -> query.options.consistency;
+            case StatementRequest statement -> statement.consistency;
             case Batch batch -> batch.consistency;
             default -> ConsistencyLevel.ONE;
         };
-    }
-
-    private static QueryOptions convertOptions(com.datastax.oss.protocol.internal.request.query.QueryOptions options) {
-        int consistency = options.consistency;
-        checkConsistency(consistency);
-        boolean isSerial = consistency == ConsistencyLevel.SERIAL
-                || consistency == ConsistencyLevel.LOCAL_SERIAL
-                || consistency == ConsistencyLevel.ALL;
-        boolean hasNames = !options.namedValues.isEmpty();
-        return new QueryOptions(
-                convertValues(hasNames ? options.namedValues.values() : options.positionalValues),
-                hasNames ? new ArrayList<>(options.namedValues.keySet()) : null,
-                isSerial,
-                options.pageSize,
-                convertValue(options.pagingState),
-                options.defaultTimestamp);
     }
 
     private static List<byte @Nullable []> convertValues(Collection<ByteBuffer> buffers) {

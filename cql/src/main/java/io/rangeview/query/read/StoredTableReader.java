@@ -23,11 +23,13 @@ record StoredTableReader(CompiledSelect select) {
         List<List<KeyRange>> partitions = keys.evaluateRowRanges(scope, keys.evaluatePartitionKeys(scope));
         if (keys.hasTokenBounds()) {
             KeyRange tokenKeys = keys.evaluateTokenRange(scope);
-            partitions.removeIf(ranges ->
-                    ranges.isEmpty() || !tokenKeys.contains(ranges.getFirst().start()));
+            partitions = partitions.stream()
+                    .filter(ranges -> !ranges.isEmpty()
+                            && tokenKeys.contains(ranges.getFirst().start()))
+                    .toList();
         }
         if (select.order.isReversed()) {
-            partitions.replaceAll(List::reversed);
+            partitions = partitions.stream().map(List::reversed).toList();
         }
         if (partitions.size() == 1) {
             return scanRanges(execution, partitions.getFirst());

@@ -1,0 +1,67 @@
+package io.rangeview.protocol;
+
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants.ConsistencyLevel;
+import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
+import com.datastax.oss.protocol.internal.ProtocolConstants.QueryFlag;
+import io.netty.buffer.ByteBuf;
+import io.rangeview.codec.DecodingException;
+import io.rangeview.query.api.QueryOptions;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A QUERY or EXECUTE request. It is the hot path, so it is decoded straight into {@link QueryOptions}, with one array
+ * for each value. After the statement's text or prepared id, the body is:
+ *
+ * <pre>
+ * consistency:2  flags:1  [value count:2, ([name] value)...]  [page size:4]  [paging state]  [serial consistency:2]
+ * [timestamp:8]
+ * </pre>
+ */
+final class StatementRequest extends Message {
+    private static final byte[] NO_PREPARED_ID = {};
+
+    /** Null for EXECUTE. */
+    final @Nullable String text;
+
+    /** Empty for QUERY. */
+    final byte[] preparedId;
+
+    final int consistency;
+    final QueryOptions options;
+
+    /** Reads a request with {@code opcode}, or throws {@link DecodingException}. */
+    StatementRequest(int opcode, ByteBuf body, ByteBufCodec primitives) {
+        super(false, opcode);
+        text = opcode == Opcode.QUERY ? primitives.readLongString(body) : null;
+        preparedId = opcode == Opcode.QUERY ? NO_PREPARED_ID : primitives.readShortBytes(body);
+        consistency = primitives.readUnsignedShort(body);
+        options = readOptions(consistency, body, primitives);
+    }
+
+    private static QueryOptions readOptions(int consistency, ByteBuf body, ByteBufCodec primitives) {
+        int flags = primitives.readByte(body);
+        int valueCount = (flags & QueryFlag.VALUES) == 0 ? 0 : primitives.readUnsignedShort(body);
+        List<byte @Nullable []> values = new ArrayList<>(Math.min(valueCount, body.readableBytes() / Integer.BYTES));
+        List<String> names = valueCount > 0 && (flags & QueryFlag.VALUE_NAMES) != 0 ? new ArrayList<>() : null;
+        for (int index = 0; index < valueCount; index++) {
+            if (names != null) {
+                names.add(primitives.readString(body));
+            }
+            values.add(ByteBufCodec.readValue(body));
+        }
+        int pageSize = (flags & QueryFlag.PAGE_SIZE) == 0 ? 0 : primitives.readInt(body);
+        byte[] pagingState = (flags & QueryFlag.PAGING_STATE) == 0 ? null : ByteBufCodec.readValue(body);
+        if ((flags & QueryFlag.SERIAL_CONSISTENCY) != 0) {
+            primitives.readUnsignedShort(body); // Every conditional write is linearizable.
+        }
+        long timestampMicros =
+                (flags & QueryFlag.DEFAULT_TIMESTAMP) == 0 ? QueryOptions.NO_TIMESTAMP : primitives.readLong(body);
+        boolean isSerial = consistency == ConsistencyLevel.SERIAL
+                || consistency == ConsistencyLevel.LOCAL_SERIAL
+                || consistency == ConsistencyLevel.ALL;
+        return new QueryOptions(values, names, isSerial, pageSize, pagingState, timestampMicros);
+    }
+}
