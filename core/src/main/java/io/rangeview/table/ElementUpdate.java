@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A change to some elements of a collection or user type that is not frozen. List indexes and removals from a list refer
- * to the list as it was before the {@link PartitionWrite}.
+ * to the list as it was before the {@link PartitionWrite}, with the earlier updates of their own upsert applied.
  *
  * @param key null unless {@code kind} is {@link Kind#SET}
  * @param value null only to delete an element with {@link Kind#SET}
@@ -29,6 +29,10 @@ public record ElementUpdate(int columnId, Kind kind, byte @Nullable [] key, byte
          * int}. A list index that is out of bounds refuses the write. For a set, use {@link #ADD} and {@link #REMOVE}.
          */
         SET
+    }
+
+    public static String describeIndexError(String columnName, int index, int elementCount) {
+        return "list index " + index + " is out of bounds; " + columnName + " has " + elementCount + " elements";
     }
 
     @Override

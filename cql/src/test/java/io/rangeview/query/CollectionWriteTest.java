@@ -25,6 +25,7 @@ class CollectionWriteTest {
             loans = [0] + loans, loans += [3]      | loans    | [0, 1, 2, 1, 3]
             loans = loans - [1]                    | loans    | [2]
             loans[1] = 9, loans[0] = null          | loans    | [9, 1]
+            loans = [0] + loans, loans[1] = 9, loans += [5, 6], loans -= [1, 5] | loans | [0, 9, 2, 6]
             loans = []                             | loans    | null
             loans = loans + null                   | loans    | [1, 2, 1]
             tags = tags + {'c'}, tags -= {'a'}     | tags     | ["b", "c"]
@@ -46,7 +47,19 @@ class CollectionWriteTest {
     void deletesElementsAndFields() {
         fixture.executeQuery("DELETE loans[0], loans[1], tags['a'], stock['y'], size.width FROM books WHERE id = 1");
 
-        assertThat(selectJson("(loans, tags, stock, size)")).isEqualTo("[[1], [\"b\"], {\"x\": 1}, null]");
+        assertThat(selectJson("(loans, tags, stock, size)")).isEqualTo("[[2], [\"b\"], {\"x\": 1}, null]");
+    }
+
+    @Test
+    void refusesWholeValueBesideAnotherAssignmentOfItsColumn() {
+        assertRefused(
+                () -> fixture.executeQuery("UPDATE books SET loans += [2], loans = [1] WHERE id = 1"),
+                QueryException.Kind.SYNTAX,
+                "more than once");
+        assertRefused(
+                () -> fixture.executeQuery("UPDATE books SET pages = 1, pages = 2 WHERE id = 1"),
+                QueryException.Kind.SYNTAX,
+                "more than once");
     }
 
     @Test
@@ -115,7 +128,6 @@ class CollectionWriteTest {
             loans = [1, null]           | null value inside
             loans = {1}                 | got a set
             loans[3] = 1                | index
-            loans = [1], loans += [2]   | more than once
             tags['a'] = 'b'             | add or remove
             tags = {'a'} + tags         | is not a list
             stock[null] = 1             | null value for the key

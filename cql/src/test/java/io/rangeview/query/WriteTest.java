@@ -166,7 +166,6 @@ class WriteTest {
             INSERT INTO by_author (author, isbn) VALUES ('a', 'b')               | materialized view
             UPDATE books SET title = 'x' WHERE isbn IN ('a', '')                 | must not be empty
             UPDATE books SET isbn = 'b' WHERE isbn = 'a'                         | cannot be set
-            UPDATE books SET title = 'x', title = 'y' WHERE isbn = 'a'           | more than once
             UPDATE books SET title = 'x' WHERE isbn = 'a' AND author = 'b'       | not in the primary key
             UPDATE books USING TIMESTAMP null SET title = 'x' WHERE isbn = 'a'   | must not be null
             UPDATE copies SET state = 'x' WHERE city = 'a' AND branch = 'b'      | clustering column copy

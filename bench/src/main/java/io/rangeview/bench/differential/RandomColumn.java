@@ -2,6 +2,7 @@ package io.rangeview.bench.differential;
 
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** @param keyValues for a key column, the values that statements use; otherwise empty */
 record RandomColumn(String name, ValueType type, Role role, List<ValueType.Value> keyValues) {
@@ -15,8 +16,13 @@ record RandomColumn(String name, ValueType type, Role role, List<ValueType.Value
     static RandomColumn generateKeyColumn(String name, Role role, Choices choices) {
         ValueType type = ValueTypes.generateKeyType(choices);
         int valueCount = role == Role.PARTITION_KEY ? 2 : 3;
-        return new RandomColumn(
-                name, type, role, choices.generateList(valueCount, valueCount, () -> type.generateValue(choices)));
+        // Cassandra fails with a ClassCastException on the literal {} for a descending map.
+        List<ValueType.Value> values = Stream.generate(() -> type.generateValue(choices))
+                .filter(value ->
+                        type.kind() != ValueType.Kind.MAP || !value.literal().equals("{}"))
+                .limit(valueCount)
+                .toList();
+        return new RandomColumn(name, type, role, values);
     }
 
     static RandomColumn generateCellColumn(String name, Role role, Choices choices) {

@@ -36,7 +36,7 @@ record SelectGenerator(RandomTable table, Choices choices) {
         String partitionLimit = choices.isChosen(15) ? " PER PARTITION LIMIT " + choices.pickNumber(1, 2) : "";
         String selectors = choices.isChosen(40)
                 ? "*"
-                : String.join(", ", choices.generateList(1, 3, () -> generateSelector(clauses)));
+                : "number, " + String.join(", ", choices.generateList(1, 3, () -> generateSelector(clauses)));
         return formatSelect((choices.isChosen(25) ? "JSON " : "") + selectors, restrictions)
                 + order
                 + partitionLimit
@@ -74,23 +74,20 @@ record SelectGenerator(RandomTable table, Choices choices) {
             return choices.pickText(column.name(), "toJson(" + column.name() + ")");
         }
         return switch (kind) {
-            case SCALAR ->
-                choices.pickText(
-                                "cast(%s AS text)",
-                                "cast(%s AS int)",
-                                "cast(%s AS double)",
-                                "%s + number",
-                                "%s * 2",
-                                "-%s",
-                                "%s",
-                                "abs(%s)")
-                        .formatted(column.name());
+            case SCALAR -> generateComputation(column).formatted(column.name()) + " AS result";
             case LIST ->
                 choices.pickText("collection_count(%s)", "collection_max(%s)").formatted(column.name());
             case SET, MAP, USER ->
                 Step.formatWithLiterals(clauses.generatePart(column).text()) + " AS part";
             case TUPLE -> column.name();
         };
+    }
+
+    /** Avoids arithmetic on decimals, whose results have another scale in Cassandra. */
+    private String generateComputation(RandomColumn column) {
+        return choices.isChosen(50) || column.type().name().equals("decimal")
+                ? choices.pickText("cast(%s AS text)", "cast(%s AS int)", "cast(%s AS double)", "abs(%s)")
+                : choices.pickText("%s + number", "%s * 2", "-(%s)");
     }
 
     private String formatSelect(String selectors, List<String> restrictions) {

@@ -103,7 +103,8 @@ final class WriteGenerator {
         List<RandomColumn> testedColumns = choices.isChosen(25) ? List.of() : pickCellColumns();
         List<RandomColumn> columns = new ArrayList<>(changedColumns);
         columns.addAll(options.isConditional() ? testedColumns : List.of());
-        boolean isStaticOnly = !changedColumns.isEmpty() && columns.stream().allMatch(column -> column.role() == Role.STATIC);
+        boolean isStaticOnly =
+                !changedColumns.isEmpty() && columns.stream().allMatch(column -> column.role() == Role.STATIC);
         List<String> restrictions = generatePartitionRestrictions();
         if (choices.isChosen(isStaticOnly ? 4 : 99)) {
             restrictions.addAll(
@@ -141,6 +142,9 @@ final class WriteGenerator {
 
     private List<RandomColumn> pickCellColumns() {
         List<RandomColumn> columns = choices.shuffleElements(table.listCellColumns());
+        if (columns.getFirst().type().isMultiCell() && choices.isChosen(15)) {
+            return List.of(columns.getFirst(), columns.getFirst());
+        }
         return columns.subList(0, choices.isChosen(60) ? 1 : 2);
     }
 

@@ -18,9 +18,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,17 +112,9 @@ final class ElementEditor {
         elements.values().removeIf(element -> order.overrides(element.stamp()));
     }
 
-    /** Returns why {@code update} names a list index that does not exist, or null if it does not. */
-    @Nullable
-    String findIndexError(ElementUpdate update) {
-        if (!isList || update.key() == null) {
-            return null;
-        }
-        long index = Values.decodeInteger(update.key());
-        return index >= 0 && index < oldListValues.size()
-                ? null
-                : "list index " + index + " is out of bounds; " + column.name() + " has " + oldListValues.size()
-                        + " elements";
+    /** Returns one statement's {@code updates} of this column as {@link #applyUpdate} takes them. */
+    List<ElementUpdate> resolveUpdates(List<ElementUpdate> updates, Consumer<String> errorHandler) {
+        return isList ? ListUpdateResolver.resolveUpdates(column, oldListValues, updates, errorHandler) : updates;
     }
 
     void applyUpdate(ElementUpdate update, WriteOrder order, Stamp valueStamp) {
@@ -134,7 +125,7 @@ final class ElementEditor {
                     putElement(Values.encodeInt(- ++prependedCount), entry.value(), order, valueStamp);
                 }
             }
-            case REMOVE -> removeValues(requireNonNull(update.value()), order, valueStamp);
+            case REMOVE -> removeKeys(requireNonNull(update.value()), order, valueStamp);
             case SET -> putElement(requireNonNull(update.key()), update.value(), order, valueStamp);
         }
     }
@@ -195,18 +186,11 @@ final class ElementEditor {
         }
     }
 
-    private void removeValues(byte[] collection, WriteOrder order, Stamp valueStamp) {
+    private void removeKeys(byte[] collection, WriteOrder order, Stamp valueStamp) {
         CqlType keyType = ((CollectionType) column.type()).getKeyType();
-        NavigableSet<byte[]> values = new TreeSet<>(keyType::compare);
-        values.addAll(CollectionType.ofList(keyType).decodeElements(collection));
-        if (!isList) {
-            values.forEach(key -> putElement(key, null, order, valueStamp));
-        }
-        for (int index = 0; index < oldListValues.size(); index++) {
-            if (values.contains(oldListValues.get(index))) {
-                putElement(Values.encodeInt(index), null, order, valueStamp);
-            }
-        }
+        CollectionType.ofSet(keyType)
+                .decodeElements(collection)
+                .forEach(key -> putElement(key, null, order, valueStamp));
     }
 
     private void putElement(byte[] key, byte @Nullable [] value, WriteOrder order, Stamp valueStamp) {

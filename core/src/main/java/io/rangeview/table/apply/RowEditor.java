@@ -13,7 +13,10 @@ import io.rangeview.table.row.Stamp;
 import io.rangeview.table.row.ValueLoader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,22 +103,23 @@ final class RowEditor implements ValueLoader {
                 assignCell(assignment, order, valueStamp);
             }
         }
-        for (ElementUpdate update : upsert.elementUpdates()) {
-            Column column = table.findColumn(update.columnId());
-            if (column != null && getElementEditor(column).findIndexError(update) == null) {
-                getElementEditor(column).applyUpdate(update, order, valueStamp);
-            }
+        if (!upsert.elementUpdates().isEmpty()) {
+            groupByColumn(upsert.elementUpdates()).forEach((column, updates) -> {
+                ElementEditor editor = getElementEditor(column);
+                editor.resolveUpdates(updates, _ -> {})
+                        .forEach(update -> editor.applyUpdate(update, order, valueStamp));
+            });
         }
     }
 
     /** @throws RequestException if one of {@code updates} names a list index that does not exist */
     void checkListIndexes(List<ElementUpdate> updates) {
-        for (ElementUpdate update : updates) {
-            Column column = table.findColumn(update.columnId());
-            String error = column == null ? null : getElementEditor(column).findIndexError(update);
-            if (error != null) {
-                throw table.createRefusal(RequestException.Kind.INVALID, error);
-            }
+        if (!updates.isEmpty()) {
+            groupByColumn(updates)
+                    .forEach((column, columnUpdates) -> getElementEditor(column)
+                            .resolveUpdates(columnUpdates, error -> {
+                                throw table.createRefusal(RequestException.Kind.INVALID, error);
+                            }));
         }
     }
 
@@ -309,5 +313,17 @@ final class RowEditor implements ValueLoader {
         } else {
             cells.add(index, cell);
         }
+    }
+
+    /** Omits the updates of dropped columns. */
+    private Map<Column, List<ElementUpdate>> groupByColumn(List<ElementUpdate> updates) {
+        Map<Column, List<ElementUpdate>> updatesByColumn = new TreeMap<>(Comparator.comparingInt(Column::id));
+        for (ElementUpdate update : updates) {
+            Column column = table.findColumn(update.columnId());
+            if (column != null) {
+                updatesByColumn.computeIfAbsent(column, _ -> new ArrayList<>()).add(update);
+            }
+        }
+        return updatesByColumn;
     }
 }

@@ -31,7 +31,7 @@ final class KeywordResolver {
             return false;
         }
         boolean isModifier = switch (tokens.get(index + 1).getText().toLowerCase(Locale.ROOT)) {
-            case "from", "as", ",", ".", "[", "+", "-", "/", "%" -> false;
+            case "from", "as", ",", ".", "+", "/", "%" -> false;
             case "*" -> tokens.get(index + 2).getType() == CqlLexer.FROM;
             default -> true;
         };

@@ -4,6 +4,7 @@ import static io.rangeview.query.api.QueryException.createInvalid;
 
 import io.rangeview.query.parse.CqlFormatter;
 import io.rangeview.query.parse.Expression;
+import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.ScalarType;
@@ -42,7 +43,10 @@ record CallCompiler(TermCompiler compiler, Expression.FunctionCall call) {
     private Term compileCellAttribute(Kind kind, String subject) {
         Expression argument = getOnlyArgument();
         if (argument instanceof Expression.ColumnName column) {
-            return compiler.compileRowValue(column.name(), kind, subject);
+            Term attribute = compiler.compileRowValue(column.name(), kind, subject);
+            return kind == Kind.TTL && attribute.type() instanceof CollectionType
+                    ? CollectionFunctions.padTtls(compiler.compileTypedTerm(column, subject), attribute)
+                    : attribute;
         }
         Column column = ValuePart.getColumn(argument, compiler);
         ValuePart part = ValuePart.compilePart(argument, column.type(), compiler);

@@ -2,16 +2,22 @@ package io.rangeview.query.term;
 
 import static io.rangeview.query.api.QueryException.createInvalid;
 
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
 import io.rangeview.query.parse.CqlFormatter;
 import io.rangeview.query.parse.Expression;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.TupleType;
+import io.rangeview.schema.UserType;
 import io.rangeview.schema.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The functions of collections, and the slices of sets and maps. */
 final class CollectionFunctions {
@@ -68,6 +74,26 @@ final class CollectionFunctions {
             result = compileBound(result, type, compiler.compileTerm(slice.last(), type.getKeyType(), keyName), -1);
         }
         return result;
+    }
+
+    /** Returns a list with a null for each element or field of {@code value} where {@code ttls} is null: none expires. */
+    static Term padTtls(Term value, Term ttls) {
+        TupleType pairType = new TupleType(List.of(value.type(), ttls.type()));
+        return Function.createCall(
+                "ttl", List.of(new Term.Compound(pairType, List.of(value, ttls))), ttls.type(), (arguments, _) -> {
+                    List<byte @Nullable []> pair = pairType.decodeFields(arguments.getFirst());
+                    byte[] container = pair.getFirst();
+                    if (container == null || pair.getLast() != null) {
+                        return pair.getLast();
+                    }
+                    int partCount = value.type() instanceof UserType type
+                            ? type.fieldTypes().size()
+                            : new ByteReader(container).readInt();
+                    return new ByteWriter()
+                            .writeInt(partCount)
+                            .writeRaw(Values.encodeFields(Collections.nCopies(partCount, null)))
+                            .toByteArray();
+                });
     }
 
     /** Keeps the entries whose keys are at least {@code bound}, or with a negative {@code sign} at most. */

@@ -43,9 +43,9 @@ public record ValuePart(CqlType containerType, Term key, CqlType type, String na
         }
         if (part instanceof Expression.Field field && containerType instanceof UserType userType) {
             int index = getFieldIndex(userType, field.name());
+            String name = CqlFormatter.formatExpression(field.value()) + "." + field.name();
             Term key = new Term.Constant(ScalarType.INT, Values.encodeInt(index));
-            return new ValuePart(
-                    containerType, key, userType.fieldTypes().get(index), CqlFormatter.formatExpression(part));
+            return new ValuePart(containerType, key, userType.fieldTypes().get(index), name);
         }
         throw createInvalid(
                 "type " + containerType.getCqlName() + " has no part " + CqlFormatter.formatExpression(part));

@@ -3,6 +3,7 @@ package io.rangeview.query.write;
 import static io.rangeview.query.api.QueryException.createInvalid;
 import static io.rangeview.query.api.QueryException.createUnsupported;
 
+import io.rangeview.query.api.QueryException;
 import io.rangeview.query.parse.Expression;
 import io.rangeview.query.parse.UnsupportedFeatures;
 import io.rangeview.query.parse.WriteStatement;
@@ -41,7 +42,8 @@ record CellUpdateCompiler(TermCompiler compiler, List<Table> views) {
             CellUpdate update = compileAssignment(assignment.target(), assignment.value());
             int columnId = update.column().id();
             if ((update.kind() == null ? changedColumnIds : replacedColumnIds).get(columnId)) {
-                throw createInvalid("column " + update.column().name() + " is given more than once");
+                throw new QueryException(
+                        QueryException.Kind.SYNTAX, "column " + update.column().name() + " is given more than once");
             }
             changedColumnIds.set(columnId);
             replacedColumnIds.set(columnId, update.kind() == null);

@@ -73,7 +73,8 @@ record Comparison(
             values.removeIf(QueryOptions::isUnset);
         }
         values.replaceAll(this::checkOperand);
-        return new Condition.ColumnMatches(clustering, column.id(), evaluateKey(scope), operator, values);
+        return new Condition.ColumnMatches(
+                column.isStatic() ? List.of() : clustering, column.id(), evaluateKey(scope), operator, values);
     }
 
     /** Returns null for an empty collection that is compared with one that is not frozen, because those are equal. */

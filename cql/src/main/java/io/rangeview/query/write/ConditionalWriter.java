@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * is false and the conditions met stored values, the other columns hold them: every column for {@code IF EXISTS} and
  * {@code IF NOT EXISTS}, otherwise the compared columns, in a batch after the primary key.
  *
- * <p>A static column that is not compared counts as null unless the write changes a static column.
+ * <p>A static column that is not compared counts as null unless the write changes a static column, and a regular column unless it names a row.
  */
 final class ConditionalWriter {
     private final List<ColumnSpecification> appliedColumn;
@@ -52,7 +52,14 @@ final class ConditionalWriter {
             columns.addAll(table.staticColumns());
         }
         columns.addAll(table.clusteringKey());
-        resultColumns.stream().filter(column -> !column.isStatic()).forEach(columns::add);
+        columns.addAll(table.partitionKey());
+        boolean namesRows = writes.stream()
+                .anyMatch(write -> write.restrictions().getClusteringPrefixLength()
+                                == table.clusteringKey().size()
+                        || write.kind() == CompiledWrite.OperationKind.DELETE_RANGES);
+        if (testsExistence && namesRows) {
+            columns.addAll(table.regularColumns());
+        }
         readColumns = List.copyOf(columns);
 
         appliedColumn =

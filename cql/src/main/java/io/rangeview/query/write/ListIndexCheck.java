@@ -17,7 +17,9 @@ import io.rangeview.table.PartitionWrite;
 import io.rangeview.table.ReadRequest;
 import io.rangeview.table.RowOperation;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -28,7 +30,7 @@ import java.util.function.Supplier;
  * can refuse only its own partition, and no part of a logged batch. The lists are read one after another.
  */
 final class ListIndexCheck {
-    private record IndexUse(ReadRequest read, Column column, int index) {}
+    private record IndexUse(ReadRequest read, Column column, int index, int addedCount) {}
 
     private ListIndexCheck() {}
 
@@ -49,7 +51,8 @@ final class ListIndexCheck {
         }
         CompletableFuture<Void> checks = CompletableFuture.completedFuture(null);
         for (IndexUse use : uses) {
-            checks = checks.thenCompose(_ -> readSize(database, use.read())).thenAccept(size -> checkIndex(use, size));
+            checks = checks.thenCompose(_ -> readSize(database, use.read()))
+                    .thenAccept(size -> checkIndex(use, size + use.addedCount()));
         }
         return checks.thenCompose(_ -> sender.get());
     }
@@ -60,20 +63,36 @@ final class ListIndexCheck {
         if (!(plainOperation instanceof RowOperation.Upsert upsert)) {
             return;
         }
+        // For each list, what the earlier updates of the statement have added to its size.
+        Map<Integer, Integer> addedCounts = new HashMap<>();
         for (ElementUpdate update : upsert.elementUpdates()) {
             Column column = Objects.requireNonNull(table.findColumn(update.columnId()));
+            if (!(column.type() instanceof CollectionType type) || type.kind() != CollectionType.Kind.LIST) {
+                continue;
+            }
             byte[] key = update.key();
-            if (key != null
-                    && column.type() instanceof CollectionType type
-                    && type.kind() == CollectionType.Kind.LIST) {
-                uses.add(new IndexUse(createRead(write, table, upsert.clustering(), column), column, (int)
-                        Values.decodeInteger(key)));
+            if (key != null) {
+                ReadRequest read = createRead(write, table, upsert.clustering(), column);
+                uses.add(new IndexUse(
+                        read, column, (int) Values.decodeInteger(key), addedCounts.getOrDefault(column.id(), 0)));
                 QueryLimits.checkLimit(
                         "the number of list indexes in a write to several partitions",
                         uses.size(),
                         QueryLimits.MAX_CHECKED_INDEX_COUNT);
             }
+            addedCounts.merge(column.id(), getAddedCount(update), Integer::sum);
         }
+    }
+
+    /** Counts nothing for a removal by value, so an index after one is checked only by the replica. */
+    private static int getAddedCount(ElementUpdate update) {
+        byte[] value = update.value();
+        if (value == null) {
+            return -1;
+        }
+        return update.kind() == ElementUpdate.Kind.ADD || update.kind() == ElementUpdate.Kind.PREPEND
+                ? new ByteReader(value).readInt()
+                : 0;
     }
 
     private static ReadRequest createRead(PartitionWrite write, Table table, List<byte[]> clustering, Column column) {
@@ -97,8 +116,7 @@ final class ListIndexCheck {
 
     private static void checkIndex(IndexUse use, int size) {
         if (use.index() < 0 || use.index() >= size) {
-            throw createInvalid("list index " + use.index() + " is out of bounds; "
-                    + use.column().name() + " has " + size + " elements");
+            throw createInvalid(ElementUpdate.describeIndexError(use.column().name(), use.index(), size));
         }
     }
 }
