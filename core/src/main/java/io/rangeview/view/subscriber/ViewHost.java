@@ -25,6 +25,11 @@ public final class ViewHost {
     private static final int TICKS_PER_PROBE = 2;
     private static final int CURSOR_RECORDS_PER_TICK = 128;
 
+    /** A pass over more groups is less frequent. It only finds timeouts: a lost connection is handled at once. */
+    private static final int MAINTAINED_GROUPS_PER_TICK = 1024;
+
+    private static final int MAX_TICKS_PER_MAINTENANCE = 4;
+
     private final ShardContext context;
     private final ViewStorage storage;
     private final ViewWriter writer;
@@ -35,6 +40,7 @@ public final class ViewHost {
     private final FeedRegistry registry = new FeedRegistry();
     private @Nullable Assignment reconciledAssignment;
     private long tickCount;
+    private int remainingTicksUntilMaintenance;
 
     /** The part of the metadata that determines this shard's segments. Most changes in a large cluster leave it equal. */
     private record Assignment(
@@ -207,16 +213,20 @@ public final class ViewHost {
     }
 
     private void handleTick() {
-        List<SegmentGroup> groups = registry.listGroups();
-        if (groups.isEmpty()) {
-            return;
-        }
-        groups.forEach(subscriptions::maintainSubscription);
         if (tickCount++ % TICKS_PER_PROBE == 0) {
             subscriptions.sendPeriodicProbes();
         }
         writer.storeAdvancedFeeds(CURSOR_RECORDS_PER_TICK);
-        checkpointer.flushIfDue(groups);
+        if (--remainingTicksUntilMaintenance > 0) {
+            return;
+        }
+        List<SegmentGroup> groups = registry.listGroups();
+        remainingTicksUntilMaintenance =
+                Math.min(MAX_TICKS_PER_MAINTENANCE, Math.ceilDiv(groups.size(), MAINTAINED_GROUPS_PER_TICK));
+        if (!groups.isEmpty()) {
+            groups.forEach(subscriptions::maintainSubscription);
+            checkpointer.flushIfDue(groups);
+        }
     }
 
     /** A move needs its target's views in service, so only a view that has never been built is paused there. */

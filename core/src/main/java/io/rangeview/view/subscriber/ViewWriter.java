@@ -23,7 +23,9 @@ import java.util.function.IntFunction;
  */
 final class ViewWriter {
     /** Computing a gate state visits every feed of the view. This wait limits that to about 1% of a core. */
-    private static final long GATE_DELAY_NANOS_PER_FEED = 25_000;
+    private static final long GATE_DELAY_NANOS_PER_FEED = 50_000;
+
+    private static final long MAX_GATE_DELAY_NANOS = 250_000_000;
 
     private final ShardRuntime runtime;
     private final Store store;
@@ -87,7 +89,7 @@ final class ViewWriter {
     /** Publishes the view's gate state soon. The change must close no range. */
     void markGateImproved(int viewId, int feedCount) {
         if (improvedGateViewIds.add(viewId)) {
-            runtime.loop().schedule(feedCount * GATE_DELAY_NANOS_PER_FEED, () -> {
+            runtime.loop().schedule(Math.min(MAX_GATE_DELAY_NANOS, feedCount * GATE_DELAY_NANOS_PER_FEED), () -> {
                 improvedGateViewIds.remove(viewId);
                 markGateChanged(viewId);
             });
