@@ -56,11 +56,11 @@ class ConditionalWriteTest {
     }
 
     @Test
-    void returnsWholeRowThatAlreadyExists() {
+    void returnsExistingRowWithoutStaticValuesThatItDoesNotWrite() {
         assertResult(
                 "INSERT INTO copies (isbn, copy) VALUES (1, 1) IF NOT EXISTS",
                 "[applied] isbn copy title donor fines holder",
-                createRow(false, 1, 1, "Emma", null, Map.of("may", 2), "ana"));
+                createRow(false, 1, 1, null, null, Map.of("may", 2), "ana"));
     }
 
     @Test
@@ -78,10 +78,10 @@ class ConditionalWriteTest {
     }
 
     @Test
-    void deletesPartitionOnStaticCondition() {
-        assertResult("DELETE FROM copies WHERE isbn = 1 IF title = 'Emma'", "[applied]", createRow(true));
+    void deletesRowOnStaticCondition() {
+        assertResult("DELETE FROM copies WHERE isbn = 1 AND copy = 1 IF title = 'Emma'", "[applied]", createRow(true));
 
-        assertThat(fixture.selectRows("SELECT * FROM copies")).isEmpty();
+        assertThat(fixture.selectRows("SELECT title, copy FROM copies")).containsExactly(createRow("Emma", null));
     }
 
     @Test
