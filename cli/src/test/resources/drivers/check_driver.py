@@ -118,16 +118,20 @@ class DriverChecks:
 
     def check_resent_write(self):
         """The driver sends a write again when its connection breaks before the response."""
+        update = "UPDATE fleet.trucks SET owner = 'first' WHERE id = {}".format
         with create_cluster(connection_class=ResponseDroppingConnection, protocol_version=4) as cluster:
-            session = cluster.connect(wait_for_all_pools=True)
-            write = session.execute_async(f"UPDATE fleet.trucks SET owner = 'first' WHERE id = -1 {DROP_MARKER}")
-            connection = ResponseDroppingConnection.dropped_responses.get(timeout=TIMEOUT_SECONDS)
-            self.session.execute(self.assign, ["second", -1])
-            connection.defunct(ConnectionException("closed by the test"))
-            write.result()
-            assert len(write.attempted_hosts) == 2
-        owner = self.session.execute("SELECT owner FROM fleet.trucks WHERE id = -1").one().owner
-        assert owner == "second", f"the resent write replaced a later one: owner is {owner}"
+            for statement in [update(-1), f"BEGIN BATCH {update(-1)}; {update(-2)}; APPLY BATCH"]:
+                write = cluster.connect(wait_for_all_pools=True).execute_async(f"{statement} {DROP_MARKER}")
+                connection = ResponseDroppingConnection.dropped_responses.get(timeout=TIMEOUT_SECONDS)
+                assert self.read_owner(-1) == "first"
+                self.session.execute(self.assign, ["second", -1])
+                connection.defunct(ConnectionException("closed by the test"))
+                write.result()
+                assert len(write.attempted_hosts) == 2
+                assert self.read_owner(-1) == "second", f"a later write was replaced by the resend of {statement}"
+
+    def read_owner(self, truck_id):
+        return self.session.execute("SELECT owner FROM fleet.trucks WHERE id = %s", [truck_id]).one().owner
 
 
 class ResponseDroppingConnection(Cluster.connection_class):

@@ -35,6 +35,7 @@ class DriverIT {
             javaDriver.checkStatements();
             nodeDriver.runCheck("statements");
             pythonDriver.runCheck("statements");
+            pythonDriver.runCheck("resent_write");
 
             LocalNode contactPoint = cluster.getNode(1);
             cluster.killNodes(contactPoint);

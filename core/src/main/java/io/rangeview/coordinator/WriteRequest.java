@@ -18,6 +18,7 @@ record WriteRequest<T extends @Nullable Object>(
         int tableId,
         EncodedWrite write,
         @Nullable WriteId partId,
+        long resendHash,
         Function<@Nullable ReadResult, T> resultDecoder,
         CompletableFuture<T> future) {
 

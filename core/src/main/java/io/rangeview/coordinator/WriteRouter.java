@@ -61,14 +61,22 @@ final class WriteRouter implements PartSender {
         }
         return checkParts(batch.parts())
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(describeFailedCheck(failure)))
-                .thenCompose(_ -> submitWrite(writes.getFirst(), encodedBatch, _ -> null));
+                .thenCompose(_ -> submitWrite(
+                        writes.getFirst().withResendHash(combineResendHashes(writes)), encodedBatch, _ -> null));
     }
 
     @Override
     public CompletableFuture<?> sendPart(int range, WriteId id, PartitionWrite part) {
         EncodedWrite write = EncodedWrite.create(WriteKind.BATCH_PART, part);
         return submitRequest(
-                range, new WriteRequest<>(part.tableId(), write, id, _ -> true, new CompletableFuture<>()));
+                range, new WriteRequest<>(part.tableId(), write, id, 0, _ -> true, new CompletableFuture<>()));
+    }
+
+    /** Returns 0 unless every write has a hash. The parts themselves, and so their checks, have none. */
+    private static long combineResendHashes(List<PartitionWrite> writes) {
+        return writes.stream().anyMatch(write -> write.resendHash() == 0)
+                ? 0
+                : writes.stream().mapToLong(PartitionWrite::resendHash).sum();
     }
 
     private CompletableFuture<Void> checkParts(List<PartitionWrite> parts) {
@@ -99,7 +107,8 @@ final class WriteRouter implements PartSender {
         }
         return submitRequest(
                 layout.getRange(target.computeToken()),
-                new WriteRequest<T>(target.tableId(), write, null, resultDecoder, new CompletableFuture<>()));
+                new WriteRequest<T>(
+                        target.tableId(), write, null, target.resendHash(), resultDecoder, new CompletableFuture<>()));
     }
 
     private <T extends @Nullable Object> CompletableFuture<T> submitRequest(int range, WriteRequest<T> request) {

@@ -53,7 +53,8 @@ final class WriteSequencer {
         public RangeRequest createRequest(int earlierAttemptCount) {
             WriteId id = request.partId() != null
                     ? request.partId()
-                    : new WriteId(sessionId, sequence, rangeWrites.operations.getFirst().sequence);
+                    : new WriteId(
+                            sessionId, sequence, rangeWrites.operations.getFirst().sequence, request.resendHash());
             return new RangeRequest.Write(id, ++messageCount, request.write());
         }
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param partitionKey valid CQL values of the partition key columns
  * @param isRefusable false if the statement takes several writes, so that no timestamp refuses only a part of it
  * @param conditions null for an unconditional write
+ * @param resendHash 0, or what identifies the write if a driver sends it again. It is encoded in the write's id, not here
  */
 public record PartitionWrite(
         int tableId,
@@ -23,7 +24,8 @@ public record PartitionWrite(
         List<RowOperation> operations,
         WriteTimestamp timestamp,
         boolean isRefusable,
-        @Nullable Conditions conditions)
+        @Nullable Conditions conditions,
+        long resendHash)
         implements Encodable {
 
     /** The largest encoded write. */
@@ -36,13 +38,18 @@ public record PartitionWrite(
             List<RowOperation> operations,
             WriteTimestamp timestamp,
             boolean isRefusable) {
-        this(tableId, schemaVersion, partitionKey, operations, timestamp, isRefusable, null);
+        this(tableId, schemaVersion, partitionKey, operations, timestamp, isRefusable, null, 0);
     }
 
     /** Returns a conditional write. It takes the leader's time, whatever the timestamp of this one. */
     public PartitionWrite withConditions(Conditions newConditions) {
         return new PartitionWrite(
-                tableId, schemaVersion, partitionKey, operations, WriteTimestamp.NONE, isRefusable, newConditions);
+                tableId, schemaVersion, partitionKey, operations, WriteTimestamp.NONE, isRefusable, newConditions, 0);
+    }
+
+    public PartitionWrite withResendHash(long hash) {
+        return new PartitionWrite(
+                tableId, schemaVersion, partitionKey, operations, timestamp, isRefusable, conditions, hash);
     }
 
     /** Returns this write as a part of a logged batch, which no timestamp refuses. */
@@ -74,6 +81,7 @@ public record PartitionWrite(
                 reader.readList(RowOperation::readFrom),
                 WriteTimestamp.readFrom(reader),
                 reader.readBoolean(),
-                reader.readBoolean() ? Conditions.readFrom(reader) : null);
+                reader.readBoolean() ? Conditions.readFrom(reader) : null,
+                0);
     }
 }

@@ -47,7 +47,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         this.usage = server.nodeUsage().createForConnection(limits);
         this.queue = new ResponseQueue(channel, usage);
         this.responses = new ResponseWriter(server, queue, usage);
-        this.session = new ClientSession(server, channel.eventLoop(), responses, usage);
+        this.session = new ClientSession(server, channel, responses, usage);
         this.splitter = new FrameSplitter(channel.alloc(), this);
     }
 

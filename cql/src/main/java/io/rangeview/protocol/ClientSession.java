@@ -12,11 +12,14 @@ import com.datastax.oss.protocol.internal.response.Authenticate;
 import com.datastax.oss.protocol.internal.response.Ready;
 import com.datastax.oss.protocol.internal.response.Supported;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.netty.channel.Channel;
 import io.netty.util.concurrent.EventExecutor;
 import io.rangeview.query.api.ClientState;
 import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.system.SystemTables;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +60,7 @@ final class ClientSession {
 
     private final ServerContext server;
     private final EventExecutor loop;
+    private final SocketAddress clientAddress;
     private final ResponseWriter responses;
     private final InFlightUsage usage;
     private final Set<String> registeredEventTypes = new HashSet<>();
@@ -65,9 +69,10 @@ final class ClientSession {
     private ClientState client =
             new ClientState(null, toWriterId(ThreadLocalRandom.current().nextLong()), null);
 
-    ClientSession(ServerContext server, EventExecutor loop, ResponseWriter responses, InFlightUsage usage) {
+    ClientSession(ServerContext server, Channel channel, ResponseWriter responses, InFlightUsage usage) {
         this.server = server;
-        this.loop = loop;
+        this.loop = channel.eventLoop();
+        this.clientAddress = channel.remoteAddress();
         this.responses = responses;
         this.usage = usage;
     }
@@ -166,6 +171,11 @@ final class ClientSession {
         String clientId = options.get("CLIENT_ID");
         if (clientId != null) {
             client = new ClientState(null, toWriterId(Hashing.komihash5_0().hashCharsToLong(clientId)), null);
+        }
+        if (options.getOrDefault("DRIVER_NAME", "").contains("Python Driver")
+                && clientAddress instanceof InetSocketAddress address) {
+            client = client.withResendingHost(toWriterId(
+                    Hashing.komihash5_0().hashBytesToLong(address.getAddress().getAddress())));
         }
         state = server.options().isLoginRequired() ? State.AWAITING_LOGIN : State.READY;
         return isReady() ? new Ready() : new Authenticate(Authenticator.CLASS_NAME);

@@ -68,6 +68,12 @@ public final class PendingWork implements Encodable {
                         .anyMatch(delete -> delete.id().withoutLowWaterMark().equals(id.withoutLowWaterMark()));
     }
 
+    /** Returns whether a delete or batch with {@code resendHash} is unfinished. */
+    boolean hasResendHash(long resendHash) {
+        return batchWriteIds.stream().anyMatch(id -> id.resendHash() == resendHash)
+                || deletes.stream().anyMatch(delete -> delete.id().resendHash() == resendHash);
+    }
+
     Collection<PendingDelete> getDeletes() {
         return deletes;
     }

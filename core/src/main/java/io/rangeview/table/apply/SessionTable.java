@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A part of a logged batch is retried for as long as it takes, so batch sessions are never evicted. There is one for
  * each range that has sent a part here.
+ *
+ * <p>A driver's resend has another session, so it is recognized by its hash. Only applied writes count: one that changed
+ * nothing can be evaluated again.
  */
 final class SessionTable implements Encodable {
     private static final int MAX_SESSION_COUNT = 4096;
@@ -27,6 +30,7 @@ final class SessionTable implements Encodable {
     private final LinkedHashMap<Long, Session> sessions = new LinkedHashMap<>();
 
     private final LinkedHashMap<Long, Session> batchSessions = new LinkedHashMap<>();
+    private final RecentHashes appliedHashes = new RecentHashes();
 
     private static final class Session {
         final ArrayDeque<WriteOutcome> outcomes = new ArrayDeque<>(2);
@@ -56,8 +60,15 @@ final class SessionTable implements Encodable {
         return null;
     }
 
+    boolean hasAppliedHash(long resendHash) {
+        return appliedHashes.containsHash(resendHash);
+    }
+
     void addOutcome(WriteOutcome outcome) {
         WriteId id = outcome.id();
+        if (id.resendHash() != 0 && outcome.failure() == null) {
+            appliedHashes.addHash(id.resendHash());
+        }
         Session session = getSessions(id).get(id.sessionId());
         if (session == null) {
             session = new Session();
@@ -78,12 +89,14 @@ final class SessionTable implements Encodable {
     public void writeTo(ByteWriter writer) {
         writeSessions(sessions, writer);
         writeSessions(batchSessions, writer);
+        appliedHashes.writeTo(writer);
     }
 
     static SessionTable readFrom(ByteReader reader) {
         SessionTable table = new SessionTable();
         readSessions(reader, table.sessions);
         readSessions(reader, table.batchSessions);
+        table.appliedHashes.readHashes(reader);
         return table;
     }
 

@@ -52,6 +52,10 @@ final class WriteApplier {
         if (isRetry(command.id())) {
             return null;
         }
+        WriteOutcome resendOutcome = findResendOutcome(command.id());
+        if (resendOutcome != null) {
+            return resendOutcome;
+        }
         try {
             return editPartition(command);
         } catch (RequestException refusal) {
@@ -82,6 +86,10 @@ final class WriteApplier {
     WriteOutcome logBatch(Command.LogBatch command, long index) {
         if (isRetry(command.id())) {
             return null;
+        }
+        WriteOutcome resendOutcome = findResendOutcome(command.id());
+        if (resendOutcome != null) {
+            return resendOutcome;
         }
         if (state.getPendingWork().getBatchCount() >= MAX_PENDING_BATCHES) {
             String message = "The batch was not applied: range "
@@ -117,6 +125,20 @@ final class WriteApplier {
             return true;
         }
         return state.getPendingWork().hasWrite(id);
+    }
+
+    /** Returns null unless the driver has sent this write before, and that attempt is applied or being applied. */
+    private @Nullable WriteOutcome findResendOutcome(WriteId id) {
+        if (id.resendHash() == 0) {
+            return null;
+        }
+        if (state.getPendingWork().hasResendHash(id.resendHash())) {
+            return new WriteOutcome(
+                    id,
+                    new RequestException(
+                            RequestException.Kind.TIMEOUT, "an earlier attempt of the write is being applied"));
+        }
+        return state.getSessions().hasAppliedHash(id.resendHash()) ? new WriteOutcome(id, null) : null;
     }
 
     private @Nullable WriteOutcome editPartition(Command.Write command) {

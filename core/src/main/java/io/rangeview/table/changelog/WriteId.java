@@ -10,10 +10,15 @@ import io.rangeview.codec.Encodable;
  * @param sessionId the incarnation of the coordinator, or a {@link #createBatchSessionId batch session}
  * @param sequence counts the session's writes to one range
  * @param lowWaterMark the coordinator no longer waits for any write with a lower sequence
+ * @param resendHash 0, or what identifies the write across a driver's resends to other coordinators
  */
-public record WriteId(long sessionId, long sequence, long lowWaterMark) implements Encodable {
+public record WriteId(long sessionId, long sequence, long lowWaterMark, long resendHash) implements Encodable {
     /** The high half of the id of a batch session. Incarnations are random, so they practically never have it. */
     private static final long BATCH_SESSION_TAG = 0x4241_5443L;
+
+    public WriteId(long sessionId, long sequence, long lowWaterMark) {
+        this(sessionId, sequence, lowWaterMark, 0);
+    }
 
     /** Returns the session in which the leaders of {@code range} send the parts of the batches logged in {@code epoch}. */
     public static long createBatchSessionId(int range, int epoch) {
@@ -26,17 +31,23 @@ public record WriteId(long sessionId, long sequence, long lowWaterMark) implemen
 
     /** Returns what all attempts of this write have in common. */
     public WriteId withoutLowWaterMark() {
-        return new WriteId(sessionId, sequence, 0);
+        return new WriteId(sessionId, sequence, 0, resendHash);
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeLong(sessionId).writeVarLong(sequence).writeVarLong(sequence - lowWaterMark);
+        writer.writeLong(sessionId).writeVarLong(sequence);
+        writer.writeVarLong((sequence - lowWaterMark) << 1 | (resendHash == 0 ? 0 : 1));
+        if (resendHash != 0) {
+            writer.writeLong(resendHash);
+        }
     }
 
     public static WriteId readFrom(ByteReader reader) {
         long sessionId = reader.readLong();
         long sequence = reader.readVarLong();
-        return new WriteId(sessionId, sequence, sequence - reader.readVarLong());
+        long distanceAndFlag = reader.readVarLong();
+        long resendHash = (distanceAndFlag & 1) == 0 ? 0 : reader.readLong();
+        return new WriteId(sessionId, sequence, sequence - (distanceAndFlag >>> 1), resendHash);
     }
 }

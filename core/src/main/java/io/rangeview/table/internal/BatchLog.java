@@ -16,7 +16,7 @@ import java.util.List;
  *
  * <pre>
  * key      internal table id (4 bytes), first token of the range (8), log index (8), epoch (varint),
- *          session id (8) and sequence (varint) of the coordinator's write
+ *          session id (8), sequence (varint) and resend hash (8) of the coordinator's write
  * record   an empty {@link CellSection}, the leader's time (8), the {@link LoggedBatch}
  * </pre>
  */
@@ -62,12 +62,16 @@ public final class BatchLog {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeLong(index).writeVarLong(epoch);
-            writer.writeLong(writeId.sessionId()).writeVarLong(writeId.sequence());
+            writer.writeLong(writeId.sessionId())
+                    .writeVarLong(writeId.sequence())
+                    .writeLong(writeId.resendHash());
         }
 
         public static Key readFrom(ByteReader reader) {
             return new Key(
-                    reader.readLong(), reader.readVarInt(), new WriteId(reader.readLong(), reader.readVarLong(), 0));
+                    reader.readLong(),
+                    reader.readVarInt(),
+                    new WriteId(reader.readLong(), reader.readVarLong(), 0, reader.readLong()));
         }
     }
 

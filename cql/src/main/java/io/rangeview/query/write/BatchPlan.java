@@ -123,16 +123,17 @@ public final class BatchPlan implements Plan {
             return conditionalWriter.sendWrite(
                     execution.database(), partitionWrites.getFirst(), mutations.getConditions());
         }
+        List<PartitionWrite> hashedWrites = ResendHashes.addHashes(partitionWrites, execution);
         Database database = execution.database();
-        if (partitionWrites.size() <= 1) {
-            return WriteDispatcher.sendWrites(database, partitionWrites);
+        if (hashedWrites.size() <= 1) {
+            return WriteDispatcher.sendWrites(database, hashedWrites);
         }
         return ListIndexCheck.checkAndSend(
                 database,
-                partitionWrites,
+                hashedWrites,
                 mutations::getTable,
                 () -> isLogged
-                        ? database.writeBatch(partitionWrites).thenApply(_ -> QueryResult.Empty.INSTANCE)
-                        : WriteDispatcher.sendWrites(database, partitionWrites));
+                        ? database.writeBatch(hashedWrites).thenApply(_ -> QueryResult.Empty.INSTANCE)
+                        : WriteDispatcher.sendWrites(database, hashedWrites));
     }
 }

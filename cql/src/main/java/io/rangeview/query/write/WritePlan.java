@@ -60,10 +60,10 @@ public final class WritePlan implements Plan {
                     execution.database(),
                     writes,
                     _ -> write.table(),
-                    () -> WriteDispatcher.sendWrites(execution.database(), writes));
+                    () -> WriteDispatcher.sendWrites(execution.database(), ResendHashes.addHashes(writes, execution)));
         }
         return conditionalWriter == null
-                ? WriteDispatcher.sendWrites(execution.database(), writes)
+                ? WriteDispatcher.sendWrites(execution.database(), ResendHashes.addHashes(writes, execution))
                 : conditionalWriter.sendWrite(
                         execution.database(),
                         writes.getFirst(),
