@@ -18,8 +18,8 @@ public final class CqlShell {
     private static final String HELP_TEXT = """
             A CQL statement ends with a semicolon and may span lines. The shell's own commands are:
               CONSISTENCY [LEVEL]   show or set the consistency level; SERIAL view reads see every acknowledged write
-              DESCRIBE KEYSPACES    list the keyspaces
-              DESCRIBE NAME         print the definition of a keyspace, table or view
+              DESCRIBE KEYSPACES    list the keyspaces; likewise TABLES and TYPES
+              DESCRIBE NAME         print the definition of a keyspace, table or view; SCHEMA prints all
               HELP                  show this text
               EXIT                  leave the shell (also QUIT or Ctrl-D)""";
 
@@ -89,7 +89,7 @@ public final class CqlShell {
             case "EXIT", "QUIT" -> isExitRequested = true;
             case "HELP" -> output.println(HELP_TEXT);
             case "CONSISTENCY" -> updateConsistencyLevel(argument);
-            case "DESCRIBE", "DESC" -> output.println(SchemaDescriber.describeTarget(session, argument));
+            case "DESCRIBE", "DESC" -> ResultPrinter.printDescription(session.execute(text), output, errorOutput);
             case "COPY" ->
                 throw new IllegalArgumentException("COPY is a cqlsh command; use rangeview import or export");
             case "SOURCE" ->

@@ -10,6 +10,8 @@ import java.util.List;
 
 /** Prints query results as one table per page, so that memory use does not grow with the result. */
 final class ResultPrinter {
+    private static final String DEFINITION_COLUMN = "create_statement";
+
     private ResultPrinter() {}
 
     static void printResult(ResultSet result, PrintWriter output, PrintWriter errorOutput) {
@@ -25,6 +27,15 @@ final class ResultPrinter {
                 .distinct()
                 .forEach(warning -> errorOutput.println("warning: " + warning));
         errorOutput.flush();
+    }
+
+    /** Prints definitions as a script that the shell can execute, and any other result of DESCRIBE as a table. */
+    static void printDescription(ResultSet result, PrintWriter output, PrintWriter errorOutput) {
+        if (result.getColumnDefinitions().contains(DEFINITION_COLUMN)) {
+            result.forEach(row -> output.printf("%s%n%n", row.getString(DEFINITION_COLUMN)));
+        } else {
+            printResult(result, output, errorOutput);
+        }
     }
 
     private static void printRows(ResultSet result, List<String> header, PrintWriter output) {

@@ -3,21 +3,36 @@ package io.rangeview.cli.transfer;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Json;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Arrays;
 
 /** A JSON file from which an interrupted import or export continues. It is replaced atomically. */
 final class CheckpointFile {
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
 
+    /** The first component of every state. */
+    private static final String CONTENT_PREFIX = "{\"identity\":";
+
     private final Path path;
     private long lastSaveNanos = System.nanoTime();
 
-    CheckpointFile(Path path) {
+    /** Refuses a {@code path} that holds anything else, because it will be replaced and deleted. */
+    CheckpointFile(Path path) throws IOException {
         this.path = path;
+        if (Files.exists(path)) {
+            byte[] prefix = CONTENT_PREFIX.getBytes(StandardCharsets.UTF_8);
+            try (InputStream input = Files.newInputStream(path)) {
+                if (!Arrays.equals(input.readNBytes(prefix.length), prefix)) {
+                    throw new TransferException(path + " exists, and is not a checkpoint");
+                }
+            }
+        }
     }
 
     boolean isSaveDue() {

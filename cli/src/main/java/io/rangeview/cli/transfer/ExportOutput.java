@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The destination of an export. A regular file F is written as {@code F.partial} and renamed when it is complete. Its
- * checkpoint, {@code F.checkpoint}, holds a synced length of that file and the scan positions at that length. A stream
+ * checkpoint, {@code F.partial.checkpoint}, holds a synced length of that file and the scan positions at that length. A stream
  * has no checkpoints. Not thread-safe.
  */
 public final class ExportOutput implements Closeable {
@@ -39,6 +39,7 @@ public final class ExportOutput implements Closeable {
         }
         Path target = Files.exists(path) ? path.toRealPath() : path;
         Path partialPath = getPartialPath(target);
+        var checkpoint = new CheckpointFile(Path.of(partialPath + ".checkpoint"));
         FileChannel channel = FileChannel.open(partialPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (channel.tryLock() == null) {
             channel.close();
@@ -47,7 +48,6 @@ public final class ExportOutput implements Closeable {
         if (Files.exists(target)) {
             Files.setPosixFilePermissions(partialPath, Files.getPosixFilePermissions(target));
         }
-        var checkpoint = new CheckpointFile(Path.of(target + ".checkpoint"));
         return new ExportOutput(Channels.newOutputStream(channel), new PartialFile(target, channel, checkpoint));
     }
 

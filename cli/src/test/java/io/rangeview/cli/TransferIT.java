@@ -1,0 +1,204 @@
+package io.rangeview.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
+import com.datastax.oss.driver.api.core.DriverTimeoutException;
+import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.data.ByteUtils;
+import io.rangeview.cli.client.CqlSessions;
+import io.rangeview.cli.fixture.CommandResult;
+import io.rangeview.cli.fixture.ProcessCluster;
+import io.rangeview.cli.transfer.ExportOutput;
+import io.rangeview.cli.transfer.Exporter;
+import io.rangeview.cli.transfer.FileFormat;
+import io.rangeview.cli.transfer.RetryingSession;
+import io.rangeview.cli.transfer.TableLayout;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs {@code import}, {@code export} and {@code shell} in this JVM against one node process. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class TransferIT {
+    private ProcessCluster cluster;
+    private CqlSession session;
+
+    @TempDir
+    Path directory;
+
+    @BeforeAll
+    void startCluster() throws Exception {
+        cluster = ProcessCluster.startCluster("transfer", 1, 4);
+        runCommand(
+                        "shell",
+                        "-f",
+                        Path.of(getClass().getResource("/all-types.cql").toURI()))
+                .assertSuccess();
+        var address = new InetSocketAddress(cluster.getNode(1).address(), 9042);
+        session = CqlSessions.openSession(List.of(address), null, ProcessCluster.TIMEOUT, null);
+    }
+
+    @AfterAll
+    void stopCluster() throws IOException {
+        if (session != null) {
+            session.close();
+        }
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rows.csv", "rows.tsv", "rows.jsonl"})
+    void importsAnExportOfEveryTypeToEqualRows(String fileName) throws IOException {
+        Path file = directory.resolve(fileName);
+        List<String> expectedRows = readEncodedRows("SELECT * FROM k.all_types");
+        assertThat(expectedRows).hasSize(6);
+
+        runCommand("export", "--table=k.all_types", file).assertSuccess();
+        session.execute("TRUNCATE k.all_types");
+        runCommand("import", "--table=k.all_types", file).assertSuccess();
+
+        assertThat(readEncodedRows("SELECT * FROM k.all_types")).isEqualTo(expectedRows);
+        assertThat(directory.toFile().list()).containsExactly(fileName);
+    }
+
+    @Test
+    void shellPrintsEveryType() throws IOException {
+        assertThat(runCommand("shell", "-e", "SELECT * FROM k.all_types")
+                        .assertSuccess()
+                        .output())
+                .contains("{street:'=1',zip:NULL}", "(6 rows)");
+    }
+
+    @Test
+    void keepsTheLastOfDuplicateKeysInTableAndView() throws IOException {
+        session.execute("CREATE TABLE k.moves (id int PRIMARY KEY, driver int, stops list<int>)");
+        session.execute("CREATE MATERIALIZED VIEW k.by_driver AS SELECT * FROM k.moves WHERE driver IS NOT NULL"
+                + " AND id IS NOT NULL PRIMARY KEY (driver, id)");
+        Path file = writeLines("id,driver,stops", 3000, index -> index % 3 + "," + index + ",[" + index + "]");
+
+        runCommand("import", "--table=k.moves", file).assertSuccess();
+
+        for (String table : List.of("k.moves", "k.by_driver")) {
+            var select = SimpleStatement.newInstance("SELECT * FROM " + table)
+                    .setConsistencyLevel(DefaultConsistencyLevel.SERIAL);
+            assertThat(session.execute(select).map(row -> row.getInt("driver") + " " + row.getObject("stops")))
+                    .containsExactlyInAnyOrder("2997 [2997]", "2998 [2998]", "2999 [2999]");
+        }
+        runCommand("import", "--table=k.by_driver", file).assertFailure(1, "is a view");
+    }
+
+    @Test
+    void reportsRejectedLinesAndResumesTheImportAfterThem() throws IOException {
+        session.execute("CREATE TABLE k.codes (id int PRIMARY KEY, code ascii)");
+        Path file = writeLines("id,code", 500, index -> index == 100 ? ",a" : index + (index == 200 ? ",å" : ",a"));
+
+        CommandResult stopped = runCommand("import", "--table=k.codes", "--max-errors=1", "--concurrency=4", file);
+        assertThat(stopped.assertExitCode(1).errorOutput())
+                .contains("line 102: the key column id has no value", "line 202: ", "continue with --resume");
+        session.execute("DELETE FROM k.codes WHERE id = 0");
+        CommandResult resumed = runCommand("import", "--table=k.codes", "--resume", file);
+
+        assertThat(resumed.assertExitCode(1).errorOutput()).contains("Resuming at line 203", "2 lines were rejected");
+        assertThat(resumed.output()).startsWith("Imported 498 rows");
+        assertThat(readEncodedRows("SELECT id FROM k.codes")).hasSize(497);
+
+        runCommand("import", "--table=k.codes", "--checkpoint", file, file).assertFailure(1, "is not a checkpoint");
+        runCommand("import", "--table=k.codes", "--max-errors=0", file).assertExitCode(1);
+        Files.writeString(file, "id,code\n");
+        runCommand("import", "--table=k.codes", "--resume", file).assertFailure(1, "has changed since the checkpoint");
+    }
+
+    @Test
+    void resumesAnExportWithoutLosingOrRepeatingRows() throws Exception {
+        session.execute("CREATE TABLE k.numbers (id int PRIMARY KEY)");
+        Path input = writeLines("id", 2000, Integer::toString);
+        runCommand("import", "--table=k.numbers", input).assertSuccess();
+        Path file = Files.writeString(directory.resolve("output.csv"), "an earlier export");
+        var log = new PrintWriter(new StringWriter());
+        var exporter = new Exporter(
+                new RetryingSession(failAfterRequests(3), Duration.ZERO),
+                TableLayout.loadLayout(session, "k", "numbers"),
+                List.of(),
+                FileFormat.CSV,
+                log);
+
+        try (ExportOutput output = ExportOutput.openFile(file)) {
+            assertThatThrownBy(() -> exporter.exportRows(output, 1, false))
+                    .hasMessageContaining("continue with --resume");
+        }
+        assertThat(file).hasContent("an earlier export");
+        Files.writeString(Path.of(file + ".partial"), "written after the checkpoint", StandardOpenOption.APPEND);
+        runCommand("export", "--table=k.numbers", "--format=tsv", "--resume", file)
+                .assertFailure(1, "has changed");
+        CommandResult resumed = runCommand("export", "--table=k.numbers", "--resume", file);
+
+        assertThat(resumed.assertSuccess().errorOutput())
+                .containsPattern("Resuming after [1-9]")
+                .contains("2,000 rows");
+        assertThat(Files.readAllLines(file)).containsExactlyInAnyOrderElementsOf(Files.readAllLines(input));
+    }
+
+    private CqlSession failAfterRequests(int requestCount) {
+        var remainingCount = new AtomicInteger(requestCount);
+        InvocationHandler handler = (_, method, arguments) ->
+                method.getName().equals("executeAsync") && remainingCount.getAndDecrement() <= 0
+                        ? CompletableFuture.failedFuture(new DriverTimeoutException("injected"))
+                        : method.invoke(session, arguments);
+        return (CqlSession)
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {CqlSession.class}, handler);
+    }
+
+    private Path writeLines(String header, int rowCount, IntFunction<String> formatter) throws IOException {
+        String lines = IntStream.range(0, rowCount).mapToObj(formatter).collect(Collectors.joining("\n"));
+        return Files.writeString(directory.resolve("input.csv"), header + "\n" + lines);
+    }
+
+    private List<String> readEncodedRows(String query) {
+        List<String> rows = new ArrayList<>();
+        for (Row row : session.execute(query)) {
+            rows.add(IntStream.range(0, row.size())
+                    .mapToObj(index -> row.getColumnDefinitions().get(index).getName() + "="
+                            + ByteUtils.toHexString(row.getBytesUnsafe(index)))
+                    .collect(Collectors.joining(" ")));
+        }
+        return rows;
+    }
+
+    private CommandResult runCommand(Object... arguments) throws IOException {
+        List<String> allArguments = new ArrayList<>(
+                List.of(arguments).stream().map(Object::toString).toList());
+        allArguments.add("--host=" + cluster.getNode(1).address());
+        var output = new StringWriter();
+        var errorOutput = new StringWriter();
+        int exitCode = RangeviewCommand.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(errorOutput))
+                .execute(allArguments.toArray(String[]::new));
+        return new CommandResult(exitCode, output.toString(), errorOutput.toString());
+    }
+}

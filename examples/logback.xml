@@ -1,0 +1,4 @@
+<!-- Keeps the driver's debug log out of the Java example's output. -->
+<configuration>
+  <root level="off"/>
+</configuration>
