@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -36,9 +37,9 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** The node processes of a run. {@link #close}, Ctrl-C and SIGTERM kill them and keep their files. */
-final class ChaosCluster implements AutoCloseable {
+public final class ChaosCluster implements AutoCloseable {
     /** Bounds every wait. It detects a cluster that is stuck, not one that is slow. */
-    static final Duration STEP_TIMEOUT = Duration.ofMinutes(3);
+    public static final Duration STEP_TIMEOUT = Duration.ofMinutes(3);
 
     private static final Map<String, String> DEFAULT_SETTINGS = Map.of("memory", "768m", "node_down_timeout", "25s");
 
@@ -54,17 +55,19 @@ final class ChaosCluster implements AutoCloseable {
     private volatile boolean isClosed;
 
     ChaosCluster(Path directory, AddressPrefix addressPrefix, ChaosOptions options) throws IOException {
-        Map<String, String> settings = new TreeMap<>(DEFAULT_SETTINGS);
-        settings.putAll(options.nodeSettings());
-        settings.put("fault_injection", "true");
-        boolean hasFewCpus = Runtime.getRuntime().availableProcessors() < MIN_CPUS_FOR_OPTIMIZING_COMPILER;
-        cluster = LocalCluster.createCluster(
+        this(
                 directory,
                 addressPrefix,
                 new ClusterSettings("chaos", options.rangeCount(), options.shardCount(), options.nodeCount()),
-                new LaunchOptions(
-                        settings, hasFewCpus ? List.of("-XX:TieredStopAtLevel=1") : List.of(), CpuList.UNPINNED));
-        nodes = cluster.listNodes();
+                createLaunchOptions(options));
+    }
+
+    /** Writes the files of a new cluster, and starts no node. */
+    public ChaosCluster(
+            Path directory, AddressPrefix addressPrefix, ClusterSettings settings, LaunchOptions launchOptions)
+            throws IOException {
+        cluster = LocalCluster.createCluster(directory, addressPrefix, settings, launchOptions);
+        nodes = new CopyOnWriteArrayList<>(cluster.listNodes());
         stoppedNodes.addAll(nodes);
         controller = new NodeController(cluster, discardedOutput);
         Runtime.getRuntime().addShutdownHook(new Thread(this::handleShutdown, "chaos-cleanup"));
@@ -74,8 +77,31 @@ final class ChaosCluster implements AutoCloseable {
         return nodes.stream().map(node -> "node" + node.number()).sorted().collect(Collectors.joining(", "));
     }
 
-    List<LocalNode> getNodes() {
-        return nodes;
+    public List<LocalNode> getNodes() {
+        return List.copyOf(nodes);
+    }
+
+    /** Allocates the next node, and does not start it. */
+    public LocalNode addNode() throws IOException {
+        LocalNode node = cluster.addNode();
+        stoppedNodes.add(node);
+        nodes.add(node);
+        return node;
+    }
+
+    /** Moves the share of a running node to the others, and returns when the node has exited. */
+    public void removeNode(LocalNode node) throws IOException, InterruptedException {
+        ProcessHandle process = getProcess(node);
+        markStopped(node);
+        createClient().connectToLiveNode().removeNode(node.address());
+        waitUntil(
+                "node" + node.number() + " exits",
+                () -> process.isAlive() ? Optional.of("it is running") : Optional.empty());
+    }
+
+    /** Sends the signal with the name {@code signal}, such as {@code STOP}. */
+    public void sendSignal(String signal, LocalNode node) throws IOException, InterruptedException {
+        SystemCommands.sendSignal(signal, getProcess(node));
     }
 
     /** Returns the nodes that should be running. */
@@ -103,14 +129,14 @@ final class ChaosCluster implements AutoCloseable {
     }
 
     /** Sends SIGKILL to all of {@code victims} at once. */
-    void killNodes(List<LocalNode> victims) throws IOException, InterruptedException {
+    public void killNodes(List<LocalNode> victims) throws IOException, InterruptedException {
         checkNoNodeExited();
         stoppedNodes.addAll(victims);
         controller.killNodes(victims);
     }
 
     /** Sends SIGTERM. */
-    void stopNode(LocalNode node) throws IOException, InterruptedException {
+    public void stopNode(LocalNode node) throws IOException, InterruptedException {
         checkNoNodeExited();
         stoppedNodes.add(node);
         controller.stopNodes(List.of(node));
@@ -122,7 +148,7 @@ final class ChaosCluster implements AutoCloseable {
     }
 
     /** Starts the processes, and does not wait until they serve. */
-    void launchNodes(List<LocalNode> startedNodes) throws IOException {
+    public void launchNodes(List<LocalNode> startedNodes) throws IOException {
         synchronized (this) {
             if (isClosed) {
                 throw new ChaosException("interrupted");
@@ -133,7 +159,7 @@ final class ChaosCluster implements AutoCloseable {
     }
 
     /** Starts the processes, and returns when they serve. */
-    void startNodes(List<LocalNode> startedNodes) throws IOException, InterruptedException {
+    public void startNodes(List<LocalNode> startedNodes) throws IOException, InterruptedException {
         launchNodes(startedNodes);
         waitUntil(
                 formatNodes(startedNodes) + " serve",
@@ -171,7 +197,7 @@ final class ChaosCluster implements AutoCloseable {
     }
 
     /** Returns when the cluster is healthy, its members are exactly the started nodes, and no move or job runs. */
-    void waitUntilSettled() throws InterruptedException {
+    public void waitUntilSettled() throws InterruptedException {
         waitForStatus(
                 "the cluster is healthy and idle",
                 status -> ClusterClient.findHealthProblem(status).or(() -> findPendingWork(status)));
@@ -208,6 +234,15 @@ final class ChaosCluster implements AutoCloseable {
             Thread.currentThread().interrupt();
             throw new IOException("interrupted while killing the nodes", exception);
         }
+    }
+
+    private static LaunchOptions createLaunchOptions(ChaosOptions options) {
+        Map<String, String> settings = new TreeMap<>(DEFAULT_SETTINGS);
+        settings.putAll(options.nodeSettings());
+        settings.put("fault_injection", "true");
+        boolean hasFewCpus = Runtime.getRuntime().availableProcessors() < MIN_CPUS_FOR_OPTIMIZING_COMPILER;
+        return new LaunchOptions(
+                settings, hasFewCpus ? List.of("-XX:TieredStopAtLevel=1") : List.of(), CpuList.UNPINNED);
     }
 
     private Optional<String> findPendingWork(ClusterStatus status) {

@@ -1,0 +1,107 @@
+package io.rangeview.cli.drill;
+
+import io.rangeview.bench.ConnectionOptions;
+import io.rangeview.bench.NiloWorkload;
+import io.rangeview.bench.Rate;
+import io.rangeview.bench.ShipmentView;
+import io.rangeview.bench.Statistics;
+import io.rangeview.bench.StatisticsWindow;
+import io.rangeview.bench.TrafficOptions;
+import io.rangeview.bench.Workload;
+import io.rangeview.bench.WorkloadOptions;
+import io.rangeview.cli.chaos.ChaosCluster;
+import io.rangeview.cli.local.LocalNode;
+import java.time.Duration;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The checked {@code nilo} workload at a constant rate, and a {@link NodeProbe} beside it. */
+public final class DrillTraffic implements AutoCloseable {
+    private static final Duration PEAK_MEASUREMENT_DURATION = Duration.ofSeconds(10);
+    private static final int LAG_PROBES_PER_SECOND = 100;
+    /** Requests to a silent node stay in flight, and must not hold up the schedule of the others. */
+    private static final int IN_FLIGHT_SECONDS = 4;
+
+    private final ChaosCluster cluster;
+    private final DrillReport report;
+    private final Workload workload;
+    private final NodeProbe probe;
+    private final StatisticsWindow window;
+
+    /** What the clients saw in one interval. */
+    record Interval(Statistics workload, ProbeSamples probes) {
+        /** Returns the workload's errors, except those of writes whose connection closed before their answer. */
+        SortedMap<String, Long> findWorkloadErrorsBeyondConnections() {
+            SortedMap<String, Long> counts = new TreeMap<>(workload.errorCounts());
+            counts.keySet().removeIf(name -> name.contains("ClosedConnection"));
+            return counts;
+        }
+    }
+
+    public DrillTraffic(ChaosCluster cluster, WorkloadOptions options, DrillReport report) {
+        this.cluster = cluster;
+        this.report = report;
+        this.probe = new NodeProbe(cluster.getNodes());
+        this.workload = NiloWorkload.connect(
+                ConnectionOptions.of(cluster.getNodes().stream()
+                        .map(LocalNode::getCqlAddress)
+                        .toList()),
+                options);
+        this.window = workload.openStatisticsWindow();
+    }
+
+    /** Loads the rows, warms the nodes up, and leaves the traffic running. A percentage is that of the measured peak. */
+    public void startTraffic(Rate rate, Duration warmUpDuration) throws InterruptedException {
+        workload.createTable();
+        for (ShipmentView view : ShipmentView.values()) {
+            workload.createView(view);
+            workload.waitUntilViewReadable(view, ChaosCluster.STEP_TIMEOUT);
+            workload.markViewBuilt(view);
+        }
+        workload.loadRows(_ -> {});
+        cluster.waitUntilSettled();
+        int writesPerSecond = switch (rate) {
+            case Rate.Fixed(int fixedRate) -> fixedRate;
+            case Rate.Relative(int percent) -> (int) Math.ceil(measurePeak(warmUpDuration) * percent / 100);
+            case Rate.Maximum _ -> (int) Math.ceil(measurePeak(warmUpDuration));
+        };
+        report.printResult("Load: " + writesPerSecond + " writes/s");
+        int maxInFlight = Math.max(TrafficOptions.DEFAULT_OPEN_LOOP_IN_FLIGHT, IN_FLIGHT_SECONDS * writesPerSecond);
+        workload.startTraffic(new TrafficOptions(writesPerSecond, maxInFlight, LAG_PROBES_PER_SECOND, true));
+        probe.start();
+        Thread.sleep(rate instanceof Rate.Fixed ? warmUpDuration : PEAK_MEASUREMENT_DURATION);
+        takeInterval();
+    }
+
+    /** Returns what has ended since the previous call. */
+    Interval takeInterval() {
+        return new Interval(window.takeStatistics(), probe.takeSamples());
+    }
+
+    /** Stops the traffic, and compares the table and its views with the record. */
+    public void checkAnswers() {
+        report.printResult("Final scan: " + workload.runFinalCheck().rowCountsByTable());
+        report.printResult("Wrong answers: " + workload.getViolations().totalCount());
+        report.checkCondition(
+                workload.getViolations().totalCount() == 0,
+                "the checker found " + workload.getViolations().examples());
+    }
+
+    @Override
+    public void close() {
+        probe.close();
+        workload.close();
+    }
+
+    private double measurePeak(Duration warmUpDuration) throws InterruptedException {
+        workload.startTraffic(new TrafficOptions(
+                TrafficOptions.CLOSED_LOOP, TrafficOptions.DEFAULT_CLOSED_LOOP_IN_FLIGHT, LAG_PROBES_PER_SECOND, true));
+        Thread.sleep(warmUpDuration);
+        window.takeStatistics();
+        Thread.sleep(PEAK_MEASUREMENT_DURATION);
+        double writesPerSecond = window.takeStatistics().getWritesPerSecond();
+        workload.stopTraffic();
+        report.printResult("Peak: " + Math.round(writesPerSecond) + " writes/s");
+        return writesPerSecond;
+    }
+}
