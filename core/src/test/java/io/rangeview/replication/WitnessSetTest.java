@@ -6,6 +6,8 @@ import io.rangeview.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which peers may verify a restarted replica while a voter is missing. */
 class WitnessSetTest {
@@ -118,6 +120,34 @@ class WitnessSetTest {
         restoreWithoutCurrentNode(backup);
         cluster.waitUntil(
                 "the old disk is verified", () -> restored.getReplica(0).group.isVerified());
+    }
+
+    /**
+     * The limit again, with a witness that never stops. It and the copy see exactly a restart beside a dead node, and the
+     * writes in between needed only another such restart, so no rule can refuse the copy and keep that case available.
+     */
+    @ParameterizedTest(name = "old copy: {0}")
+    @ValueSource(booleans = {false, true})
+    void acceptsCopyThatRunningWitnessCannotTellFromRestartBesideDeadNode(boolean isCopyOld) {
+        commitForMillis(3000);
+        current.process.kill();
+        commitForMillis(3000);
+        TestNode.Backup backup = restored.createBackup();
+        long laggingId = lagging.getId();
+        cluster.network.setFilter((senderId, receiverId, _, _) -> senderId == laggingId || receiverId == laggingId);
+        if (isCopyOld) {
+            current.start();
+            commitForMillis(10_000);
+            current.process.kill();
+            restored.process.kill();
+        } else {
+            restored.process.kill();
+            cluster.runForMillis(10_000);
+        }
+        restored.restoreBackup(backup);
+        cluster.network.setFilter((_, _, _, _) -> false);
+        restored.start();
+        cluster.waitUntil("the disk is verified", () -> restored.getReplica(0).group.isVerified());
     }
 
     private void restoreCopyFromAbsenceOfLaggingNode() {
