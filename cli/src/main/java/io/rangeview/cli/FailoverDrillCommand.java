@@ -2,6 +2,7 @@ package io.rangeview.cli;
 
 import io.rangeview.cli.drill.FailoverDrill;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,13 +28,22 @@ final class FailoverDrillCommand extends TrafficDrillCommand {
             description = "Any of kill and stop, used in turn (default: both).")
     List<FailoverDrill.Signal> signals;
 
+    @Option(
+            names = "--recovery-seconds",
+            paramLabel = "N",
+            description =
+                    "From a node's return to the next round, in which its JVM warms up (default: ${DEFAULT-VALUE}).")
+    int recoverySeconds = 40;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         checkOptionRange("--rounds", roundCount, 1, 100_000);
+        checkOptionRange("--recovery-seconds", recoverySeconds, 0, 3_600);
+        Duration recoveryDuration = Duration.ofSeconds(recoverySeconds);
         return runUnderTraffic(
                 nodeCount,
                 nodeCount,
                 (cluster, traffic, report) ->
-                        new FailoverDrill(cluster, traffic, report).runRounds(roundCount, signals));
+                        new FailoverDrill(cluster, traffic, recoveryDuration, report).runRounds(roundCount, signals));
     }
 }

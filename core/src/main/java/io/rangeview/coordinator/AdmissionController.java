@@ -177,9 +177,11 @@ public final class AdmissionController {
         Set<Long> laggingNodeIds = new TreeSet<>();
         Set<String> laggingRacks = new TreeSet<>();
         for (Map.Entry<Long, Report> entry : reportsByNodeId.entrySet()) {
-            long backlogMillis = entry.getValue().backlogMillis();
+            // A node that replays its log is as good as down.
+            long backlogMillis =
+                    entry.getValue().isReplaying() ? 0 : entry.getValue().backlogMillis();
             Member member = context.getMetadata().findMember(entry.getKey());
-            if (backlogMillis < IGNORED_BACKLOG_MILLIS && !entry.getValue().isReplaying()) {
+            if (backlogMillis < IGNORED_BACKLOG_MILLIS) {
                 worstBacklogMillis = Math.max(worstBacklogMillis, backlogMillis);
             }
             if (member != null && backlogMillis >= DELAY_BACKLOG_MILLIS) {

@@ -157,7 +157,13 @@ public final class ClusterDatabase implements Database {
 
     /** Reads all buckets at once, each through the gate of its own range. One refusal fails the read. */
     private CompletableFuture<ReadResult> readBuckets(Table view, ViewBuckets buckets, ReadRequest request) {
-        ReadRequest mergedRead = request.withKeys(buckets.limitToOneRange(request.keys(), layout));
+        // A client's paging state can start the keys at any bytes, even within the token.
+        long firstToken = RowKeys.getToken(request.keys().start());
+        KeyRange keys = request.keys().intersect(RowKeys.getTokenKeyRange(view.id(), firstToken, Long.MAX_VALUE));
+        if (keys.isEmpty()) {
+            return CompletableFuture.completedFuture(new ReadResult(0, new byte[0], null, List.of()));
+        }
+        ReadRequest mergedRead = request.withKeys(buckets.limitToOneRange(keys, layout));
         int bucketCount = buckets.getBucketCount();
         int rowLimit = BucketMerger.computeBucketRowLimit(request.rowLimit(), bucketCount);
         List<CompletableFuture<@Nullable ReadResult>> reads = new ArrayList<>(bucketCount);
@@ -171,7 +177,7 @@ public final class ClusterDatabase implements Database {
                             .map(read -> requireNonNull(read.join()))
                             .toList();
                     ReadResult merged = new BucketMerger(mergedRead, results).mergeResults();
-                    return addLaterRanges(merged, mergedRead.keys(), request.keys());
+                    return addLaterRanges(merged, mergedRead.keys(), keys);
                 });
     }
 

@@ -73,7 +73,10 @@ public final class ViewBuckets {
         return plainKey;
     }
 
-    /** Returns the longest first part of {@code plainKeys} that each bucket stores in order and within one range. */
+    /**
+     * Returns the longest first part of {@code plainKeys} that each bucket stores in order and within one range. Their
+     * start must have a whole token.
+     */
     public KeyRange limitToOneRange(KeyRange plainKeys, RangeLayout layout) {
         long firstToken = RowKeys.getToken(plainKeys.start());
         if (!isEndOfTable(plainKeys) && RowKeys.getToken(plainKeys.end()) == firstToken) {

@@ -147,7 +147,8 @@ class WitnessSetTest {
         restored.restoreBackup(backup);
         cluster.network.setFilter((_, _, _, _) -> false);
         restored.start();
-        cluster.waitUntil("the disk is verified", () -> restored.getReplica(0).group.isVerified());
+        cluster.waitUntil(
+                "the disk is verified", () -> restored.getReplica(0).group.isVerified());
     }
 
     private void restoreCopyFromAbsenceOfLaggingNode() {

@@ -185,7 +185,7 @@ public final class ChaosCluster implements AutoCloseable {
     }
 
     /** Returns the status at a moment when {@code findPendingReason} is empty. */
-    ClusterStatus waitForStatus(String condition, Function<ClusterStatus, Optional<String>> findPendingReason)
+    public ClusterStatus waitForStatus(String condition, Function<ClusterStatus, Optional<String>> findPendingReason)
             throws InterruptedException {
         var latestStatus = new AtomicReference<ClusterStatus>();
         waitUntil(condition, () -> {

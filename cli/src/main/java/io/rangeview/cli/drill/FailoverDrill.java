@@ -8,6 +8,7 @@ import io.rangeview.cli.local.LocalNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Takes one node after another away and starts it again, under load. It requires that no write takes over 1.5 s and no
@@ -16,12 +17,10 @@ import java.util.List;
 public final class FailoverDrill {
     private static final double MAX_WRITE_MILLIS = 1_500;
     private static final Duration OUTAGE_DURATION = Duration.ofSeconds(4);
-    /** The driver reconnects, and leadership and feeds return, in this time after the node is healthy. */
-    private static final Duration RETURN_DURATION = Duration.ofSeconds(10);
-
     private final ChaosCluster cluster;
     private final DrillTraffic traffic;
     private final DrillReport report;
+    private final Duration recoveryDuration;
     private final TextTable table = new TextTable(
             "round",
             "phase",
@@ -41,7 +40,9 @@ public final class FailoverDrill {
         STOP
     }
 
-    public FailoverDrill(ChaosCluster cluster, DrillTraffic traffic, DrillReport report) {
+    /** Creates a drill that measures for {@code recoveryDuration} after a node leads ranges again. */
+    public FailoverDrill(ChaosCluster cluster, DrillTraffic traffic, Duration recoveryDuration, DrillReport report) {
+        this.recoveryDuration = recoveryDuration;
         this.cluster = cluster;
         this.traffic = traffic;
         this.report = report;
@@ -51,7 +52,7 @@ public final class FailoverDrill {
     public void runRounds(int roundCount, List<Signal> signals) throws IOException, InterruptedException {
         List<LocalNode> nodes = cluster.getNodes();
         for (int round = 0; round < roundCount; round++) {
-            LocalNode victim = nodes.get(round / signals.size() % nodes.size());
+            LocalNode victim = nodes.get(round % nodes.size());
             Signal signal = signals.get(round % signals.size());
             runRound((round + 1) + ": SIG" + signal + " node" + victim.number(), victim, signal);
         }
@@ -74,9 +75,19 @@ public final class FailoverDrill {
         recordPhase(name, "outage", outage, outage.probes().excludeNode(victim), signal == Signal.KILL);
 
         cluster.waitUntilSettled();
-        Thread.sleep(RETURN_DURATION);
+        cluster.waitForStatus(
+                "node" + victim.number() + " leads ranges again",
+                status -> status.ranges().stream()
+                                .anyMatch(range -> range.leader().equals(victim.address()))
+                        ? Optional.empty()
+                        : Optional.of("it leads none"));
+        Thread.sleep(recoveryDuration);
         DrillTraffic.Interval recovery = traffic.takeInterval();
         recordPhase(name, "return", recovery, recovery.probes(), true);
+    }
+
+    private static long countFailures(ProbeSamples probes) {
+        return probes.countErrors().values().stream().mapToLong(Long::longValue).sum();
     }
 
     /** The workload cannot tell which node had a request, so its figures include those that a silent node holds. */
@@ -91,9 +102,9 @@ public final class FailoverDrill {
                 formatMillis(probeWriteMillis),
                 formatMillis(probes.findMaxLatencyMillis(ProbeSamples.Kind.VIEW_READ)),
                 formatMillis(probes.findMaxLatencyMillis(ProbeSamples.Kind.SERIAL_READ)),
-                probes.countErrors(),
+                countFailures(probes),
                 formatMillis(workloadWriteMillis),
-                interval.workload().errorCounts());
+                interval.workload().getErrorCount());
         String subject = "round " + name + ", " + phase + ": ";
         double writeMillis = Math.max(probeWriteMillis, isWorkloadJudged ? workloadWriteMillis : 0);
         report.checkCondition(

@@ -128,6 +128,7 @@ final class NodeProbe implements AutoCloseable {
         return cause instanceof ClosedConnectionException
                 || cause instanceof HeartbeatException
                 || cause instanceof IOException
-                || (cause instanceof UnavailableException refusal && refusal.getConsistencyLevel().equals(ConsistencyLevel.ONE));
+                || (cause instanceof UnavailableException refusal
+                        && refusal.getConsistencyLevel().equals(ConsistencyLevel.ONE));
     }
 }

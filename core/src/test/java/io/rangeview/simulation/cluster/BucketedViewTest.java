@@ -18,6 +18,7 @@ import io.rangeview.table.ReadResult;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +44,18 @@ final class BucketedViewTest {
             assertThat(readPages(view, getAllKeys(view), false, rowLimit))
                     .hasSize(ROW_COUNT)
                     .isEqualTo(readPages(DRIVER_VIEW, getAllKeys(DRIVER_VIEW), false, rowLimit));
+        }
+    }
+
+    @Test
+    void readsKeysThatStartWithinAToken() {
+        Table view = createViews(3, 10);
+        for (int firstByte = 0x10; firstByte < 0x100; firstByte += 0x10) {
+            for (int endLength : List.of(6, 12, 20)) {
+                byte[] start = {0, 0, 0, (byte) view.id(), (byte) firstByte};
+                assertThat(readPages(view, new KeyRange(start, Arrays.copyOf(start, endLength)), false, 10))
+                        .isEmpty();
+            }
         }
     }
 
