@@ -38,6 +38,7 @@ import picocli.CommandLine.TypeConversionException;
             ExportCommand.class,
             BenchCommand.class,
             ChaosCommand.class,
+            DrillCommand.class,
             DebugCommand.class
         })
 public final class RangeviewCommand {

@@ -54,8 +54,8 @@ public final class HotPartitionDrill {
                 readWholeDepot(client, DepotRecord.HUB);
                 closeHub(traffic);
                 Thread.sleep(options.phaseDuration());
-                statistics.finishPhase("After the closure", report);
             }
+            statistics.finishPhase("After the closure", report);
             Thread.sleep(DepotRecord.MAX_STALENESS_MILLIS);
             readWholeDepot(client, DepotRecord.NEW_HUB);
             long startNanos = System.nanoTime();
