@@ -63,6 +63,14 @@ class CollectionWriteTest {
     }
 
     @Test
+    void keepsElementsOfSameTimestampAfterNullAssignmentButNotAfterDelete() {
+        fixture.executeQuery(
+                "BEGIN BATCH UPDATE books SET tags += {'c'}, loans += [5] WHERE id = 1; UPDATE books SET tags = null WHERE id = 1; DELETE loans FROM books WHERE id = 1 APPLY BATCH");
+
+        assertThat(selectJson("(tags, loans)")).isEqualTo("[[\"c\"], null]");
+    }
+
+    @Test
     void sortsBoundSetsAtAnyDepth() {
         byte[] unsortedSet =
                 Values.encodeElements(List.of(Values.encodeInt(2), Values.encodeInt(1), Values.encodeInt(2)));

@@ -85,6 +85,15 @@ class ConditionalWriteTest {
     }
 
     @Test
+    void replacesPartitionButNotRowInConditionalBatch() {
+        fixture.executeQuery(
+                "BEGIN BATCH INSERT INTO copies (isbn, copy) VALUES (1, 2) IF NOT EXISTS; DELETE FROM copies WHERE isbn = 1;"
+                        + " INSERT INTO copies (isbn, copy) VALUES (1, 3); DELETE FROM copies WHERE isbn = 1 AND copy = 3 APPLY BATCH");
+
+        assertThat(fixture.selectRows("SELECT title, copy FROM copies")).containsExactly(createRow(null, 2));
+    }
+
+    @Test
     void requiresReadPermissionBecauseResultShowsValues() {
         fixture.executeQuery("CREATE ROLE clerk WITH PASSWORD = 'x'");
         fixture.executeQuery("GRANT MODIFY ON KEYSPACE library TO clerk");

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Generates restrictions, assignments and conditions on one table. A few of them are invalid. */
 record ClauseGenerator(RandomTable table, Choices choices) {
@@ -22,10 +23,10 @@ record ClauseGenerator(RandomTable table, Choices choices) {
     }
 
     /** Restricts a prefix of the clustering columns, and maybe a slice of the next ones. */
-    List<String> generateClusteringRange() {
+    List<String> generateClusteringRange(int inPercent) {
         List<RandomColumn> clustering = table.listColumns(Role.CLUSTERING);
         int prefixLength = choices.pickNumber(0, clustering.size());
-        List<String> restrictions = generateEqualities(clustering.subList(0, prefixLength), 15);
+        List<String> restrictions = generateEqualities(clustering.subList(0, prefixLength), inPercent);
         if (prefixLength == clustering.size()) {
             return restrictions;
         }
@@ -52,7 +53,7 @@ record ClauseGenerator(RandomTable table, Choices choices) {
             Part part = generatePart(column);
             return part.text() + " = "
                     + (choices.isChosen(15)
-                            ? Step.markValue(choices.pickText("null", Step.UNSET))
+                            ? Step.markValue(type.kind() == Kind.LIST ? "null" : choices.pickText("null", Step.UNSET))
                             : generateOperand(part.type()));
         }
         if (choices.isChosen(30)) {
@@ -64,7 +65,8 @@ record ClauseGenerator(RandomTable table, Choices choices) {
         if (type.kind() == Kind.LIST && choices.isChosen(35)) {
             return name + " = " + generateOperand(type) + " + " + name;
         }
-        return choices.pickText(name + " = " + name + " + ", name + " += ") + generateCellOperand(column);
+        return choices.pickText(name + " = " + name + " + ", name + " += ")
+                + (type.kind() == Kind.LIST ? column.generateOperand(choices) : generateCellOperand(column));
     }
 
     String generateCellOperand(RandomColumn column) {
@@ -93,7 +95,7 @@ record ClauseGenerator(RandomTable table, Choices choices) {
         return part.text()
                 + switch (choices.pickNumber(0, 5)) {
                     case 0 -> generateInList(operands);
-                    case 1, 2 -> choices.pickText(" < ", " <= ", " > ", " >= ") + generateOperand(part.type());
+                    case 1, 2 -> choices.pickText(" < ", " <= ", " > ", " >= ") + generateBound(part.type());
                     default -> choices.pickText(" = ", " != ") + operands.get();
                 };
     }
@@ -128,6 +130,14 @@ record ClauseGenerator(RandomTable table, Choices choices) {
 
     static String quoteText(String text) {
         return "'" + text.replace("'", "''") + "'";
+    }
+
+    /** Cassandra refuses some empty collections as bounds. */
+    private String generateBound(ValueType type) {
+        return Stream.generate(() -> generateOperand(type))
+                .filter(operand -> !operand.matches(".(\\[]|\\{})."))
+                .findFirst()
+                .orElseThrow();
     }
 
     private boolean canChangeParts(ValueType type) {

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Sends the same requests to two servers, and prints each difference in their answers or in their tables. */
+/** Sends the same requests to two servers, and prints each difference in their answers or in their tables. The second server is the reference: its internal errors are only counted. */
 public final class DifferentialTester {
     private static final String USAGE = """
             Usage: scripts/compare-cql HOST:PORT HOST:PORT FIRST_SEED SEED_COUNT
@@ -30,6 +30,7 @@ public final class DifferentialTester {
     private final PrintWriter output;
     private final AtomicLong requestCount = new AtomicLong();
     private final AtomicLong refusalCount = new AtomicLong();
+    private final AtomicLong referenceFailureCount = new AtomicLong();
     private final AtomicLong differenceCount = new AtomicLong();
 
     public DifferentialTester(Server firstServer, Server secondServer, PrintWriter output) {
@@ -55,8 +56,8 @@ public final class DifferentialTester {
                 tester.compareScenarios(Long.parseLong(arguments[2]), Integer.parseInt(arguments[3]));
             }
             output.printf(
-                    "%s requests, %s refused by both servers, %s differences%n",
-                    tester.requestCount, tester.refusalCount, tester.differenceCount);
+                    "%s requests, %s refused by both servers, %s failed on the reference, %s differences%n",
+                    tester.requestCount, tester.refusalCount, tester.referenceFailureCount, tester.differenceCount);
             hasDifferences = tester.differenceCount.get() > 0;
             tester.compareStep(Step.ofStatement("DROP KEYSPACE " + keyspace), "");
         }
@@ -88,7 +89,7 @@ public final class DifferentialTester {
         }
     }
 
-    /** Ends when the tables differ, and then prints all writes so far. */
+    /** Ends when a write has different answers, or when the tables differ. In that case it prints all writes so far. */
     private void compareScenario(long seed) {
         Scenario scenario = new Scenario(seed, EXPIRIES_PER_SCENARIO);
         String location = "seed " + seed;
@@ -98,7 +99,9 @@ public final class DifferentialTester {
         boolean areTablesEqual = history.stream().allMatch(step -> compareStep(step, location));
         for (int index = 0; areTablesEqual && index < WRITES_PER_SCENARIO; index++) {
             history.add(scenario.generateWrite());
-            compareStep(history.getLast(), location);
+            if (!compareStep(history.getLast(), location)) {
+                break;
+            }
             history.getLast().waitForExpiry();
             areTablesEqual = scenario.listContentQueries().stream()
                     .allMatch(query -> compareStep(Step.ofStatement(query), location));
@@ -121,6 +124,10 @@ public final class DifferentialTester {
         if (first.lines().equals(second.lines())) {
             refusalCount.addAndGet(first.isRefusal() ? 1 : 0);
             return true;
+        }
+        if (second.isServerFailure() && !first.isServerFailure()) {
+            referenceFailureCount.incrementAndGet();
+            return false;
         }
         differenceCount.incrementAndGet();
         output.println(location + " differs: " + step + formatOwnLines("< ", first, second)

@@ -19,6 +19,13 @@ public record Outcome(List<String> lines, @Nullable String errorMessage) {
         return lines.equals(List.of(Server.INVALID)) || lines.equals(List.of("SyntaxError"));
     }
 
+    /** Returns whether the server accepted the request and then failed with an internal error. */
+    boolean isServerFailure() {
+        return isError()
+                && List.of("ServerError", "ProtocolError", "ReadFailureException")
+                        .contains(lines.getFirst());
+    }
+
     @Override
     public String toString() {
         return isError() ? lines.getFirst() + ": " + errorMessage : String.join("\n", lines);

@@ -42,7 +42,14 @@ record RandomColumn(String name, ValueType type, Role role, List<ValueType.Value
 
     /** Returns a value that a prepared statement binds. */
     String generateOperand(Choices choices) {
-        return Step.markValue(generateValue(choices).literal());
+        return formatOperand(generateValue(choices));
+    }
+
+    /** Cassandra also does not sort a bound set or map of a descending column. */
+    String formatOperand(ValueType.Value value) {
+        return role == Role.CLUSTERING && value.literal().startsWith("{")
+                ? value.literal()
+                : Step.markValue(value.literal());
     }
 
     String formatDefinition() {

@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 final class RandomTable {
     private final String name;
     private final List<RandomColumn> columns = new ArrayList<>();
-    private int addedColumnCount;
+    private int alterationCount;
 
     RandomTable(String name, Choices choices) {
         this.name = name;
@@ -61,12 +61,18 @@ final class RandomTable {
 
     /** Adds a column, or drops the column that was added last. */
     String generateAlteration(Choices choices) {
+        alterationCount++;
         if (columns.getLast().name().startsWith("added") && choices.isChosen(50)) {
             return "ALTER TABLE " + name + " DROP " + columns.removeLast().name();
         }
         Role role = !listColumns(Role.CLUSTERING).isEmpty() && choices.isChosen(25) ? Role.STATIC : Role.REGULAR;
-        columns.add(RandomColumn.generateCellColumn("added" + addedColumnCount++, role, choices));
+        columns.add(RandomColumn.generateCellColumn("added" + alterationCount, role, choices));
         return "ALTER TABLE " + name + " ADD " + columns.getLast().formatDefinition();
+    }
+
+    /** Makes the driver prepare a query again after a schema change, which protocol version 4 cannot signal. */
+    String formatVersionComment() {
+        return " /* " + alterationCount + " */";
     }
 
     /** Returns a query for every value with its timestamp and TTL. */

@@ -110,6 +110,7 @@ public final class Scenario {
             WriteGenerator.Options options = new WriteGenerator.Options(
                     partitionKey,
                     isConditional && (statements.isEmpty() || choices.isChosen(25)),
+                    isConditional ? 0 : 12,
                     allowsTimestamps && choices.isChosen(timestampPercent) ? generateTimestampMicros() : 0,
                     isExpiring ? SHORT_TTL_SECONDS : generateTtlSeconds());
             statements.add(

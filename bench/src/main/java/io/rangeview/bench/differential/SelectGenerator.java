@@ -19,7 +19,7 @@ record SelectGenerator(RandomTable table, Choices choices) {
                     + limit;
         }
         if (!isScan || choices.isChosen(20)) {
-            restrictions.addAll(clauses.generateClusteringRange());
+            restrictions.addAll(clauses.generateClusteringRange(15));
         }
         if (choices.isChosen(30)) {
             restrictions.add(generateFilter(clauses));
@@ -70,7 +70,7 @@ record SelectGenerator(RandomTable table, Choices choices) {
     private String generateSelector(ClauseGenerator clauses) {
         RandomColumn column = choices.pickElement(table.listColumns(Role.values()));
         Kind kind = column.type().kind();
-        if (choices.isChosen(25)) {
+        if (choices.isChosen(25) || (column.isKey() && kind == Kind.LIST)) {
             return choices.pickText(column.name(), "toJson(" + column.name() + ")");
         }
         return switch (kind) {
@@ -91,7 +91,7 @@ record SelectGenerator(RandomTable table, Choices choices) {
     }
 
     private String formatSelect(String selectors, List<String> restrictions) {
-        return "SELECT " + selectors + " FROM " + table.getName()
+        return "SELECT " + selectors + " FROM " + table.getName() + table.formatVersionComment()
                 + (restrictions.isEmpty() ? "" : " WHERE " + String.join(" AND ", restrictions));
     }
 }

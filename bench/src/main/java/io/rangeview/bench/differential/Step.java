@@ -29,8 +29,9 @@ public record Step(Kind kind, List<String> statements, boolean isPrepared, int e
         return new Step(Kind.STATEMENT, List.of(statement), false, 0);
     }
 
+    /** Leaves a literal with a nested set or map unmarked, because Cassandra does not sort those when they are bound. */
     static String markValue(String literal) {
-        return "«" + literal + "»";
+        return literal.startsWith("'") || literal.lastIndexOf('{') <= 0 ? "«" + literal + "»" : literal;
     }
 
     static String formatWithLiterals(String statement) {

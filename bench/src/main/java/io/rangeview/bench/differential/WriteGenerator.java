@@ -13,10 +13,16 @@ final class WriteGenerator {
      * The choices that the statements of a batch share.
      *
      * @param partitionKey a value for each partition key column, or empty for random ones
+     * @param inPercent the probability that a key column is restricted by {@code IN}
      * @param timestampMicros the operand of {@code USING TIMESTAMP}, or 0 for none
      * @param ttlSeconds the operand of {@code USING TTL}, or -1 for none
      */
-    record Options(List<ValueType.Value> partitionKey, boolean isConditional, int timestampMicros, int ttlSeconds) {}
+    record Options(
+            List<ValueType.Value> partitionKey,
+            boolean isConditional,
+            int inPercent,
+            int timestampMicros,
+            int ttlSeconds) {}
 
     private final RandomTable table;
     private final Choices choices;
@@ -44,7 +50,7 @@ final class WriteGenerator {
     private String generateInsert() {
         List<RandomColumn> cells = choices.pickSubset(table.listCellColumns(), 70);
         List<RandomColumn> key = table.listColumns(Role.PARTITION_KEY);
-        if (!table.listColumns(Role.STATIC).isEmpty() && choices.isChosen(15)) {
+        if (!table.listColumns(Role.STATIC).isEmpty() && !options.isConditional() && choices.isChosen(15)) {
             cells = table.listColumns(Role.STATIC);
         } else {
             key = table.listKeyColumns();
@@ -58,7 +64,7 @@ final class WriteGenerator {
     private String generateValues(List<RandomColumn> columns) {
         return columns.stream()
                 .map(column -> column.isKey()
-                        ? Step.markValue(generateValue(column).literal())
+                        ? column.formatOperand(generateValue(column))
                         : clauses.generateCellOperand(column))
                 .collect(Collectors.joining(", ", " (" + RandomColumn.joinNames(columns) + ") VALUES (", ")"));
     }
@@ -94,21 +100,22 @@ final class WriteGenerator {
             return prefix + generateRowClauses(List.of());
         }
         List<String> restrictions = generatePartitionRestrictions();
-        restrictions.addAll(clauses.generateClusteringRange());
+        restrictions.addAll(clauses.generateClusteringRange(options.inPercent()));
         return prefix + " WHERE " + String.join(" AND ", restrictions) + generateCondition(pickCellColumns());
     }
 
     /** Returns the {@code WHERE} and {@code IF} clauses of a statement on {@code changedColumns} of whole rows. */
     private String generateRowClauses(List<RandomColumn> changedColumns) {
-        List<RandomColumn> testedColumns = choices.isChosen(25) ? List.of() : pickCellColumns();
+        // A failed test for the existence of static cells may show another row than in Cassandra.
+        boolean changesStaticColumn = changedColumns.stream().anyMatch(column -> column.role() == Role.STATIC);
+        List<RandomColumn> testedColumns = !changesStaticColumn && choices.isChosen(25) ? List.of() : pickCellColumns();
         List<RandomColumn> columns = new ArrayList<>(changedColumns);
         columns.addAll(options.isConditional() ? testedColumns : List.of());
         boolean isStaticOnly =
                 !changedColumns.isEmpty() && columns.stream().allMatch(column -> column.role() == Role.STATIC);
         List<String> restrictions = generatePartitionRestrictions();
         if (choices.isChosen(isStaticOnly ? 4 : 99)) {
-            restrictions.addAll(
-                    clauses.generateEqualities(table.listColumns(Role.CLUSTERING), options.isConditional() ? 2 : 12));
+            restrictions.addAll(clauses.generateEqualities(table.listColumns(Role.CLUSTERING), options.inPercent()));
         }
         return " WHERE " + String.join(" AND ", restrictions) + generateCondition(testedColumns);
     }
@@ -116,11 +123,10 @@ final class WriteGenerator {
     private List<String> generatePartitionRestrictions() {
         List<RandomColumn> key = table.listColumns(Role.PARTITION_KEY);
         if (options.partitionKey().isEmpty()) {
-            return clauses.generateEqualities(key, options.isConditional() ? 2 : 10);
+            return clauses.generateEqualities(key, options.inPercent());
         }
         return key.stream()
-                .map(column -> column.name() + " = "
-                        + Step.markValue(generateValue(column).literal()))
+                .map(column -> column.name() + " = " + column.formatOperand(generateValue(column)))
                 .collect(Collectors.toCollection(ArrayList::new));
     }
 
@@ -142,7 +148,9 @@ final class WriteGenerator {
 
     private List<RandomColumn> pickCellColumns() {
         List<RandomColumn> columns = choices.shuffleElements(table.listCellColumns());
-        if (columns.getFirst().type().isMultiCell() && choices.isChosen(15)) {
+        if (columns.getFirst().type().isMultiCell()
+                && columns.getFirst().type().isCollection()
+                && choices.isChosen(15)) {
             return List.of(columns.getFirst(), columns.getFirst());
         }
         return columns.subList(0, choices.isChosen(60) ? 1 : 2);

@@ -68,7 +68,10 @@ final class PartitionEditor {
         this.isLoggedPart = isLoggedPart;
         WriteOrder order = new WriteOrder(write.timestamp(), leaderTimeMicros, write.isRefusable());
         for (RowOperation operation : write.operations()) {
-            applyOperation(write.partitionKey(), operation, order);
+            // As in Cassandra, a conditional batch can replace a partition or range: its other writes survive the
+            // delete.
+            boolean isEarlier = write.conditions() != null && deletesPartitionOrRange(operation);
+            applyOperation(write.partitionKey(), operation, isEarlier ? order.toPreviousMicrosecond() : order);
         }
         long totalBytes = 0;
         for (RowEditor row : rows.values()) {
@@ -153,6 +156,12 @@ final class PartitionEditor {
 
     PartitionHeader getHeader() {
         return header;
+    }
+
+    private static boolean deletesPartitionOrRange(RowOperation operation) {
+        return operation instanceof RowOperation.DeleteRange
+                || (operation instanceof RowOperation.DeleteRow deletion
+                        && deletion.clustering().isEmpty());
     }
 
     private void applyOperation(List<byte[]> partitionKey, RowOperation operation, WriteOrder order) {

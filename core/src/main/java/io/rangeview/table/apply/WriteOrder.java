@@ -36,6 +36,13 @@ record WriteOrder(WriteTimestamp timestamp, long leaderTimeMicros, boolean isRef
         return createStamp(Stamp.TOMBSTONE_LIFETIME_SECONDS);
     }
 
+    WriteOrder toPreviousMicrosecond() {
+        return new WriteOrder(
+                new WriteTimestamp(timestamp.source(), getMicros() - 1, timestamp.writerId()),
+                leaderTimeMicros,
+                isRefusable);
+    }
+
     WriteOrder withoutRefusal() {
         return new WriteOrder(timestamp, leaderTimeMicros, false);
     }

@@ -29,7 +29,8 @@ final class Casts {
     }
 
     private static @Nullable UnaryOperator<byte[]> findConversion(ScalarType source, ScalarType target) {
-        if ((Numbers.isNumeric(source) || source == ScalarType.TIMESTAMP) && Numbers.isNumeric(target)) {
+        if ((Numbers.isNumeric(source) && Numbers.isNumeric(target))
+                || (source == ScalarType.TIMESTAMP && target == ScalarType.BIGINT)) {
             return value -> Numbers.encodeNumber(target, Numbers.decodeNumber(source, value));
         }
         if (OperatorCompiler.isText(target)) {

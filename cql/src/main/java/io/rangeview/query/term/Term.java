@@ -9,6 +9,7 @@ import io.rangeview.schema.UserType;
 import io.rangeview.schema.Values;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled expression. It is immutable, and each value that it yields is valid and normalized for its type. */
@@ -47,6 +48,19 @@ public sealed interface Term {
         @Override
         public byte @Nullable [] evaluate(Scope scope) {
             return scope.row().get(index);
+        }
+    }
+
+    /** Yields {@code defaultValue} where {@code term} yields null. */
+    record NullDefault(Term term, byte[] defaultValue) implements Term {
+        @Override
+        public CqlType type() {
+            return term.type();
+        }
+
+        @Override
+        public byte[] evaluate(Scope scope) {
+            return Objects.requireNonNullElse(term.evaluate(scope), defaultValue);
         }
     }
 

@@ -8,12 +8,14 @@ import io.rangeview.query.parse.Expression;
 import io.rangeview.query.parse.UnsupportedFeatures;
 import io.rangeview.query.parse.WriteStatement;
 import io.rangeview.query.term.Numbers;
+import io.rangeview.query.term.Term;
 import io.rangeview.query.term.TermCompiler;
 import io.rangeview.query.term.ValuePart;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
 import io.rangeview.table.ElementUpdate.Kind;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -29,8 +31,13 @@ record CellUpdateCompiler(TermCompiler compiler, List<Table> views) {
     private static final Expression NULL_LITERAL = new Expression.Literal(Expression.LiteralKind.NULL, "null");
 
     CellUpdate compileValue(Column column, Expression value) {
+        Term term = compiler.compileTerm(value, column.type(), column.name());
         return new CellUpdate(
-                column, null, null, compiler.compileTerm(value, column.type(), column.name()), isInViewKey(column));
+                column,
+                null,
+                null,
+                column.type().isMultiCell() ? replaceNullByEmptyValue(term) : term,
+                isInViewKey(column));
     }
 
     /** A column whose whole value is set can have no other assignment. */
@@ -56,10 +63,12 @@ record CellUpdateCompiler(TermCompiler compiler, List<Table> views) {
         List<CellUpdate> updates = new ArrayList<>(targets.size());
         for (Expression target : targets) {
             Column column = getTargetColumn(target);
-            if (target instanceof Expression.Element element && hasKind(column, CollectionType.Kind.SET)) {
+            if (target instanceof Expression.ColumnName) {
+                updates.add(new CellUpdate(column, null, null, new Term.Constant(column.type(), null), false));
+            } else if (target instanceof Expression.Element element && hasKind(column, CollectionType.Kind.SET)) {
                 updates.add(compileOperation(column, Kind.REMOVE, new Expression.SetLiteral(List.of(element.key()))));
             } else {
-                updates.add(compileAssignment(target, NULL_LITERAL));
+                updates.add(compilePartAssignment(column, target, NULL_LITERAL));
             }
         }
         return updates;
@@ -125,6 +134,14 @@ record CellUpdateCompiler(TermCompiler compiler, List<Table> views) {
             }
         }
         return false;
+    }
+
+    /** Unlike {@code DELETE}, the assignment of null spares elements with the same timestamp, as any replacement does. */
+    private static Term replaceNullByEmptyValue(Term term) {
+        byte[] emptyValue = term.type() instanceof CollectionType
+                ? Values.encodeElements(List.of())
+                : Values.encodeFields(List.of());
+        return new Term.NullDefault(term, emptyValue);
     }
 
     private static boolean hasKind(Column column, CollectionType.Kind kind) {

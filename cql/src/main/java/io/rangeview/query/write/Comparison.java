@@ -55,7 +55,7 @@ record Comparison(
             return new Comparison(column, part, operator, List.of(list), true);
         }
         List<Term> operands = listOperands(relation).stream()
-                .map(operand -> compiler.compileTerm(operand, type, subject))
+                .map(operand -> compiler.compileTerm(operand, type, getOperandName(operator, subject)))
                 .toList();
         return new Comparison(column, part, operator, operands, false);
     }
@@ -72,22 +72,16 @@ record Comparison(
         if (operator == Operator.IN) {
             values.removeIf(QueryOptions::isUnset);
         }
-        values.replaceAll(this::checkOperand);
+        values.forEach(this::checkOperand);
         return new Condition.ColumnMatches(
                 column.isStatic() ? List.of() : clustering, column.id(), evaluateKey(scope), operator, values);
     }
 
-    /** Returns null for an empty collection that is compared with one that is not frozen, because those are equal. */
-    private byte @Nullable [] checkOperand(byte @Nullable [] value) {
-        boolean comparesCollections =
-                part == null && column.type() instanceof CollectionType && (acceptsNull() || operator.isSlice());
-        boolean isNull =
-                value == null || (comparesCollections && column.type().isMultiCell() && value.length == Integer.BYTES);
-        if (QueryOptions.isUnset(value) || (isNull && !acceptsNull())) {
-            throw createInvalid("invalid " + (isNull ? "empty or null" : "unset") + " value for IF " + column.name()
-                    + " " + operator.getSymbol());
+    private void checkOperand(byte @Nullable [] value) {
+        if (QueryOptions.isUnset(value) || (value == null && !acceptsNull())) {
+            throw createInvalid("invalid " + (value == null ? "null" : "unset") + " value for IF " + column.name() + " "
+                    + operator.getSymbol());
         }
-        return isNull ? null : value;
     }
 
     private byte @Nullable [] evaluateKey(Scope scope) {
@@ -114,6 +108,14 @@ record Comparison(
             throw createInvalid("IN on " + relation.columnNames().getFirst() + " needs (values) or a bind marker");
         }
         return list.elements();
+    }
+
+    private static String getOperandName(Operator operator, String subject) {
+        return switch (operator) {
+            case CONTAINS -> "value(" + subject + ")";
+            case CONTAINS_KEY -> "key(" + subject + ")";
+            default -> subject;
+        };
     }
 
     private static CqlType getOperandType(CqlType type, Operator operator, String subject) {
