@@ -196,10 +196,9 @@ final class PeerCopy {
         } else if (context.getReplicas(id.range()).size() < 2 || hasUnfinishedBuild()) {
             rebuildFromBase();
         } else {
-            int rangeCount = context.getLayout().rangeCount();
             context.getRuntime()
                     .backgroundWorkers()
-                    .submit(() -> PeerCopyCheckpoint.loadOrReset(store, keys, rangeCount), loaded -> {
+                    .submit(() -> PeerCopyCheckpoint.loadOrReset(store, keys), loaded -> {
                         checkpoint = loaded;
                         stage = Stage.COPYING;
                         finishIfComplete();

@@ -6,13 +6,14 @@ import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.table.replica.CheckedRead;
+import io.rangeview.table.row.Hashes;
 import io.rangeview.table.row.LargeCells;
 import io.rangeview.table.row.RowStorage;
 import io.rangeview.view.subscriber.CopiedSegment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a peer copy has come. It is stored with the rows that it describes, as two large cells of the view range's
@@ -23,6 +24,8 @@ import java.util.List;
  * column 1   nextKey
  * </pre>
  *
+ * Each ends with its XXH3 (8 bytes), because reads of large cells skip the store's checksums.
+ *
  * @param segments cover every snapshot from which rows were copied; empty before the first
  * @param nextKey the rows below it are stored
  */
@@ -31,16 +34,11 @@ record PeerCopyCheckpoint(List<CopiedSegment> segments, byte[] nextKey) {
     private static final int NEXT_KEY_COLUMN = 1;
 
     /** Returns the stored checkpoint of {@code keys}, or else deletes their rows and returns an empty one. */
-    static PeerCopyCheckpoint loadOrReset(Store store, KeyRange keys, int rangeCount) {
-        byte[] encodedSegments = store.get(Family.LARGE_CELLS, getKey(keys, SEGMENTS_COLUMN));
-        byte[] nextKey = store.get(Family.LARGE_CELLS, getKey(keys, NEXT_KEY_COLUMN));
+    static PeerCopyCheckpoint loadOrReset(Store store, KeyRange keys) {
+        byte[] encodedSegments = readValue(store, keys, SEGMENTS_COLUMN);
+        byte[] nextKey = readValue(store, keys, NEXT_KEY_COLUMN);
         if (encodedSegments != null && nextKey != null) {
-            List<CopiedSegment> segments = CheckedRead.run(
-                            () -> new ByteReader(encodedSegments).readList(CopiedSegment::readFrom))
-                    .value();
-            if (segments != null && segments.size() == rangeCount) {
-                return new PeerCopyCheckpoint(segments, nextKey);
-            }
+            return new PeerCopyCheckpoint(new ByteReader(encodedSegments).readList(CopiedSegment::readFrom), nextKey);
         }
         deleteRows(store, keys);
         return new PeerCopyCheckpoint(List.of(), keys.start());
@@ -83,11 +81,30 @@ record PeerCopyCheckpoint(List<CopiedSegment> segments, byte[] nextKey) {
     void writeSegments(KeyRange keys, WriteSet writes) {
         byte[] encodedSegments =
                 new ByteWriter().writeList(segments, CopiedSegment::writeTo).toByteArray();
-        writes.put(Family.LARGE_CELLS, getKey(keys, SEGMENTS_COLUMN), encodedSegments);
+        writeValue(keys, SEGMENTS_COLUMN, encodedSegments, writes);
     }
 
     void writeNextKey(KeyRange keys, WriteSet writes) {
-        writes.put(Family.LARGE_CELLS, getKey(keys, NEXT_KEY_COLUMN), nextKey);
+        writeValue(keys, NEXT_KEY_COLUMN, nextKey, writes);
+    }
+
+    private static void writeValue(KeyRange keys, int columnId, byte[] value, WriteSet writes) {
+        byte[] record = new ByteWriter()
+                .writeRaw(value)
+                .writeLong(Hashes.hashBytes(value))
+                .toByteArray();
+        writes.put(Family.LARGE_CELLS, getKey(keys, columnId), record);
+    }
+
+    /** Returns null if the value is missing or damaged. */
+    private static byte @Nullable [] readValue(Store store, KeyRange keys, int columnId) {
+        byte[] record = store.get(Family.LARGE_CELLS, getKey(keys, columnId));
+        if (record == null || record.length < Long.BYTES) {
+            return null;
+        }
+        ByteReader reader = new ByteReader(record);
+        byte[] value = reader.readRaw(record.length - Long.BYTES);
+        return reader.readLong() == Hashes.hashBytes(value) ? value : null;
     }
 
     private static byte[] getKey(KeyRange keys, int columnId) {

@@ -12,21 +12,34 @@ import io.rangeview.view.feed.FeedPosition;
 import io.rangeview.view.feed.SubscriberMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
-/** Serves the feeds of one shard that are catching up, one chunk at a time each, in turn. */
+/**
+ * Serves the feeds of one shard that are catching up, one chunk at a time each, the least behind first. A feed costs less
+ * once it is live, so they then all get there even if the shard could not keep up with all their catch-ups in turn.
+ */
 final class CatchUpScheduler {
     /** A chunk takes several turns of the loop, so under load fewer chunks could not keep up with the writes. */
     private static final int MAX_RUNNING_CHUNKS = 4;
 
+    private static final int FRAME_BYTES = 1 << 20;
+
     private final ShardContext context;
     private final FeedSource host;
-    private final Set<OutgoingFeed> waitingFeeds = new LinkedHashSet<>();
+    private final NavigableMap<Priority, OutgoingFeed> waitingFeeds = new TreeMap<>(
+            Comparator.comparingLong(Priority::missingEntryCount).thenComparingLong(Priority::arrivalNumber));
+    private final Map<OutgoingFeed, Priority> prioritiesByFeed = new HashMap<>();
     private final CoalescedTask dispatcher;
     private int runningChunkCount;
+    private long arrivalCount;
+
+    private record Priority(long missingEntryCount, long arrivalNumber) {}
 
     CatchUpScheduler(ShardContext context, FeedSource host) {
         this.context = context;
@@ -35,12 +48,20 @@ final class CatchUpScheduler {
     }
 
     void addFeed(OutgoingFeed feed) {
-        waitingFeeds.add(feed);
+        removeFeed(feed);
+        long missingEntryCount = feed.getSource().getReplica().getAppliedIndex()
+                - feed.getPosition().cursor();
+        Priority priority = new Priority(missingEntryCount, arrivalCount++);
+        waitingFeeds.put(priority, feed);
+        prioritiesByFeed.put(feed, priority);
         requestDispatch();
     }
 
     void removeFeed(OutgoingFeed feed) {
-        waitingFeeds.remove(feed);
+        Priority priority = prioritiesByFeed.remove(feed);
+        if (priority != null) {
+            waitingFeeds.remove(priority);
+        }
     }
 
     void requestDispatch() {
@@ -50,11 +71,12 @@ final class CatchUpScheduler {
     }
 
     private void startReads() {
-        Iterator<OutgoingFeed> feeds = waitingFeeds.iterator();
+        Iterator<OutgoingFeed> feeds = waitingFeeds.values().iterator();
         while (runningChunkCount < MAX_RUNNING_CHUNKS && feeds.hasNext()) {
             OutgoingFeed feed = feeds.next();
             if (feed.hasCredit()) {
                 feeds.remove();
+                prioritiesByFeed.remove(feed);
                 startRead(feed);
             }
         }
@@ -71,20 +93,32 @@ final class CatchUpScheduler {
                 feed.getPosition().cursor(),
                 context.getFaults().getChunkSize(CatchUpReader.MAX_CHANGED_ROWS));
         runningChunkCount++;
-        replica.readVerifiedSnapshot(context.getRuntime().foregroundWorkers(), reader::readChunk, chunk -> {
-            if (chunk == null || replica.isDropped(feed.getViewId())) {
-                host.rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE);
-                finishChunk();
+        replica.readSnapshot(context.getRuntime().foregroundWorkers(), reader::readChunk, chunk -> {
+            if (chunk == null) {
+                rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE);
             } else if (chunk.isEmpty()) {
-                host.rejectFeed(feed, SubscriberMessage.RejectionCause.CHANGE_LOG_TRIMMED);
-                finishChunk();
+                rejectFeed(feed, SubscriberMessage.RejectionCause.CHANGE_LOG_TRIMMED);
             } else {
-                sendFrames(
-                        feed,
-                        chunk.get().position(),
-                        new ArrayDeque<>(chunk.get().mutations()));
+                sendOnceVerified(feed, chunk.get());
             }
         });
+    }
+
+    /** Waits only for the snapshot's own index, as the commit index is far ahead of it on a loaded node. */
+    private void sendOnceVerified(OutgoingFeed feed, CatchUpReader.Chunk chunk) {
+        BaseReplica replica = feed.getSource().getReplica();
+        replica.getVerifier().awaitVerified(chunk.position().highWaterMark(), isVerified -> {
+            if (isVerified && !replica.isDropped(feed.getViewId())) {
+                sendFrames(feed, chunk.position(), new ArrayDeque<>(chunk.mutations()));
+            } else {
+                rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE);
+            }
+        });
+    }
+
+    private void rejectFeed(OutgoingFeed feed, SubscriberMessage.RejectionCause cause) {
+        host.rejectFeed(feed, cause);
+        finishChunk();
     }
 
     /**
@@ -114,7 +148,7 @@ final class CatchUpScheduler {
     private static List<RowMutation> takeFrameMutations(ArrayDeque<RowMutation> unsentMutations) {
         List<RowMutation> mutations = new ArrayList<>();
         long byteCount = 0;
-        while (byteCount < OutgoingFeed.MAX_FRAME_BYTES && !unsentMutations.isEmpty()) {
+        while (byteCount < FRAME_BYTES && !unsentMutations.isEmpty()) {
             mutations.add(unsentMutations.removeFirst());
             byteCount += mutations.getLast().getByteCount();
         }

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The scan of one table in one base range, shared by all feeds that are copying from it. Each chunk starts at the lowest
@@ -30,6 +31,7 @@ final class CopyTask {
     private final KeyRange tableKeys;
     private final List<OutgoingFeed> feeds = new ArrayList<>();
     private boolean isBusy;
+    private long chunkStartNanos;
 
     CopyTask(ShardContext context, FeedSource host, BaseReplica replica, int tableId) {
         this.context = context;
@@ -67,6 +69,7 @@ final class CopyTask {
             return;
         }
         isBusy = true;
+        chunkStartNanos = context.getNowNanos();
         List<CopyReader.Destination> destinations =
                 activeFeeds.stream().map(this::createDestination).toList();
         int chunkBytes = context.getFaults().getChunkSize(CopyReader.CHUNK_BYTES);
@@ -77,21 +80,44 @@ final class CopyTask {
             if (baseTable != null && chunkEnd != null) {
                 chunkEnd.ifPresent(end -> reader.reportOmittedRows(baseTable, end, host.getOmittedRows()));
             }
-            for (int index = 0; index < activeFeeds.size(); index++) {
-                OutgoingFeed feed = activeFeeds.get(index);
-                if (chunkEnd == null || chunkEnd.isEmpty() || replica.isDropped(feed.getViewId())) {
-                    host.rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE);
-                } else if (feed.getStage() == OutgoingFeed.Stage.COPYING) {
-                    sendChunk(feed, destinations.get(index), chunkEnd.get());
-                }
-            }
-            long injectedDelayNanos = context.getFaults().getCopyChunkDelayNanos();
-            if (injectedDelayNanos > 0) {
-                pauseFor(injectedDelayNanos);
-            } else {
-                context.getMaintenancePacer().paceRead(reader.getByteCount(), reader.getRowCount(), this::resume);
-            }
+            sendChunks(activeFeeds, destinations, reader, chunkEnd == null ? null : chunkEnd.orElse(null));
         });
+    }
+
+    private void sendChunks(
+            List<OutgoingFeed> activeFeeds,
+            List<CopyReader.Destination> destinations,
+            CopyReader reader,
+            CopyReader.@Nullable ChunkEnd end) {
+        if (activeFeeds.stream().anyMatch(this::waitsForSendQueue)) {
+            context.getRuntime()
+                    .loop()
+                    .schedule(
+                            ShardContext.SEND_RETRY_DELAY_NANOS,
+                            () -> sendChunks(activeFeeds, destinations, reader, end));
+            return;
+        }
+        for (int index = 0; index < activeFeeds.size(); index++) {
+            OutgoingFeed feed = activeFeeds.get(index);
+            if (end == null || replica.isDropped(feed.getViewId())) {
+                host.rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE);
+            } else if (feed.getStage() == OutgoingFeed.Stage.COPYING) {
+                sendChunk(feed, destinations.get(index), end);
+            }
+        }
+        long injectedDelayNanos = context.getFaults().getCopyChunkDelayNanos();
+        if (injectedDelayNanos > 0) {
+            pauseFor(injectedDelayNanos);
+        } else {
+            context.getMaintenancePacer().paceRead(reader.getByteCount(), reader.getRowCount(), this::resume);
+        }
+    }
+
+    /** After {@link #SLOW_FEED_NANOS} the chunk is sent anyway, so that a slow feed runs out of credit and is left behind. */
+    private boolean waitsForSendQueue(OutgoingFeed feed) {
+        return feed.getStage() == OutgoingFeed.Stage.COPYING
+                && context.isSendQueueLong(feed.getSubscriberId())
+                && context.getNowNanos() - chunkStartNanos < SLOW_FEED_NANOS;
     }
 
     private void resume() {

@@ -159,7 +159,10 @@ final class SubscriptionManager {
             renewSubscription(group);
             return;
         }
-        if (writer.getQueuedBytes() > maxQueuedBytes) {
+        // Bulk frames leave room for live ones, or each catch-up would cause further ones.
+        boolean isBulk = frame.kind() == SubscriberMessage.FrameKind.COPY
+                || frame.kind() == SubscriberMessage.FrameKind.CATCH_UP;
+        if (writer.getQueuedBytes() > (isBulk ? maxQueuedBytes / 2 : maxQueuedBytes)) {
             endSubscription(group);
             return;
         }

@@ -11,8 +11,10 @@ import io.rangeview.repair.DriftKind;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.SimulatedDisk;
+import io.rangeview.simulation.SimulatedStore;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.storage.Family;
+import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.Counters.Counter;
 import io.rangeview.table.RowOperation;
@@ -75,6 +77,19 @@ final class PeerCopyTest {
         assertThat(cluster.sumCounter(Counter.SCANNED_BASE_ROWS)).isZero();
     }
 
+    @Test
+    void resumesAfterLostChunk() {
+        delayChunks(Duration.ofMillis(100));
+        emptyTargetDisk();
+        while (cluster.getCounter(target, Counter.COPIED_VIEW_BYTES) == 0) {
+            cluster.runFor(Duration.ofMillis(100));
+        }
+        target.callNode(node -> node.getFaultInjector().dropMessages(Channel.PEER_COPY, RANGE_COUNT));
+
+        cluster.assertConvergence(ROW_COUNT);
+        assertThat(cluster.sumCounter(Counter.SCANNED_BASE_ROWS)).isZero();
+    }
+
     @ParameterizedTest
     @CsvSource({"0, MISSING", "0, EXTRA", "1, MISSING", "1, STALE"})
     void rebuildsFromTheBaseOnlyTheSegmentsInWhichPeersDiffer(int peerIndex, DriftKind kind) {
@@ -119,6 +134,32 @@ final class PeerCopyTest {
 
         cluster.assertConvergence(ROW_COUNT);
         assertThat(cluster.getCounter(target, Counter.COPIED_VIEW_ROWS)).isEqualTo(ROW_COUNT);
+    }
+
+    @Test
+    void leavesRangeWhoseOtherSegmentsHaveFeedsToTheBase() {
+        cluster.getCluster().getNetwork().setFilter((_, _, channel, _) -> channel == Channel.SNAPSHOT);
+        emptyTargetDisk();
+        while (cluster.getCounter(target, Counter.PEER_COPIES) < RANGE_COUNT) {
+            cluster.runFor(Duration.ofSeconds(1));
+        }
+        cluster.runFor(Duration.ofSeconds(5));
+        target.crash();
+        SimulatedStore store = target.getDisk().getViewStore();
+        KeyRange feedKeys = KeyRange.ofPrefix(Values.encodeInt(DRIVER_VIEW.id()));
+        WriteSet writes = new WriteSet();
+        try (StoreIterator records = store.openIterator(Family.STATE, feedKeys.start(), feedKeys.end(), false, false)) {
+            assertThat(records.next()).isTrue();
+            writes.delete(Family.STATE, records.getKey());
+        }
+        store.write(writes);
+        store.flush();
+        target.start();
+        cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
+
+        cluster.assertConvergence(ROW_COUNT);
+        assertThat(cluster.getCounter(target, Counter.PEER_COPIES)).isZero();
+        assertThat(cluster.getCounter(target, Counter.COPIED_VIEW_ROWS)).isBetween(1L, ROW_COUNT / 2L);
     }
 
     private void emptyTargetDisk() {

@@ -83,8 +83,13 @@ final class RangeOverrideTest {
                 .filter(machine -> replicaIds.contains(machine.getDisk().getNodeId()))
                 .toList();
         Machine survivor = replicas.getFirst();
-        cluster.writeRows(survivor, rowCount, 1, 2_000);
-        cluster.runFor(Duration.ofSeconds(2));
+        for (int round = 0; round < 10; round++) {
+            cluster.writeRows(survivor, rowCount, 1, 2_000);
+            cluster.runFor(Duration.ofSeconds(2));
+        }
+        assertThat(survivor.getProcess().getRaftLog().getGroup(0).baseIndex())
+                .as("entries that an override cannot replay")
+                .isPositive();
         cluster.waitFor(cluster.call(survivor, Node::flushStores));
         List<ModelRow> oldRows = cluster.listStoredRows(survivor, Shipments.TABLE, 0);
         survivor.crash();

@@ -51,6 +51,7 @@ enum Scenario {
             Fault.CRASH,
             Fault.CONNECTION_RESET,
             Fault.CHANNEL_LOSS,
+            Fault.MESSAGE_LOSS,
             Fault.PAUSE,
             Fault.REBUILD);
 
