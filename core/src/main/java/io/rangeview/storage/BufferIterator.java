@@ -8,15 +8,22 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Merges a {@link WriteBuffer}, at a pinned sequence, with the older layers that it hides. */
+/**
+ * Merges a {@link WriteBuffer}, at a pinned sequence, with the older layers that it hides.
+ *
+ * <p>An emptied partition is a long run of deletions. The first reader that crosses one records it as a range deletion,
+ * and has the buffer flushed, so that later readers skip it in one step.
+ */
 final class BufferIterator implements StoreIterator {
     private static final int PAGE_VERSION_COUNT = 48;
+    private static final int MIN_EMPTY_INTERVAL_DELETIONS = 1024;
+    private static final int MIN_FLUSH_DELETIONS = 16_384;
 
     private final WriteBuffer buffer;
     private final Versions versions;
     private final Family family;
     private final long sequence;
-    private final boolean isReversed;
+    private final Scan scan;
     /** The older layers, as one iterator per interval between the buffer's range deletions. */
     private final ArrayDeque<StoreIterator> olderIterators = new ArrayDeque<>(1);
 
@@ -26,6 +33,10 @@ final class BufferIterator implements StoreIterator {
     private boolean isOlderRecordConsumed = true;
     private byte @Nullable [] olderKey;
     private long currentVersion = Arena.NULL_ADDRESS;
+    /** The deletions that the latest {@link #next} skipped, in this buffer and in an older one. */
+    private int skippedCount;
+
+    private boolean hasStarted;
     private boolean isAtRecord;
     private boolean isClosed;
 
@@ -36,7 +47,7 @@ final class BufferIterator implements StoreIterator {
         this.versions = buffer.getVersions();
         this.family = family;
         this.sequence = sequence;
-        this.isReversed = scan.isReversed();
+        this.scan = scan;
         this.page = new WriteBuffer.VersionPage(0, scan.isEmpty() ? null : scan);
         for (Scan interval : subtractDeletions(scan, buffer.listRangeDeletions(family, sequence))) {
             olderIterators.add(olderLayers.apply(interval));
@@ -47,22 +58,27 @@ final class BufferIterator implements StoreIterator {
     @Override
     public boolean next() {
         checkOpen();
-        isAtRecord = false;
-        while (!isAtRecord) {
-            long version = peekVersion();
-            boolean hasOlderRecord = advanceOlderLayers();
-            if (version == Arena.NULL_ADDRESS && !hasOlderRecord) {
-                return false;
-            }
-            int order = version == Arena.NULL_ADDRESS ? 1 : hasOlderRecord ? compareWithOlderKey(version) : -1;
-            isOlderRecordConsumed = order >= 0;
-            if (order <= 0) {
-                versionIndex++;
-            }
-            currentVersion = order <= 0 ? version : Arena.NULL_ADDRESS;
-            isAtRecord = order > 0 || !versions.isDeletion(version);
+        boolean isFirstCall = !hasStarted;
+        hasStarted = true;
+        skippedCount = 0;
+        int ownSkippedCount = 0;
+        boolean hasEntry = advanceEntry();
+        long firstDeletion = currentVersion;
+        while (hasEntry && currentVersion != Arena.NULL_ADDRESS && versions.isDeletion(currentVersion)) {
+            ownSkippedCount++;
+            hasEntry = advanceEntry();
         }
-        return true;
+        isAtRecord = hasEntry;
+        skippedCount += ownSkippedCount;
+        if (isFirstCall && skippedCount >= MIN_EMPTY_INTERVAL_DELETIONS) {
+            recordEmptyInterval(scan);
+        } else if (ownSkippedCount >= MIN_EMPTY_INTERVAL_DELETIONS) {
+            recordEmptyInterval(scan.continueAfter(versions.copyKey(firstDeletion)));
+        }
+        if (ownSkippedCount >= MIN_FLUSH_DELETIONS) {
+            buffer.requestFlush();
+        }
+        return isAtRecord;
     }
 
     @Override
@@ -109,6 +125,30 @@ final class BufferIterator implements StoreIterator {
         return scan.isReversed() ? intervals.reversed() : intervals;
     }
 
+    /** Moves to the next key of any layer, which may be a deletion in the buffer, and returns whether there is one. */
+    private boolean advanceEntry() {
+        long version = peekVersion();
+        boolean hasOlderRecord = advanceOlderLayers();
+        if (version == Arena.NULL_ADDRESS) {
+            currentVersion = Arena.NULL_ADDRESS;
+            isOlderRecordConsumed = true;
+            return hasOlderRecord;
+        }
+        int order = hasOlderRecord ? compareWithOlderKey(version) : -1;
+        isOlderRecordConsumed = order >= 0;
+        currentVersion = order <= 0 ? version : Arena.NULL_ADDRESS;
+        versionIndex += order <= 0 ? 1 : 0;
+        return true;
+    }
+
+    /** Records that {@code keys} holds no record before the current one. */
+    private void recordEmptyInterval(Scan keys) {
+        Scan interval = isAtRecord ? keys.stopBefore(getKey()) : keys;
+        if (!interval.isEmpty()) {
+            buffer.addEmptyInterval(family, interval.start(), interval.end(), sequence);
+        }
+    }
+
     /** Returns the buffer's next version, or the null address at its end. */
     private long peekVersion() {
         while (true) {
@@ -130,17 +170,23 @@ final class BufferIterator implements StoreIterator {
         if (isOlderRecordConsumed) {
             isOlderRecordConsumed = false;
             olderKey = null;
-            while (!olderIterators.isEmpty() && !olderIterators.getFirst().next()) {
+            while (!olderIterators.isEmpty() && !advanceOlderIterator(olderIterators.getFirst())) {
                 olderIterators.removeFirst().close();
             }
         }
         return !olderIterators.isEmpty();
     }
 
+    private boolean advanceOlderIterator(StoreIterator iterator) {
+        boolean hasRecord = iterator.next();
+        skippedCount += iterator instanceof BufferIterator olderBuffer ? olderBuffer.skippedCount : 0;
+        return hasRecord;
+    }
+
     /** Returns a negative number if the scan reaches {@code version} before the older layers' record. */
     private int compareWithOlderKey(long version) {
         int order = versions.compareKey(version, getOlderKey());
-        return isReversed ? -order : order;
+        return scan.isReversed() ? -order : order;
     }
 
     private byte[] getOlderKey() {

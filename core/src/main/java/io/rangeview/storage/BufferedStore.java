@@ -148,12 +148,12 @@ final class BufferedStore implements Store, AutoCloseable {
         }
     }
 
-    /** Updates the statistics, and starts the flush of an old buffer. */
+    /** Updates the statistics, and starts the flush of a buffer that is old or slows readers. */
     void handleTick() {
         database.refreshStatistics();
         synchronized (monitor) {
             boolean isOld = !layers.active().isEmpty() && System.nanoTime() - firstWriteNanos >= MAX_BUFFER_AGE_NANOS;
-            if (isOld && layers.isPreviousDurable()) {
+            if ((isOld || layers.active().isFlushRequested()) && layers.isPreviousDurable()) {
                 rotateBuffers();
             }
         }

@@ -28,6 +28,9 @@ final class KeyTree {
     private static final int CHILD_OFFSET = LEAF_SLOT_BYTES;
     private static final int INNER_SLOT_BYTES = CHILD_OFFSET + Long.BYTES;
 
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final int PREFETCH_BYTES = 20 * CACHE_LINE_BYTES;
+
     private final Arena arena;
     private final Versions versions;
     private long root = NULL_ADDRESS;
@@ -128,8 +131,25 @@ final class KeyTree {
         long node = root;
         for (int level = innerLevelCount; level > 0; level--) {
             node = getChild(node, findChildIndex(node, key));
+            prefetchIfLow(node, level - 1);
         }
         return node;
+    }
+
+    /** Loads the cache lines of a node in the two lowest levels at once. A binary search would wait for one after another. */
+    private void prefetchIfLow(long node, int level) {
+        if (level > 1) {
+            return;
+        }
+        byte[] chunk = arena.getChunk(node);
+        long sum = 0;
+        for (int offset = 0; offset < PREFETCH_BYTES; offset += CACHE_LINE_BYTES) {
+            sum += (long) Arena.LONGS.get(chunk, (int) node + offset);
+        }
+        // Java has no prefetch instruction, and the compiler removes loads whose result has no effect.
+        if (sum == Long.MIN_VALUE) {
+            Thread.onSpinWait();
+        }
     }
 
     /** Splits the full nodes on the way down, so that every parent has space for a new child. */
@@ -145,11 +165,13 @@ final class KeyTree {
         long node = root;
         for (int level = innerLevelCount; level > 0; level--) {
             int childIndex = findChildIndex(node, key);
-            if (getSlotCount(getChild(node, childIndex)) == NODE_CAPACITY) {
+            long child = getChild(node, childIndex);
+            prefetchIfLow(child, level - 1);
+            if (getSlotCount(child) == NODE_CAPACITY) {
                 splitChild(node, childIndex);
-                childIndex = findChildIndex(node, key);
+                child = getChild(node, findChildIndex(node, key));
             }
-            node = getChild(node, childIndex);
+            node = child;
         }
         return node;
     }

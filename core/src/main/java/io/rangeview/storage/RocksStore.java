@@ -33,6 +33,7 @@ final class RocksStore implements StoreReader, AutoCloseable {
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
 
     private final ReadOptions readOptions = new ReadOptions();
+    private final ReadOptions largeCellReadOptions = new ReadOptions().setVerifyChecksums(false);
     private final StampedLock usageLock = new StampedLock();
     private final Set<RocksHandle> openHandles = ConcurrentHashMap.newKeySet();
     private volatile boolean isClosed;
@@ -71,7 +72,8 @@ final class RocksStore implements StoreReader, AutoCloseable {
 
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
-        return use(() -> database.get(getHandle(family), readOptions, key));
+        return use(() -> database.get(
+                getHandle(family), family == Family.LARGE_CELLS ? largeCellReadOptions : readOptions, key));
     }
 
     @Override
@@ -153,6 +155,7 @@ final class RocksStore implements StoreReader, AutoCloseable {
     private void closeOptions() {
 
         readOptions.close();
+        largeCellReadOptions.close();
         options.close();
     }
 
@@ -219,6 +222,7 @@ final class RocksStore implements StoreReader, AutoCloseable {
                 pointReadOptions = new ReadOptions().setSnapshot(snapshot);
             }
             try {
+                pointReadOptions.setVerifyChecksums(family != Family.LARGE_CELLS);
                 return database.get(getHandle(family), pointReadOptions, key);
             } catch (RocksDBException exception) {
                 throw RocksErrors.translate(directory, exception);

@@ -20,4 +20,9 @@ record Scan(byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
     Scan continueAfter(byte[] key) {
         return isReversed ? withBounds(start, key) : withBounds(getSuccessor(key), end);
     }
+
+    /** Returns the part of this scan that precedes {@code key}. */
+    Scan stopBefore(byte[] key) {
+        return isReversed ? withBounds(getSuccessor(key), end) : withBounds(start, key);
+    }
 }

@@ -22,10 +22,15 @@ final class WriteBuffer {
     static final long LATEST = Long.MAX_VALUE;
 
     private static final int SCAN_ADDRESS_COUNT = 256;
+    private static final int MAX_EMPTY_INTERVAL_COUNT = 64;
     private static final int RANGE_DELETION_OVERHEAD_BYTES = 96;
 
     /** The deletion of the keys in {@code [start, end)} of all older layers. */
-    record RangeDeletion(byte[] start, byte[] end, long sequence) {}
+    record RangeDeletion(byte[] start, byte[] end, long sequence) {
+        boolean covers(byte[] key) {
+            return Arrays.compareUnsigned(start, key) <= 0 && Arrays.compareUnsigned(key, end) < 0;
+        }
+    }
 
     /** What the buffer holds for one key. A null {@code value} is a deletion. */
     record Lookup(byte @Nullable [] value) {}
@@ -41,6 +46,8 @@ final class WriteBuffer {
     private volatile long byteCount;
     private long lastSequence;
     private long rangeDeletionBytes;
+    private int emptyIntervalCount;
+    private volatile boolean isFlushRequested;
     private volatile boolean isRetired;
     private boolean isRecycled;
 
@@ -110,9 +117,7 @@ final class WriteBuffer {
                 return new Lookup(versions.isDeletion(address) ? null : versions.copyValue(address));
             }
             for (RangeDeletion deletion : writes.rangeDeletions()) {
-                if (deletion.sequence() <= sequence
-                        && Arrays.compareUnsigned(deletion.start(), key) <= 0
-                        && Arrays.compareUnsigned(key, deletion.end()) < 0) {
+                if (deletion.sequence() <= sequence && deletion.covers(key)) {
                     return new Lookup(null);
                 }
             }
@@ -120,6 +125,34 @@ final class WriteBuffer {
         } finally {
             lock.unlockRead(stamp);
         }
+    }
+
+    /**
+     * Adds a range deletion for an interval in which a reader at {@code sequence} has found no record. That changes no
+     * answer, but later readers skip the older layers there, and RocksDB gets it instead of one tombstone per key.
+     */
+    void addEmptyInterval(Family family, byte[] start, byte[] end, long sequence) {
+        List<RangeDeletion> deletions = families[family.ordinal()].rangeDeletions();
+        long stamp = lock.writeLock();
+        try {
+            boolean isKnown = deletions.stream()
+                    .anyMatch(deletion -> deletion.covers(start) && Arrays.compareUnsigned(end, deletion.end()) <= 0);
+            if (!isKnown && emptyIntervalCount < MAX_EMPTY_INTERVAL_COUNT) {
+                emptyIntervalCount++;
+                deletions.add(new RangeDeletion(start, end, sequence));
+            }
+        } finally {
+            lock.unlockWrite(stamp);
+        }
+    }
+
+    /** Asks for an early flush, because readers spend their time on this buffer's deletions. */
+    void requestFlush() {
+        isFlushRequested = true;
+    }
+
+    boolean isFlushRequested() {
+        return isFlushRequested;
     }
 
     /** Returns the range deletions at or below {@code sequence}. */
@@ -167,13 +200,14 @@ final class WriteBuffer {
     /** Passes the final state to {@code sink}, each family in key order. Nobody may write to the buffer any more. */
     void copyTo(WriteSink sink) {
         for (Family family : Family.values()) {
-            FamilyWrites writes = families[family.ordinal()];
-            writes.rangeDeletions().forEach(deletion -> sink.deleteRange(family, deletion.start(), deletion.end()));
-            forEachAddress(writes.keys(), new byte[0], null, address -> {
-                if (versions.isDeletion(address)) {
-                    sink.delete(family, versions.copyKey(address));
-                } else {
-                    sink.put(family, versions.copyKey(address), versions.copyValue(address));
+            List<RangeDeletion> deletions = listRangeDeletions(family, LATEST);
+            deletions.forEach(deletion -> sink.deleteRange(family, deletion.start(), deletion.end()));
+            forEachAddress(families[family.ordinal()].keys(), new byte[0], null, address -> {
+                byte[] key = versions.copyKey(address);
+                if (!versions.isDeletion(address)) {
+                    sink.put(family, key, versions.copyValue(address));
+                } else if (deletions.stream().noneMatch(deletion -> deletion.covers(key))) {
+                    sink.delete(family, key);
                 }
             });
         }

@@ -114,6 +114,47 @@ final class BufferedStoreTest {
         assertThat(pacer.getBytesPerSecond()).isGreaterThan(10_000_000_000L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "100, false", "100, true"})
+    void scanAcrossManyDeletionsKeepsEveryRecord(int keptCount, boolean isReversed) {
+        NavigableMap<byte[], byte[]> expected = new TreeMap<>(Arrays::compareUnsigned);
+        try (BufferedStore store = openStore(100 << 20)) {
+            writeKeys(store, 0, 20_000, new byte[1], expected);
+            store.flush();
+            Version beforeDeletion = new Version(store.openSnapshot(), new TreeMap<>(expected));
+            writeKeys(store, keptCount, 20_000 - keptCount, null, expected);
+            Version afterDeletion = new Version(store.openSnapshot(), new TreeMap<>(expected));
+            writeKeys(store, 9_000, 9_010, new byte[2], expected);
+
+            for (int round = 0; round < 2; round++) {
+                checkFullScan(afterDeletion.snapshot(), afterDeletion.expected(), isReversed);
+                checkFullScan(beforeDeletion.snapshot(), beforeDeletion.expected(), isReversed);
+                checkFullScan(store, expected, isReversed);
+                store.flush();
+            }
+        }
+        try (RocksStore database = openDatabase()) {
+            checkFullScan(database, expected, isReversed);
+        }
+    }
+
+    @Test
+    void scanOfEmptiedRangeRecordsRangeDeletionAndRequestsFlush() {
+        WriteBuffer buffer = new WriteBuffer(new ChunkPool(1 << 20));
+        WriteSet writes = new WriteSet();
+        for (int index = 0; index < 20_000; index++) {
+            writes.delete(Family.ROWS, encodeInt(index));
+        }
+        buffer.write(writes);
+        try (RocksStore database = openDatabase();
+                StoreSnapshot snapshot = new LayeredSnapshot(buffer, null, database.openSnapshot())) {
+            assertThat(scan(snapshot, new byte[0], END_KEY, false)).isEmpty();
+        }
+
+        assertThat(buffer.listRangeDeletions(Family.ROWS, WriteBuffer.LATEST)).hasSize(1);
+        assertThat(buffer.isFlushRequested()).isTrue();
+    }
+
     @Test
     void overwritesOfOneKeyDoNotFillBuffer() {
         WriteBuffer buffer = new WriteBuffer(new ChunkPool(1 << 20));
@@ -154,10 +195,7 @@ final class BufferedStoreTest {
     private static void writeRound(Store store, int keyCount, int round) {
         WriteSet writes = new WriteSet();
         for (int index = 0; index < keyCount; index++) {
-            writes.put(
-                    Family.ROWS,
-                    new byte[] {(byte) index},
-                    ByteBuffer.allocate(Integer.BYTES).putInt(round).array());
+            writes.put(Family.ROWS, new byte[] {(byte) index}, encodeInt(round));
         }
         store.write(writes);
     }
@@ -256,5 +294,30 @@ final class BufferedStoreTest {
 
     private static String format(byte[] key, byte[] value) {
         return HEX.formatHex(key) + "=" + Arrays.hashCode(value);
+    }
+
+    /** Writes the keys in {@code [first, end)}; a null {@code value} deletes them. */
+    private static void writeKeys(
+            Store store, int first, int end, byte[] value, NavigableMap<byte[], byte[]> expected) {
+        WriteSet writes = new WriteSet();
+        for (int index = first; index < end; index++) {
+            if (value == null) {
+                writes.delete(Family.ROWS, encodeInt(index));
+                expected.remove(encodeInt(index));
+            } else {
+                writes.put(Family.ROWS, encodeInt(index), value);
+                expected.put(encodeInt(index), value);
+            }
+        }
+        store.write(writes);
+    }
+
+    private static void checkFullScan(StoreReader reader, NavigableMap<byte[], byte[]> expected, boolean isReversed) {
+        assertThat(scan(reader, new byte[0], END_KEY, isReversed))
+                .isEqualTo(format(isReversed ? expected.descendingMap() : expected));
+    }
+
+    private static byte[] encodeInt(int value) {
+        return ByteBuffer.allocate(Integer.BYTES).putInt(value).array();
     }
 }
