@@ -59,9 +59,16 @@ public final class ByteWriter {
         return this;
     }
 
+    /** Returns the length of {@link #writeVarLong}'s encoding of {@code value}. */
+    public static int getVarLongSize(long value) {
+        return (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
+    }
+
     /** Writes 1 to 10 bytes; a negative {@code value} takes 10. */
     public ByteWriter writeVarLong(long value) {
-        ensureCapacity(MAX_VAR_LONG_BYTES);
+        if (array.length - length < MAX_VAR_LONG_BYTES) {
+            ensureCapacity(getVarLongSize(value));
+        }
         long remainingBits = value;
         while ((remainingBits & ~0x7FL) != 0) {
             array[length++] = (byte) (remainingBits | 0x80);
@@ -125,6 +132,11 @@ public final class ByteWriter {
 
     public byte[] toByteArray() {
         return Arrays.copyOf(array, length);
+    }
+
+    /** As {@link #toByteArray}, but without a copy if the initial capacity was exact. No write may follow. */
+    public byte[] finishArray() {
+        return length == array.length ? array : toByteArray();
     }
 
     private void ensureCapacity(int additionalBytes) {

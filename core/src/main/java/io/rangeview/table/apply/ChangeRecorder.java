@@ -14,6 +14,7 @@ import io.rangeview.table.row.ViewFunction;
 import io.rangeview.table.row.ViewRow;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -72,10 +73,14 @@ final class ChangeRecorder {
             return;
         }
         List<SegmentChange> segmentChanges = new ArrayList<>(views.size() + 1);
+        BitSet changedColumnIds = views.isEmpty() ? new BitSet(0) : newRow.findChangedColumns(oldRow);
+        boolean hasExpiry = oldRow.expiry() != null || newRow.expiry() != null;
         for (ViewFunction view : views) {
-            ViewRow oldViewRow = view.deriveRow(editor.getKey(), oldRow, editor);
-            ViewRow newViewRow = view.deriveRow(editor.getKey(), newRow, editor);
-            recordViewChange(view.getView().id(), oldViewRow, newViewRow, editor, segmentChanges);
+            if (hasExpiry || view.dependsOnColumns(changedColumnIds)) {
+                ViewRow oldViewRow = view.deriveRow(editor.getKey(), oldRow, editor);
+                ViewRow newViewRow = view.deriveNextRow(oldViewRow, changedColumnIds, editor.getKey(), newRow, editor);
+                recordViewChange(view.getView().id(), oldViewRow, newViewRow, editor, segmentChanges);
+            }
         }
         RowMutation mutation =
                 RowMutation.createUpdate(editor.getKey(), record, oldRow.cells(), newRow.cells(), editor);

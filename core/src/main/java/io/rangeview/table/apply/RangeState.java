@@ -22,8 +22,6 @@ import io.rangeview.table.changelog.EntryChanges;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.changelog.RowChange;
 import io.rangeview.table.internal.InternalTables;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,10 +35,11 @@ public final class RangeState {
     static final int CHECKPOINT_INTERVAL_ENTRIES = 2048;
 
     private final RangeKeyspace keyspace;
-    private final NavigableMap<Integer, Long> tableDigests = new TreeMap<>();
+    private final TableDigests tableDigests = new TableDigests();
     private final LargeColumns largeColumns = new LargeColumns();
     private SessionTable sessions = new SessionTable();
     private PendingWork pendingWork = new PendingWork();
+    private SchemaCache schemaCache = new SchemaCache();
     private int epoch;
     private AppliedPosition position;
     private long chain;
@@ -84,10 +83,7 @@ public final class RangeState {
         state.chain = reader.readLong();
         state.leaderTimeMicros = reader.readLong();
         state.changeLogBytes = reader.readVarLong();
-        int tableCount = reader.readCount();
-        for (int index = 0; index < tableCount; index++) {
-            state.tableDigests.put(reader.readVarInt(), reader.readLong());
-        }
+        state.tableDigests.readDigests(reader);
         state.largeColumns.readColumns(reader);
         state.sessions = SessionTable.readFrom(reader);
         state.pendingWork = PendingWork.readFrom(reader);
@@ -98,11 +94,8 @@ public final class RangeState {
     public byte[] encodeCheckpoint() {
         ByteWriter writer = new ByteWriter().writeVarLong(epoch);
         writePosition(position, writer);
-        writer.writeLong(chain)
-                .writeLong(leaderTimeMicros)
-                .writeVarLong(changeLogBytes)
-                .writeVarLong(tableDigests.size());
-        tableDigests.forEach((tableId, digest) -> writer.writeVarLong(tableId).writeLong(digest));
+        writer.writeLong(chain).writeLong(leaderTimeMicros).writeVarLong(changeLogBytes);
+        tableDigests.writeTo(writer);
         largeColumns.writeTo(writer);
         sessions.writeTo(writer);
         pendingWork.writeTo(writer);
@@ -148,6 +141,12 @@ public final class RangeState {
         needsCheckpoint = true;
     }
 
+    /** Shares this and later schemas with the other ranges that use {@code cache}. */
+    public void useSchemaCache(SchemaCache cache) {
+        schemaCache = cache;
+        schema = cache.getRangeSchema(schema.getSchema());
+    }
+
     public RangeKeyspace getKeyspace() {
         return keyspace;
     }
@@ -178,7 +177,7 @@ public final class RangeState {
 
     /** Returns the sum of the hashes of the table's records in this range. */
     public long getTableDigest(int tableId) {
-        return tableDigests.getOrDefault(tableId, 0L);
+        return tableDigests.getDigest(tableId);
     }
 
     /** Returns the latest schema. Any thread may call this; a schema shows here before its effects reach the store. */
@@ -224,8 +223,8 @@ public final class RangeState {
     }
 
     void setSchema(Schema newSchema) {
-        schema = new RangeSchema(newSchema);
-        tableDigests.keySet().removeIf(tableId -> !InternalTables.isStored(tableId, newSchema));
+        schema = schemaCache.getRangeSchema(newSchema);
+        tableDigests.removeDroppedTables(newSchema);
         pendingWork.removeDroppedTables(newSchema);
         largeColumns.removeDroppedTables(newSchema);
         isSchemaStored = false;
@@ -265,7 +264,7 @@ public final class RangeState {
         }
         for (RowChange change : changes.rowChanges()) {
             int tableId = RowKeys.getTableId(change.rowKey());
-            tableDigests.merge(tableId, change.digestDelta(), Long::sum);
+            tableDigests.addDelta(tableId, change.digestDelta());
             if (InternalTables.isInternal(tableId)) {
                 pendingWork.addInternalChange(change.rowKey());
             }

@@ -1,16 +1,15 @@
 package io.rangeview.table.apply;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
-import io.rangeview.table.RequestException;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
-import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.SequencedMap;
+import java.util.Collections;
+import java.util.Comparator;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,38 +25,16 @@ import org.jspecify.annotations.Nullable;
 final class SessionTable implements Encodable {
     private static final int MAX_SESSION_COUNT = 4096;
 
-    /** In order of last use. */
-    private final LinkedHashMap<Long, Session> sessions = new LinkedHashMap<>();
-
-    private final LinkedHashMap<Long, Session> batchSessions = new LinkedHashMap<>();
+    private final Long2ObjectHashMap<Session> sessions = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<Session> batchSessions = new Long2ObjectHashMap<>();
     private final RecentHashes appliedHashes = new RecentHashes();
-
-    private static final class Session {
-        final ArrayDeque<WriteOutcome> outcomes = new ArrayDeque<>(2);
-        long lowWaterMark;
-        long highestSequence = -1;
-    }
+    private long outcomeCount;
 
     /** Returns the outcome of an earlier entry with {@code id}, or null if the write must be applied now. */
     @Nullable
     WriteOutcome findOutcome(WriteId id) {
         Session session = getSessions(id).get(id.sessionId());
-        if (session == null || id.sequence() > session.highestSequence) {
-            return null;
-        }
-        if (id.sequence() < session.lowWaterMark && id.isBatchPart()) {
-            return new WriteOutcome(id, null);
-        }
-        if (id.sequence() < session.lowWaterMark) {
-            return new WriteOutcome(
-                    id, new RequestException(RequestException.Kind.TIMEOUT, "the coordinator abandoned the write"));
-        }
-        for (WriteOutcome outcome : session.outcomes) {
-            if (outcome.id().sequence() == id.sequence()) {
-                return outcome;
-            }
-        }
-        return null;
+        return session == null ? null : session.findOutcome(id);
     }
 
     boolean hasAppliedHash(long resendHash) {
@@ -71,55 +48,52 @@ final class SessionTable implements Encodable {
         }
         Session session = getSessions(id).get(id.sessionId());
         if (session == null) {
+            if (!id.isBatchPart() && sessions.size() >= MAX_SESSION_COUNT) {
+                evictLeastRecentlyUsed();
+            }
             session = new Session();
+            getSessions(id).put(id.sessionId(), session);
         }
-        getSessions(id).putLast(id.sessionId(), session);
-        session.highestSequence = Math.max(session.highestSequence, id.sequence());
-        session.lowWaterMark = Math.max(session.lowWaterMark, id.lowWaterMark());
-        while (!session.outcomes.isEmpty() && session.outcomes.getFirst().id().sequence() < session.lowWaterMark) {
-            session.outcomes.removeFirst();
-        }
-        session.outcomes.addLast(outcome);
-        if (sessions.size() > MAX_SESSION_COUNT) {
-            sessions.pollFirstEntry();
-        }
+        session.addOutcome(outcome, ++outcomeCount);
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writeSessions(sessions, writer);
+        writeSessions(sessions, writer.writeVarLong(outcomeCount));
         writeSessions(batchSessions, writer);
         appliedHashes.writeTo(writer);
     }
 
     static SessionTable readFrom(ByteReader reader) {
         SessionTable table = new SessionTable();
+        table.outcomeCount = reader.readVarLong();
         readSessions(reader, table.sessions);
         readSessions(reader, table.batchSessions);
         table.appliedHashes.readHashes(reader);
         return table;
     }
 
-    private SequencedMap<Long, Session> getSessions(WriteId id) {
+    private Long2ObjectHashMap<Session> getSessions(WriteId id) {
         return id.isBatchPart() ? batchSessions : sessions;
     }
 
-    private static void writeSessions(Map<Long, Session> sessionsById, ByteWriter writer) {
-        writer.writeVarLong(sessionsById.size());
-        sessionsById.forEach((sessionId, session) -> {
-            writer.writeLong(sessionId).writeVarLong(session.lowWaterMark).writeVarLong(session.highestSequence);
-            writer.writeList(List.copyOf(session.outcomes), WriteOutcome::writeTo);
-        });
+    private void evictLeastRecentlyUsed() {
+        long oldestId = Collections.min(
+                sessions.keySet(),
+                Comparator.comparingLong(id -> requireNonNull(sessions.get(id)).getLastUse()));
+        sessions.remove(oldestId);
     }
 
-    private static void readSessions(ByteReader reader, Map<Long, Session> sessionsById) {
-        int sessionCount = reader.readCount();
-        for (int index = 0; index < sessionCount; index++) {
-            Session session = new Session();
-            sessionsById.put(reader.readLong(), session);
-            session.lowWaterMark = reader.readVarLong();
-            session.highestSequence = reader.readVarLong();
-            session.outcomes.addAll(reader.readList(WriteOutcome::readFrom));
+    /** Sorts the sessions, because the order of the map depends on its history. */
+    private static void writeSessions(Long2ObjectHashMap<Session> sessionsById, ByteWriter writer) {
+        writer.writeList(
+                sessionsById.keySet().stream().sorted().toList(),
+                (id, output) -> requireNonNull(sessionsById.get(id)).writeTo(output.writeLong(id)));
+    }
+
+    private static void readSessions(ByteReader reader, Long2ObjectHashMap<Session> sessionsById) {
+        for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+            sessionsById.put(reader.readLong(), Session.readFrom(reader));
         }
     }
 }

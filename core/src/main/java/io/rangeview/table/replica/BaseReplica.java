@@ -55,6 +55,7 @@ public final class BaseReplica {
     record ChangeLogExtent(long checkpointIndex, long byteCount) {}
 
     BaseReplica(ShardContext context, Store store, RangeMember member, RangeState state, ReplicaObserver observer) {
+        state.useSchemaCache(context.getSchemaCache());
         this.context = context;
         this.store = store;
         this.member = member;

@@ -7,6 +7,7 @@ import io.rangeview.schema.RangeLayout;
 import io.rangeview.table.Counters;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.ReadThrottle;
+import io.rangeview.table.apply.SchemaCache;
 import io.rangeview.table.statistics.ShardStatistics;
 import io.rangeview.transport.Transport;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class ShardContext {
     private final MaintenancePacer maintenancePacer;
     private final long queueBytes;
     private final ReadThrottle readThrottle;
+    private final SchemaCache schemaCache = new SchemaCache();
     private final RangeLayout layout;
     private ClusterMetadata metadata;
     private Set<Long> backloggedNodeIds = Set.of();
@@ -106,6 +108,10 @@ public final class ShardContext {
 
     public void setPartSender(PartSender newPartSender) {
         partSender = newPartSender;
+    }
+
+    SchemaCache getSchemaCache() {
+        return schemaCache;
     }
 
     public ReadThrottle getReadThrottle() {

@@ -4,6 +4,8 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +34,6 @@ public record BaseRow(
         List<Cell> cells,
         @Nullable RowExpiry expiry) {
     public static final BaseRow ABSENT = new BaseRow(false, null, null, List.of(), null);
-
-    private static final int ESTIMATED_STAMP_BYTES_PER_CELL = 20;
 
     public static BaseRow create(
             boolean isStatic, @Nullable Stamp liveness, @Nullable Stamp deletion, List<Cell> cells) {
@@ -64,14 +64,45 @@ public record BaseRow(
         return expiry == null ? 0 : expiry.getFirstExpirySeconds();
     }
 
+    /** Returns the ids of the columns, key columns included, whose value differs from that in {@code oldRow}. */
+    public BitSet findChangedColumns(BaseRow oldRow) {
+        BitSet columnIds = new BitSet();
+        List<Cell> oldCells = oldRow.cells;
+        int oldIndex = 0;
+        for (int index = 0; index < cells.size(); index++) {
+            Cell cell = cells.get(index);
+            while (oldIndex < oldCells.size() && oldCells.get(oldIndex).columnId() < cell.columnId()) {
+                markIfLive(oldCells.get(oldIndex++), columnIds);
+            }
+            Cell oldCell = oldIndex < oldCells.size() && oldCells.get(oldIndex).columnId() == cell.columnId()
+                    ? oldCells.get(oldIndex++)
+                    : null;
+            if (oldCell == null) {
+                markIfLive(cell, columnIds);
+            } else if (oldCell.kind() != cell.kind() || !Arrays.equals(oldCell.payload(), cell.payload())) {
+                columnIds.set(cell.columnId());
+            }
+        }
+        while (oldIndex < oldCells.size()) {
+            markIfLive(oldCells.get(oldIndex++), columnIds);
+        }
+        return columnIds;
+    }
+
     /** Returns the record, or null if the row holds nothing. */
     public byte @Nullable [] encode() {
         if (deletion == null && cells.isEmpty()) {
             return null;
         }
-        ByteWriter writer =
-                new ByteWriter(CellSection.estimateSize(cells) + cells.size() * ESTIMATED_STAMP_BYTES_PER_CELL);
-        new CellSection(isStatic, expiry, cells).writeTo(writer);
+        ByteWriter stamps = encodeStamps();
+        CellSection section = new CellSection(isStatic, expiry, cells);
+        ByteWriter writer = new ByteWriter(section.estimateSize() + stamps.getLength());
+        section.writeTo(writer);
+        return writer.writeRaw(stamps.getArray(), 0, stamps.getLength()).finishArray();
+    }
+
+    private ByteWriter encodeStamps() {
+        ByteWriter writer = new ByteWriter();
         StampTable stamps = new StampTable();
         stamps.writeStamp(liveness, writer);
         stamps.writeStamp(deletion, writer);
@@ -97,7 +128,7 @@ public record BaseRow(
                 writer.writeVarLong(index).writeBytes(elementStamps);
             }
         }
-        return writer.toByteArray();
+        return writer;
     }
 
     public static BaseRow decode(byte @Nullable [] record) {
@@ -139,6 +170,12 @@ public record BaseRow(
         }
         CellSection section = CellSection.readFrom(new ByteReader(record));
         return new BaseRow(section.isStatic(), null, null, section.cells(), section.expiry());
+    }
+
+    private static void markIfLive(Cell cell, BitSet columnIds) {
+        if (!cell.isTombstone()) {
+            columnIds.set(cell.columnId());
+        }
     }
 
     private static void readElementStamps(ByteReader reader, List<Cell> cells) {

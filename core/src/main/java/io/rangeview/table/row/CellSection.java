@@ -29,6 +29,7 @@ public record CellSection(boolean isStatic, @Nullable RowExpiry expiry, List<Cel
     private static final int EXPIRY_FLAG = 1;
     private static final int STATIC_FLAG = 2;
     private static final int FLAG_BITS = 2;
+    private static final int ESTIMATED_EXPIRY_BYTES_PER_CELL = 12;
 
     @Override
     public void writeTo(ByteWriter writer) {
@@ -109,13 +110,20 @@ public record CellSection(boolean isStatic, @Nullable RowExpiry expiry, List<Cel
         return (cellHeader & 1) == 0 ? Cell.Kind.INLINE : Cell.Kind.LARGE;
     }
 
-    /** Returns an upper bound of the encoded size of {@code cells} in all but very wide or expiring rows. */
-    static int estimateSize(List<Cell> cells) {
-        int size = 32;
+    /** Returns the encoded size: exact unless something expires. */
+    int estimateSize() {
+        int size = 0;
+        int liveCellCount = 0;
         for (int index = 0; index < cells.size(); index++) {
-            size += cells.get(index).payload().length + 4;
+            Cell cell = cells.get(index);
+            if (!cell.isTombstone()) {
+                int length = cell.payload().length;
+                size += ByteWriter.getVarLongSize(cell.columnId()) + ByteWriter.getVarLongSize(length * 2L) + length;
+                liveCellCount++;
+            }
         }
-        return size;
+        int expirySize = expiry == null ? 0 : ESTIMATED_EXPIRY_BYTES_PER_CELL * (liveCellCount + 1);
+        return ByteWriter.getVarLongSize(liveCellCount << FLAG_BITS) + expirySize + size;
     }
 
     static void skipCell(ByteReader reader) {

@@ -7,6 +7,7 @@ import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnFilter;
 import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.InvalidValueException;
+import io.rangeview.schema.Operator;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.ViewBuckets;
@@ -38,6 +39,9 @@ public final class ViewFunction {
     /** The key and filter columns. A row in which one of them is null has no view row. */
     private final BitSet requiredColumnIds = new BitSet();
 
+    /** The filters that a complete key does not imply. */
+    private final List<ColumnFilter> filters;
+
     private final boolean needsKeySuffix;
     private final @Nullable ViewBuckets buckets;
 
@@ -49,6 +53,9 @@ public final class ViewFunction {
         view.getPrimaryKey().forEach(column -> keyColumnIds.set(column.id()));
         requiredColumnIds.or(keyColumnIds);
         definition.filters().forEach(filter -> requiredColumnIds.set(filter.columnId()));
+        this.filters = definition.filters().stream()
+                .filter(filter -> filter.operator() != Operator.IS_NOT_NULL || !isKeyColumn(filter.columnId()))
+                .toList();
         this.needsKeySuffix = view.clusteringKey().stream()
                 .filter(column -> column.type().hasEquivalentValues())
                 .map(column -> requireNonNull(baseTable.findColumn(column.id())))
@@ -73,6 +80,37 @@ public final class ViewFunction {
 
     /** Returns the view row of the base row at {@code baseKey}, or null if it has none. */
     public @Nullable ViewRow deriveRow(byte[] baseKey, BaseRow row, ValueLoader loader) {
+        byte[] key = deriveKey(baseKey, row, loader);
+        return key == null ? null : createRow(key, baseKey, row);
+    }
+
+    /**
+     * Returns what {@link #deriveRow} would, from the view row of an earlier version of {@code row}.
+     *
+     * @param changedColumnIds includes each column whose value differs between the versions
+     */
+    public @Nullable ViewRow deriveNextRow(
+            @Nullable ViewRow oldViewRow, BitSet changedColumnIds, byte[] baseKey, BaseRow row, ValueLoader loader) {
+        if (changedColumnIds.intersects(requiredColumnIds)) {
+            return deriveRow(baseKey, row, loader);
+        }
+        return oldViewRow == null ? null : createRow(oldViewRow.key(), baseKey, row);
+    }
+
+    /** Returns whether the value of any of {@code columnIds} can change a view row. */
+    public boolean dependsOnColumns(BitSet columnIds) {
+        return definition.includesAllColumns()
+                || columnIds.intersects(selectedColumnIds)
+                || columnIds.intersects(requiredColumnIds);
+    }
+
+    /** Returns whether a value of {@code row} is too long for this view's key. */
+    public boolean hasOversizedKey(BaseRow row) {
+        return row.cells().stream()
+                .anyMatch(cell -> isKeyColumn(cell.columnId()) && cell.getValueLength() > MAX_KEY_VALUE_BYTES);
+    }
+
+    private byte @Nullable [] deriveKey(byte[] baseKey, BaseRow row, ValueLoader loader) {
         List<byte[]> partitionKey = loadKeyValues(view.partitionKey(), row, loader);
         if (partitionKey == null) {
             return null;
@@ -81,12 +119,6 @@ public final class ViewFunction {
         if (clustering == null || !matchesFilters(row, loader)) {
             return null;
         }
-        List<Cell> cells = new ArrayList<>(row.cells().size());
-        for (Cell cell : row.cells()) {
-            if (!cell.isTombstone() && isSelectedColumn(cell.columnId())) {
-                cells.add(cell);
-            }
-        }
         byte[] key = encodeKey(partitionKey, clustering);
         if (needsKeySuffix) {
             key = new ByteWriter()
@@ -94,19 +126,21 @@ public final class ViewFunction {
                     .writeRaw(RowKeys.getPartitionPrefix(baseKey))
                     .toByteArray();
         }
-        if (buckets != null) {
-            key = buckets.toStoredKey(key, buckets.computeBucket(baseKey));
+        return buckets == null ? key : buckets.toStoredKey(key, buckets.computeBucket(baseKey));
+    }
+
+    private ViewRow createRow(byte[] key, byte[] baseKey, BaseRow row) {
+        List<Cell> cells = new ArrayList<>(row.cells().size());
+        for (int index = 0; index < row.cells().size(); index++) {
+            Cell cell = row.cells().get(index);
+            if (!cell.isTombstone() && isSelectedColumn(cell.columnId())) {
+                cells.add(cell);
+            }
         }
         RowExpiry expiry = row.expiry() == null
                 ? null
                 : row.expiry().deriveViewExpiry(this::isSelectedColumn, requiredColumnIds::get);
         return ViewRow.create(key, cells, expiry, RowKeys.getToken(baseKey));
-    }
-
-    /** Returns whether a value of {@code row} is too long for this view's key. */
-    public boolean hasOversizedKey(BaseRow row) {
-        return row.cells().stream()
-                .anyMatch(cell -> isKeyColumn(cell.columnId()) && cell.getValueLength() > MAX_KEY_VALUE_BYTES);
     }
 
     /** Every written value was validated, so stored ones are validated again only to explain a failure. */
@@ -131,8 +165,8 @@ public final class ViewFunction {
 
     private static @Nullable List<byte[]> loadKeyValues(List<Column> columns, BaseRow row, ValueLoader loader) {
         List<byte[]> values = new ArrayList<>(columns.size());
-        for (Column column : columns) {
-            Cell cell = Cell.find(row.cells(), column.id());
+        for (int index = 0; index < columns.size(); index++) {
+            Cell cell = Cell.find(row.cells(), columns.get(index).id());
             if (cell == null || cell.isTombstone() || cell.getValueLength() > MAX_KEY_VALUE_BYTES) {
                 return null;
             }
@@ -142,7 +176,8 @@ public final class ViewFunction {
     }
 
     private boolean matchesFilters(BaseRow row, ValueLoader loader) {
-        for (ColumnFilter filter : definition.filters()) {
+        for (int index = 0; index < filters.size(); index++) {
+            ColumnFilter filter = filters.get(index);
             Cell cell = Cell.find(row.cells(), filter.columnId());
             if (!filter.matches(cell == null || cell.isTombstone() ? null : loader.loadValue(cell))) {
                 return false;

@@ -14,10 +14,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record ViewRow(byte[] key, byte[] record, List<Cell> cells) {
     public static ViewRow create(byte[] key, List<Cell> cells, @Nullable RowExpiry expiry, long baseToken) {
-        ByteWriter writer = new ByteWriter(CellSection.estimateSize(cells));
-        new CellSection(false, expiry, cells).writeTo(writer);
+        CellSection section = new CellSection(false, expiry, cells);
+        ByteWriter writer = new ByteWriter(section.estimateSize() + Integer.BYTES);
+        section.writeTo(writer);
         writer.writeInt((int) (baseToken >> Integer.SIZE));
-        return new ViewRow(key, writer.toByteArray(), cells);
+        return new ViewRow(key, writer.finishArray(), cells);
     }
 
     public static ViewRow decode(byte[] key, byte[] record) {

@@ -1,0 +1,118 @@
+package io.rangeview.table.apply;
+
+import static io.rangeview.table.ElementUpdate.Kind.ADD;
+import static io.rangeview.table.ElementUpdate.Kind.SET;
+import static io.rangeview.table.apply.ExtendedRange.STOP;
+import static io.rangeview.table.apply.ExtendedRange.WAYPOINTS;
+import static io.rangeview.table.apply.ExtendedRange.createWrite;
+import static io.rangeview.table.apply.ExtendedRange.encodeTexts;
+import static io.rangeview.table.apply.ExtendedRange.insert;
+import static io.rangeview.table.apply.ExtendedRange.updateElements;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.schema.Values;
+import io.rangeview.table.EncodedWrite;
+import io.rangeview.table.LoggedBatch;
+import io.rangeview.table.PartitionWrite;
+import io.rangeview.table.RequestException;
+import io.rangeview.table.RowOperation;
+import io.rangeview.table.WriteKind;
+import io.rangeview.table.WriteTimestamp;
+import io.rangeview.table.changelog.WriteId;
+import io.rangeview.table.changelog.WriteOutcome;
+import io.rangeview.table.internal.BatchLog;
+import io.rangeview.table.internal.InternalTables;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class BatchLogTest {
+    private static final PartitionWrite APPEND =
+            createWrite(WriteTimestamp.NONE, updateElements(1, WAYPOINTS, ADD, null, encodeTexts("a")));
+
+    private final ExtendedRange range = new ExtendedRange();
+
+    @Test
+    void logsABatchOnceAndAnswersItWhenItIsFinished() {
+        byte[] batch = new LoggedBatch(List.of(APPEND, APPEND)).toBytes();
+        byte[] command = Command.encodeWrite(
+                range.getNowMicros(), range.createWriteId(), new EncodedWrite(WriteKind.BATCH_LOG, 1, batch));
+        assertThat(range.range.apply(command, command)).isEmpty();
+        range.checkDigestsAndView();
+        assertThat(BatchLog.decodeParts(
+                        range.listRecords(InternalTables.BATCH_LOG_ID).getFirst()))
+                .extracting(part -> part.timestamp().micros())
+                .containsExactly(range.getNowMicros(), range.getNowMicros());
+
+        assertThat(range.getPendingWork().batches()).hasSize(1);
+        byte[] finish = Command.encodeFinishBatch(
+                0, range.getPendingWork().batches().getFirst().index());
+
+        assertThat(range.range.apply(finish, finish, command))
+                .hasSize(2)
+                .allMatch(outcome -> outcome.failure() == null);
+        assertThat(range.listRecords(InternalTables.BATCH_LOG_ID)).isEmpty();
+        range.checkDigestsAndView();
+    }
+
+    @Test
+    void appliesAPartOnceHoweverManySessionsFollowIt() {
+        byte[] part = range.encodeWrite(createPartId(5), WriteKind.BATCH_PART, APPEND);
+        range.range.apply(part);
+        PartitionWrite other = createWrite(WriteTimestamp.NONE, insert(1));
+        range.range.apply(IntStream.range(0, 5000)
+                .mapToObj(session -> range.encodeWrite(new WriteId(100 + session, 0, 0), WriteKind.PLAIN, other))
+                .toArray(byte[][]::new));
+        range.range.apply(part);
+        range.range.apply(range.encodeWrite(createPartId(9), WriteKind.BATCH_PART, other));
+
+        assertThat(range.range.apply(part).getFirst().failure()).isNull();
+        assertThat(range.readRows(WAYPOINTS)).containsExactly("[a]");
+    }
+
+    @Test
+    void checkRefusesAListIndexThatALoggedPartSkips() {
+        PartitionWrite write = createWrite(
+                WriteTimestamp.NONE, insert(1), updateElements(1, WAYPOINTS, SET, Values.encodeInt(0), null));
+        assertThat(range.write(WriteKind.BATCH_CHECK, write).failure()).isNotNull();
+        assertThat(range.write(WriteKind.BATCH_CHECK, APPEND).failure()).isNull();
+        assertThat(range.readRows(STOP)).isEmpty();
+
+        range.range.apply(range.encodeWrite(createPartId(5), WriteKind.BATCH_PART, write));
+        assertThat(range.readRows(STOP)).containsExactly("1");
+    }
+
+    @Test
+    void partWaitsForAnUnfinishedDeleteOfItsRow() {
+        int lastStop = PartitionEditor.MAX_DELETED_ROWS_PER_ENTRY + 1;
+        range.write(IntStream.rangeClosed(0, lastStop)
+                .mapToObj(ExtendedRange::insert)
+                .toArray(RowOperation[]::new));
+        range.range.apply(range.range.encodeWrite(WriteTimestamp.NONE, new RowOperation.DeleteRow(List.of())));
+        byte[] part = range.encodeWrite(
+                createPartId(5), WriteKind.BATCH_PART, createWrite(WriteTimestamp.NONE, insert(lastStop)));
+        assertThat(range.range.apply(part).getFirst().failure().getKind()).isEqualTo(RequestException.Kind.OVERLOADED);
+
+        range.range.apply(Command.encodeContinueDelete(range.getNowMicros()), part);
+
+        assertThat(range.readRows(STOP)).containsExactly(String.valueOf(lastStop));
+    }
+
+    @Test
+    void refusesAWriteWhoseOwnDeleteWouldLaterRemoveItsNewerRow() {
+        int lastStop = PartitionEditor.MAX_DELETED_ROWS_PER_ENTRY + 1;
+        range.write(IntStream.rangeClosed(0, lastStop)
+                .mapToObj(ExtendedRange::insert)
+                .toArray(RowOperation[]::new));
+
+        WriteOutcome outcome = range.write(
+                new RowOperation.DeleteRow(List.of()),
+                new RowOperation.Timestamped(range.getNowMicros() + 1, insert(lastStop)));
+
+        assertThat(outcome.failure()).hasMessageContaining("Give the DELETE a USING TIMESTAMP too");
+    }
+
+    private static WriteId createPartId(long batchIndex) {
+        return new BatchLog.Key(batchIndex, 0, new WriteId(1, 1, 0)).createPartId(3, 0, batchIndex);
+    }
+}
