@@ -91,11 +91,13 @@ record ClauseGenerator(RandomTable table, Choices choices) {
         }
         boolean hasParts = type.kind() == Kind.LIST || type.kind() == Kind.MAP || type.kind() == Kind.USER;
         Part part = hasParts && choices.isChosen(40) ? generatePart(column) : new Part(column.name(), type);
+        // Cassandra orders the values of a map wrongly in a condition.
+        boolean isMapValue = type.kind() == Kind.MAP && !part.type().equals(type);
         Supplier<String> operands = () -> choices.isChosen(25) ? Step.markValue("null") : generateOperand(part.type());
         return part.text()
-                + switch (choices.pickNumber(0, 5)) {
+                + switch (choices.pickNumber(0, isMapValue ? 3 : 5)) {
                     case 0 -> generateInList(operands);
-                    case 1, 2 -> choices.pickText(" < ", " <= ", " > ", " >= ") + generateBound(part.type());
+                    case 4, 5 -> choices.pickText(" < ", " <= ", " > ", " >= ") + generateBound(part.type());
                     default -> choices.pickText(" = ", " != ") + operands.get();
                 };
     }

@@ -97,6 +97,7 @@ public final class DifferentialTester {
                 .map(Step::ofStatement)
                 .toList());
         boolean areTablesEqual = history.stream().allMatch(step -> compareStep(step, location));
+        boolean hasExpiredValues = false;
         for (int index = 0; areTablesEqual && index < WRITES_PER_SCENARIO; index++) {
             history.add(scenario.generateWrite());
             if (!compareStep(history.getLast(), location)) {
@@ -105,8 +106,10 @@ public final class DifferentialTester {
             history.getLast().waitForExpiry();
             areTablesEqual = scenario.listContentQueries().stream()
                     .allMatch(query -> compareStep(Step.ofStatement(query), location));
+            // Cassandra can lose a row whose INSERT has expired from a query that does not select its older cells.
+            hasExpiredValues |= history.getLast().expiresAfterSeconds() > 0;
             if (areTablesEqual) {
-                compareStep(scenario.generateRead(), location);
+                compareStep(scenario.generateRead(hasExpiredValues), location);
             }
         }
         if (!areTablesEqual) {

@@ -62,7 +62,10 @@ final class RandomTable {
     /** Adds a column, or drops the column that was added last. */
     String generateAlteration(Choices choices) {
         alterationCount++;
-        if (columns.getLast().name().startsWith("added") && choices.isChosen(50)) {
+        // Cassandra cannot drop a column of a user type that is not frozen.
+        if (columns.getLast().name().startsWith("added")
+                && columns.getLast().type().kind() != ValueType.Kind.USER
+                && choices.isChosen(50)) {
             return "ALTER TABLE " + name + " DROP " + columns.removeLast().name();
         }
         Role role = !listColumns(Role.CLUSTERING).isEmpty() && choices.isChosen(25) ? Role.STATIC : Role.REGULAR;

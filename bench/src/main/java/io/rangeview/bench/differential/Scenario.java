@@ -60,10 +60,10 @@ public final class Scenario {
                 .toList();
     }
 
-    Step generateRead() {
+    Step generateRead(boolean selectsAllCells) {
         return new Step(
                 Step.Kind.STATEMENT,
-                List.of(new SelectGenerator(pickTable(), choices).generateSelect()),
+                List.of(new SelectGenerator(pickTable(), choices, selectsAllCells).generateSelect()),
                 choices.isChosen(30),
                 0);
     }
@@ -73,7 +73,7 @@ public final class Scenario {
         if (choices.isChosen(1)) {
             return Step.ofStatement(pickTable().generateAlteration(choices));
         }
-        boolean isExpiring = remainingExpiryCount > 0 && stepCount > 20 && choices.isChosen(4);
+        boolean isExpiring = remainingExpiryCount > 0 && stepCount > 50 && choices.isChosen(5);
         remainingExpiryCount -= isExpiring ? 1 : 0;
         boolean isConditional = timestampPercent < 100 && choices.isChosen(25);
         boolean isBatch = isExpiring || choices.isChosen(20);

@@ -4,15 +4,15 @@ import io.rangeview.bench.differential.RandomColumn.Role;
 import io.rangeview.bench.differential.ValueType.Kind;
 import java.util.List;
 
-/** Generates queries of one table. */
-record SelectGenerator(RandomTable table, Choices choices) {
+/** Generates queries of one table. With {@code selectsAllCells}, each selects every column. */
+record SelectGenerator(RandomTable table, Choices choices, boolean selectsAllCells) {
     String generateSelect() {
         ClauseGenerator clauses = new ClauseGenerator(table, choices);
         List<RandomColumn> partitionKey = table.listColumns(Role.PARTITION_KEY);
         boolean isScan = choices.isChosen(35);
         List<String> restrictions = clauses.generateEqualities(isScan ? List.of() : partitionKey, 20);
         String limit = choices.isChosen(25) ? " LIMIT " + Step.markValue(choices.pickText("1", "2", "5")) : "";
-        if (choices.isChosen(8)) {
+        if (!selectsAllCells && choices.isChosen(8)) {
             return formatSelect(
                             "DISTINCT " + RandomColumn.joinNames(table.listColumns(Role.PARTITION_KEY, Role.STATIC)),
                             restrictions)
@@ -24,7 +24,7 @@ record SelectGenerator(RandomTable table, Choices choices) {
         if (choices.isChosen(30)) {
             restrictions.add(generateFilter(clauses));
         }
-        if (choices.isChosen(15)) {
+        if (!selectsAllCells && choices.isChosen(15)) {
             return generateAggregation(restrictions) + limit + " ALLOW FILTERING";
         }
         List<RandomColumn> clustering = table.listColumns(Role.CLUSTERING);
@@ -34,7 +34,7 @@ record SelectGenerator(RandomTable table, Choices choices) {
                 ? " ORDER BY " + clustering.getFirst().name() + choices.pickText(" ASC", " DESC")
                 : "";
         String partitionLimit = choices.isChosen(15) ? " PER PARTITION LIMIT " + choices.pickNumber(1, 2) : "";
-        String selectors = choices.isChosen(40)
+        String selectors = selectsAllCells || choices.isChosen(40)
                 ? "*"
                 : "number, " + String.join(", ", choices.generateList(1, 3, () -> generateSelector(clauses)));
         return formatSelect((choices.isChosen(25) ? "JSON " : "") + selectors, restrictions)
@@ -70,7 +70,8 @@ record SelectGenerator(RandomTable table, Choices choices) {
     private String generateSelector(ClauseGenerator clauses) {
         RandomColumn column = choices.pickElement(table.listColumns(Role.values()));
         Kind kind = column.type().kind();
-        if (choices.isChosen(25) || (column.isKey() && kind == Kind.LIST)) {
+        // Cassandra finds no overload of some functions for a descending column.
+        if (choices.isChosen(25) || (column.role() == Role.CLUSTERING && (kind == Kind.LIST || kind == Kind.SCALAR))) {
             return choices.pickText(column.name(), "toJson(" + column.name() + ")");
         }
         return switch (kind) {

@@ -29,9 +29,11 @@ public record Step(Kind kind, List<String> statements, boolean isPrepared, int e
         return new Step(Kind.STATEMENT, List.of(statement), false, 0);
     }
 
-    /** Leaves a literal with a nested set or map unmarked, because Cassandra does not sort those when they are bound. */
+    /** Leaves a literal with a nested set or map unmarked, because Cassandra does not sort those when they are bound, and one with a quoted field name, which the driver cannot parse. */
     static String markValue(String literal) {
-        return literal.startsWith("'") || literal.lastIndexOf('{') <= 0 ? "«" + literal + "»" : literal;
+        boolean isBindable =
+                literal.startsWith("'") || (literal.lastIndexOf('{') <= 0 && !literal.contains("\"Area\""));
+        return isBindable ? "«" + literal + "»" : literal;
     }
 
     static String formatWithLiterals(String statement) {

@@ -114,8 +114,10 @@ final class WriteGenerator {
         boolean isStaticOnly =
                 !changedColumns.isEmpty() && columns.stream().allMatch(column -> column.role() == Role.STATIC);
         List<String> restrictions = generatePartitionRestrictions();
-        if (choices.isChosen(isStaticOnly ? 4 : 99)) {
-            restrictions.addAll(clauses.generateEqualities(table.listColumns(Role.CLUSTERING), options.inPercent()));
+        if (!isStaticOnly || choices.isChosen(options.inPercent() / 3)) {
+            // Cassandra would append to a static list once for each row.
+            int inPercent = changesStaticColumn ? 0 : options.inPercent();
+            restrictions.addAll(clauses.generateEqualities(table.listColumns(Role.CLUSTERING), inPercent));
         }
         return " WHERE " + String.join(" AND ", restrictions) + generateCondition(testedColumns);
     }

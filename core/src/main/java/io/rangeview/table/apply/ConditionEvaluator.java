@@ -114,20 +114,17 @@ final class ConditionEvaluator {
         }
         boolean isEqual = false;
         for (byte[] operand : condition.operands()) {
-            isEqual |= (operand == null || isEmptyMultiCell(type, operand))
+            isEqual |= (operand == null || isEmptyMultiCellCollection(type, operand))
                     ? value == null
                     : value != null && type.compare(value, operand) == 0;
         }
         return isEqual != (operator == Operator.NOT_EQUAL);
     }
 
-    private static boolean isEmptyMultiCell(CqlType type, byte[] value) {
-        if (!type.isMultiCell()) {
-            return false;
-        }
+    private static boolean isEmptyMultiCellCollection(CqlType type, byte[] value) {
         return type instanceof CollectionType collectionType
-                ? collectionType.decodeElements(value).isEmpty()
-                : type.compare(value, new byte[0]) == 0;
+                && type.isMultiCell()
+                && collectionType.decodeElements(value).isEmpty();
     }
 
     private List<VisibleRow> listResultRows(Conditions conditions) {

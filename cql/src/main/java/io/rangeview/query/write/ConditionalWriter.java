@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * is false and the conditions met stored values, the other columns hold them: every column for {@code IF EXISTS} and
  * {@code IF NOT EXISTS}, otherwise the compared columns, in a batch after the primary key.
  *
- * <p>A static column that is not compared counts as null unless the write changes a static column, and a regular column unless it names a row.
+ * <p>A static column that is not compared counts as null unless a statement with a condition changes a static column, and a regular column unless a statement names a row.
  */
 final class ConditionalWriter {
     private final List<ColumnSpecification> appliedColumn;
@@ -48,7 +48,9 @@ final class ConditionalWriter {
                 clauses.stream().anyMatch(clause -> clause.comparisons().isEmpty());
         resultColumns = testsExistence ? table.getColumns() : List.copyOf(columns);
 
-        if (writes.stream().anyMatch(write -> !write.staticUpdates().updates().isEmpty())) {
+        if (writes.stream()
+                .anyMatch(write -> write.condition() != null
+                        && !write.staticUpdates().updates().isEmpty())) {
             columns.addAll(table.staticColumns());
         }
         columns.addAll(table.clusteringKey());
