@@ -85,6 +85,8 @@ public record MemoryBudget(long totalBytes) {
                 "-XX:MaxDirectMemorySize=" + (getDirectBytes() + DIRECT_SLACK_BYTES) / MEBIBYTE + "m",
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=15",
+                // Without collections, an idle node would in time touch its whole young generation.
+                "-XX:G1PeriodicGCInterval=60000",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",
                 // The statistics file is memory-mapped, so a busy disk could block a safepoint.
