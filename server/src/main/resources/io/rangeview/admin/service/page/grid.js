@@ -7,7 +7,7 @@ import {formatConstant, formatCount} from './format.js';
 const STATES = ['DOWN', 'STALE', 'BUILDING', 'CATCHING_UP'];
 
 /** One replica among thousands must still be visible. */
-const MIN_BAND_FRACTION = 0.25;
+const MIN_BAND_FRACTION = 0.1;
 const HINT = 'A cell shows the states of its replicas. Point at one for the counts.';
 
 export class GridPanel {

@@ -43,7 +43,7 @@ export function renderViews(dashboard, selectedName, selectView) {
 export function renderJobs(dashboard) {
   replaceContent(getElement('jobs'), createTable([
     {title: 'Job', getContent: ({status}) => `${formatConstant(status.kind)} ${status.id}`},
-    {title: 'View', className: 'name', getContent: ({status}) => status.view ?? 'all'},
+    {title: 'View', className: 'name', getContent: ({status}) => createElement('bdi', '', status.view ?? 'all')},
     {title: 'State', getContent: ({status}) => createBadge(status.state)},
     {title: 'Progress', getContent: createProgress},
     {title: 'Time', className: 'number', getContent: describeTime},
@@ -53,7 +53,7 @@ export function renderJobs(dashboard) {
 export function renderPartitions({partitions}) {
   const partitionColumns = [
     {title: 'Partition', className: 'name', getContent: partition => createElement('code', '', partition.key)},
-    {title: 'Table or view', className: 'name', getContent: partition => partition.table},
+    {title: 'Table or view', className: 'name', getContent: partition => createElement('bdi', '', partition.table)},
   ];
   replaceContent(getElement('busiest'), createTable([
     ...partitionColumns,
@@ -76,13 +76,18 @@ function createProgress({status, completed_fraction: completedFraction}) {
     return status.failure;
   }
   if (status.state === 'DONE' && status.kind === 'REPAIR') {
-    const baseRanges = formatQuantity(status.drifted_base_ranges.length, 'range');
-    return `drift in ${baseRanges}, ${formatQuantity(status.drifted_segments, 'segment')}`;
+    return describeDrift(status.drifted_base_ranges.length, status.drifted_segments);
   }
   const percentage = `${Math.floor(100 * completedFraction)}%`;
   const fill = createElement('span', '');
   fill.style.width = percentage;
   return createElement('span', '', createElement('span', `bar ${getColourClass(status.state)}`, fill), percentage);
+}
+
+function describeDrift(baseRangeCount, segmentCount) {
+  return baseRangeCount + segmentCount === 0
+    ? 'no drift'
+    : `drift in ${formatQuantity(baseRangeCount, 'range')}, ${formatQuantity(segmentCount, 'segment')}`;
 }
 
 function describeTime({status, remaining_millis: remainingMillis}) {
