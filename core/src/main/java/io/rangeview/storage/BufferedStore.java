@@ -1,5 +1,6 @@
 package io.rangeview.storage;
 
+import io.rangeview.runtime.ThreadPriority;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -207,6 +208,7 @@ final class BufferedStore implements Store, AutoCloseable {
     }
 
     private void flushUntilClosed() {
+        ThreadPriority.BACKGROUND.applyToCurrentThread();
         try {
             for (WriteBuffer buffer = takeBuffer(); buffer != null; buffer = takeBuffer()) {
                 database.writeDurably(buffer::copyTo);

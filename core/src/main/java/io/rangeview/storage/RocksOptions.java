@@ -1,9 +1,11 @@
 package io.rangeview.storage;
 
+import io.rangeview.runtime.ThreadPriority;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BackgroundErrorReason;
@@ -14,8 +16,10 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.Status;
 import org.rocksdb.TablePropertiesCollectorFactory;
@@ -38,6 +42,7 @@ final class RocksOptions implements AutoCloseable {
     static final int LEVEL_0_SLOWDOWN_FILE_COUNT = 28;
     static final long SOFT_PENDING_COMPACTION_BYTES = 64L << 30;
 
+    private static final int FLUSH_THREAD_COUNT = 2;
     private static final long MIB = 1 << 20;
     private static final long UNREACHABLE_MEMTABLE_BYTES = 8L << 30;
 
@@ -59,8 +64,17 @@ final class RocksOptions implements AutoCloseable {
         return pacer;
     }
 
+    /** Starts RocksDB's shared threads before a database does, because they inherit the priority of their creator. */
+    static void startBackgroundThreads(long bufferBytes) {
+        Runnable starter = () -> {
+            ThreadPriority.BACKGROUND.applyToCurrentThread();
+            Env.getDefault().incBackgroundThreadsIfNeeded(FLUSH_THREAD_COUNT, Priority.HIGH);
+            Env.getDefault().incBackgroundThreadsIfNeeded(computeJobCount(bufferBytes) - 1, Priority.LOW);
+        };
+        CompletableFuture.runAsync(starter, Thread.ofPlatform()::start).join();
+    }
+
     DBOptions createDatabaseOptions(boolean isCreationAllowed) {
-        int jobCount = Math.clamp(Math.min(Runtime.getRuntime().availableProcessors(), bufferBytes / (32 * MIB)), 3, 8);
         return own(new DBOptions())
                 .setCreateIfMissing(isCreationAllowed)
                 .setCreateMissingColumnFamilies(isCreationAllowed)
@@ -72,7 +86,7 @@ final class RocksOptions implements AutoCloseable {
                 .setRateLimiter(pacer.getFileLimiter())
                 .setWritableFileMaxBufferSize(256 << 10)
                 .setAllowConcurrentMemtableWrite(false)
-                .setMaxBackgroundJobs(jobCount)
+                .setMaxBackgroundJobs(computeJobCount(bufferBytes))
                 .setMaxFileOpeningThreads(2)
                 .setSkipStatsUpdateOnDbOpen(true)
                 .setAvoidUnnecessaryBlockingIO(true)
@@ -102,6 +116,10 @@ final class RocksOptions implements AutoCloseable {
     @Override
     public void close() {
         nativeObjects.reversed().forEach(AbstractNativeReference::close);
+    }
+
+    private static int computeJobCount(long bufferBytes) {
+        return Math.clamp(Math.min(Runtime.getRuntime().availableProcessors(), bufferBytes / (32 * MIB)), 3, 8);
     }
 
     private ColumnFamilyOptions createFamilyOptions(Family family) {

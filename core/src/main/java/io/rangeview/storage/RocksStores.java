@@ -57,6 +57,7 @@ public final class RocksStores implements AutoCloseable {
         RocksLibrary.load();
         Cache cache = new LRUCache(memoryBytes / 2, 3, false, 0.5);
         long bufferBytes = Math.min(memoryBytes / 8, MAX_BUFFER_BYTES);
+        RocksOptions.startBackgroundThreads(bufferBytes);
         FlushPacer pacer = new FlushPacer();
         BufferedStore baseStore = null;
         try {

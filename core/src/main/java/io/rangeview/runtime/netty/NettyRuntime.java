@@ -3,6 +3,7 @@ package io.rangeview.runtime.netty;
 import io.netty.util.concurrent.Future;
 import io.rangeview.runtime.Clock;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.runtime.ThreadPriority;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,12 +27,23 @@ public final class NettyRuntime {
         SecureRandom seedSource = new SecureRandom();
         long incarnation = seedSource.nextLong(1, Long.MAX_VALUE);
         Clock clock = new SystemClock();
+        int cpuCount = Math.max(2, Runtime.getRuntime().availableProcessors() / shardCount);
         for (int index = 0; index < shardCount; index++) {
             NettyEventLoop loop = new NettyEventLoop("shard" + index, socketProvider, failStop);
             ThreadWorkerPool foreground = new ThreadWorkerPool(
-                    "foreground" + index, MAX_FOREGROUND_THREADS_PER_SHARD, ThreadPriority.NORMAL, loop, failStop);
+                    "foreground" + index,
+                    MAX_FOREGROUND_THREADS_PER_SHARD,
+                    cpuCount,
+                    ThreadPriority.FOREGROUND,
+                    loop,
+                    failStop);
             ThreadWorkerPool background = new ThreadWorkerPool(
-                    "background" + index, MAX_BACKGROUND_THREADS_PER_SHARD, ThreadPriority.LOW, loop, failStop);
+                    "background" + index,
+                    MAX_BACKGROUND_THREADS_PER_SHARD,
+                    cpuCount,
+                    ThreadPriority.BACKGROUND,
+                    loop,
+                    failStop);
             SplittableRandom random = new SplittableRandom(seedSource.nextLong());
             loops.add(loop);
             pools.add(foreground);

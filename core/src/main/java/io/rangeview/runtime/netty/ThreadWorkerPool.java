@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.rangeview.runtime.EventLoop;
+import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.runtime.WorkerPool;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -22,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>Submitting wakes nobody. The event loop dispatches once, after its pending tasks.
  *   <li>A dispatch activates one thread, plus one per {@link #WORK_NANOS_PER_THREAD} of queued work as estimated from
  *       recent task durations.
- *   <li>If a task has waited for {@link #STALL_NANOS}, the active threads are presumed blocked and their count doubles.
+ *   <li>More threads than CPUs would only delay each other and the event loop. So the limit on active threads exceeds
+ *       the CPU count only while they block: if a task has waited for {@link #STALL_NANOS} and a CPU has no runnable
+ *       worker, the active threads double.
  * </ul>
  *
  * <p>Invariant: while the queue holds a task, a dispatch or stall check is pending, or all threads are active, or a
@@ -32,6 +35,8 @@ final class ThreadWorkerPool implements WorkerPool {
     private static final long WORK_NANOS_PER_THREAD = MICROSECONDS.toNanos(500);
     private static final long STALL_NANOS = MILLISECONDS.toNanos(1);
 
+    private static final long BUSY_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(8);
+
     /** Limits the effect of one slow task on the average. */
     private static final long MAX_SAMPLE_NANOS = MILLISECONDS.toNanos(2);
 
@@ -39,6 +44,7 @@ final class ThreadWorkerPool implements WorkerPool {
 
     private final String name;
     private final int maxThreadCount;
+    private final int cpuCount;
     private final ThreadPriority priority;
     private final EventLoop loop;
     private final FailStop failStop;
@@ -51,13 +57,18 @@ final class ThreadWorkerPool implements WorkerPool {
     /** A stack, so that the thread with the warmest cache runs next. */
     private final ArrayDeque<Worker> idleWorkers = new ArrayDeque<>();
 
+    private int activeLimit;
     private long averageTaskNanos;
+    private boolean areCpusBusy;
     private boolean isDispatchPending;
     private boolean isStallCheckPending;
 
-    ThreadWorkerPool(String name, int maxThreadCount, ThreadPriority priority, EventLoop loop, FailStop failStop) {
+    ThreadWorkerPool(
+            String name, int maxThreadCount, int cpuCount, ThreadPriority priority, EventLoop loop, FailStop failStop) {
         this.name = name;
         this.maxThreadCount = maxThreadCount;
+        this.cpuCount = Math.min(cpuCount, maxThreadCount);
+        this.activeLimit = this.cpuCount;
         this.priority = priority;
         this.loop = loop;
         this.failStop = failStop;
@@ -107,19 +118,41 @@ final class ThreadWorkerPool implements WorkerPool {
     }
 
     private void checkForStall() {
+        List<Worker> stalledWorkers = listStalledWorkers();
+        long runnableCount = stalledWorkers.stream()
+                .filter(Worker::isRunnable)
+                .limit(cpuCount)
+                .count();
         List<Worker> activatedWorkers;
         synchronized (lock) {
             isStallCheckPending = false;
-            QueuedTask oldestTask = queue.peek();
-            boolean isStalled = oldestTask != null && System.nanoTime() - oldestTask.submitNanos() >= STALL_NANOS;
-            activatedWorkers = activateWorkers(isStalled ? Math.max(1, getActiveCount()) : 0);
+            int neededCount = getActiveCount() == 0 ? 1 : 0;
+            areCpusBusy = runnableCount == cpuCount;
+            if (areCpusBusy) {
+                activeLimit = Math.max(cpuCount, activeLimit - 1);
+            } else if (!stalledWorkers.isEmpty()) {
+                neededCount = stalledWorkers.size();
+                activeLimit = Math.clamp(2L * neededCount, activeLimit, maxThreadCount);
+            }
+            activatedWorkers = activateWorkers(neededCount);
         }
         activatedWorkers.forEach(Worker::wakeThread);
     }
 
+    /** Returns the active workers if a task has waited for them too long, and otherwise none. */
+    private List<Worker> listStalledWorkers() {
+        synchronized (lock) {
+            QueuedTask oldestTask = queue.peek();
+            boolean isStalled = oldestTask != null && System.nanoTime() - oldestTask.submitNanos() >= STALL_NANOS;
+            return isStalled
+                    ? workers.stream().filter(worker -> worker.isActive).toList()
+                    : List.of();
+        }
+    }
+
     /** Marks workers as active. The caller wakes them after it releases the lock, which they need at once. */
     private List<Worker> activateWorkers(long requestedCount) {
-        int count = Math.clamp(requestedCount, 0, Math.min(queue.size(), maxThreadCount - getActiveCount()));
+        int count = Math.clamp(requestedCount, 0, Math.clamp(activeLimit - getActiveCount(), 0, queue.size()));
         List<Worker> activatedWorkers = new ArrayList<>(count);
         for (int index = 0; index < count; index++) {
             Worker worker = idleWorkers.poll();
@@ -133,7 +166,7 @@ final class ThreadWorkerPool implements WorkerPool {
         }
         if (queue.size() > count && getActiveCount() < maxThreadCount && !isStallCheckPending) {
             isStallCheckPending = true;
-            loop.schedule(STALL_NANOS, this::checkForStall);
+            loop.schedule(areCpusBusy ? BUSY_CHECK_INTERVAL_NANOS : STALL_NANOS, this::checkForStall);
         }
         return activatedWorkers;
     }
@@ -148,7 +181,7 @@ final class ThreadWorkerPool implements WorkerPool {
             if (previousTaskNanos > 0) {
                 averageTaskNanos += (Math.min(previousTaskNanos, MAX_SAMPLE_NANOS) - averageTaskNanos) / 16;
             }
-            QueuedTask task = queue.poll();
+            QueuedTask task = getActiveCount() > activeLimit ? null : queue.poll();
             if (task == null) {
                 worker.isActive = false;
                 idleWorkers.push(worker);
@@ -159,10 +192,15 @@ final class ThreadWorkerPool implements WorkerPool {
 
     private final class Worker {
         private final Thread thread;
+        private final ThreadStateProbe stateProbe = new ThreadStateProbe();
         private volatile boolean isActive;
 
         Worker(String threadName) {
             thread = Thread.ofPlatform().name(threadName).daemon().unstarted(this::runUntilStopped);
+        }
+
+        boolean isRunnable() {
+            return stateProbe.isRunnable();
         }
 
         void wakeThread() {
@@ -171,6 +209,7 @@ final class ThreadWorkerPool implements WorkerPool {
 
         private void runUntilStopped() {
             priority.applyToCurrentThread();
+            stateProbe.attachToCurrentThread();
             while (!failStop.isStopped()) {
                 if (isActive) {
                     runQueuedTasks();

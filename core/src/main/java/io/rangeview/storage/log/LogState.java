@@ -5,11 +5,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The result of applying the log's records in order. Live changes and recovery share it. Not thread-safe. */
 final class LogState {
     private final SortedMap<Integer, GroupIndex> groups = new TreeMap<>();
+    /** The same groups, for the lookups that every entry needs. */
+    private final Int2ObjectHashMap<GroupIndex> groupsById = new Int2ObjectHashMap<>();
+
     private final SortedMap<Long, Long> nodeValues = new TreeMap<>();
     private long firstSequence = 1;
 
@@ -42,7 +46,7 @@ final class LogState {
 
     @Nullable
     GroupIndex findGroup(int groupId) {
-        return groups.get(groupId);
+        return groupsById.get(groupId);
     }
 
     SortedMap<Integer, GroupIndex> getGroups() {
@@ -69,6 +73,12 @@ final class LogState {
     }
 
     private GroupIndex getOrCreateGroup(int groupId) {
-        return groups.computeIfAbsent(groupId, _ -> new GroupIndex());
+        GroupIndex group = groupsById.get(groupId);
+        if (group == null) {
+            group = new GroupIndex();
+            groups.put(groupId, group);
+            groupsById.put(groupId, group);
+        }
+        return group;
     }
 }

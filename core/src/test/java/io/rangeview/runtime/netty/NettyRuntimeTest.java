@@ -130,10 +130,10 @@ class NettyRuntimeTest {
 
     @Test
     @EnabledOnOs(OS.LINUX)
-    void lowersThePriorityOfBackgroundWorkersOnly() throws Exception {
+    void ranksWorkersBelowTheirCreatorAndBackgroundWorkersLowest() throws Exception {
         int ownNiceValue = readNiceValue();
-        assertThat(readNiceValueOf(shard.backgroundWorkers())).isGreaterThanOrEqualTo(5);
-        assertThat(readNiceValueOf(shard.foregroundWorkers())).isEqualTo(ownNiceValue);
+        assertThat(readNiceValueOf(shard.backgroundWorkers())).isEqualTo(Math.min(19, ownNiceValue + 12));
+        assertThat(readNiceValueOf(shard.foregroundWorkers())).isEqualTo(Math.min(19, ownNiceValue + 4));
     }
 
     private static int readNiceValueOf(WorkerPool pool) throws Exception {

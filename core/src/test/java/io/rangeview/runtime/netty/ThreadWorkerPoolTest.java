@@ -3,6 +3,7 @@ package io.rangeview.runtime.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.runtime.EventLoop;
+import io.rangeview.runtime.ThreadPriority;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -33,7 +34,7 @@ class ThreadWorkerPoolTest {
     void runsABurstOfShortTasksOnOneThread() throws Exception {
         ManualLoop loop = new ManualLoop();
         FailStop failStop = new FailStop(_ -> {});
-        ThreadWorkerPool pool = new ThreadWorkerPool("test", 16, ThreadPriority.NORMAL, loop, failStop);
+        ThreadWorkerPool pool = new ThreadWorkerPool("test", 16, 2, ThreadPriority.FOREGROUND, loop, failStop);
         Set<Thread> usedThreads = new HashSet<>();
         for (int index = 0; index < 200; index++) {
             pool.submit(Thread::currentThread, usedThreads::add);
