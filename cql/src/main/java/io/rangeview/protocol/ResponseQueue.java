@@ -41,11 +41,13 @@ final class ResponseQueue {
         return getOpenBuffer(0);
     }
 
-    /** As {@link #getOpenBuffer()}, with room for {@code byteCount} bytes unless they are too many to be copied. */
+    /** As {@link #getOpenBuffer()}, for {@code byteCount} bytes. Many bytes get their own buffer, because growing one copies it. */
     ByteBuf getOpenBuffer(int byteCount) {
         requestFlush();
         int reservedBytes = byteCount <= MAX_RESERVED_BYTES ? byteCount : 0;
-        if (openBuffer != null && openBuffer.readableBytes() >= MAX_SHARED_BUFFER_BYTES) {
+        if (openBuffer != null
+                && (openBuffer.readableBytes() >= MAX_SHARED_BUFFER_BYTES
+                        || reservedBytes > Math.max(openBuffer.writableBytes(), INITIAL_BUFFER_BYTES))) {
             sealOpenBuffer();
         }
         if (openBuffer == null) {
@@ -54,7 +56,7 @@ final class ResponseQueue {
                     ? Unpooled.buffer(capacity)
                     : channel.alloc().ioBuffer(capacity);
         }
-        return openBuffer.ensureWritable(reservedBytes);
+        return openBuffer;
     }
 
     /** Appends {@code bytes}, which must not change afterwards. */

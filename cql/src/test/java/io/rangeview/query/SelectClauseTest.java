@@ -6,13 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.query.api.ColumnSpecification;
 import io.rangeview.query.api.PreparedStatement;
+import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryException.Kind;
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.schema.Values;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -95,6 +99,49 @@ class SelectClauseTest {
         assertThat(decodeRows(fixture.executePrepared(list, Values.encodeElements(List.of(tuple)))))
                 .containsExactly(List.of(2));
         assertRefused(() -> fixture.executePrepared(slice, Arrays.copyOf(tuple, 8)), Kind.INVALID, "null value for d");
+    }
+
+    @Test
+    void readsViewThatFiltersACollectionAndGainsAColumn() {
+        fixture.executeQuery("CREATE TABLE parcels (id int PRIMARY KEY, depot int, tags set<text>)");
+        fixture.executeQuery(
+                "CREATE MATERIALIZED VIEW cold AS SELECT * FROM parcels WHERE depot IS NOT NULL AND tags CONTAINS 'cold' PRIMARY KEY (depot, id)");
+        fixture.executeQuery("UPDATE parcels SET depot = 1, tags = tags + {'cold', 'wet'} WHERE id IN (1, 2)");
+        fixture.executeQuery("ALTER TABLE parcels ADD weight int");
+        fixture.executeQuery("UPDATE parcels USING TTL 50 SET weight = 7 WHERE id = 1");
+        fixture.executeQuery("UPDATE parcels SET tags = tags - {'cold'} WHERE id = 2");
+
+        assertThat(fixture.selectRows("SELECT id, weight, ttl(weight) FROM cold"))
+                .containsExactly(List.of(1, 7, 50));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "* FROM t",
+                "DISTINCT p, s FROM t",
+                "s FROM t WHERE p = 1 ORDER BY c PER PARTITION LIMIT 2",
+                "count(s) FROM t GROUP BY p, c"
+            })
+    void answersOrRefusesEveryForgedPagingState(String query) {
+        Random random = new Random(1);
+        byte[] state = fixture.selectPage("SELECT " + query, 1, null).pagingState();
+        int acceptedCount = 0;
+        for (int iteration = 0; iteration < 1000; iteration++) {
+            ByteBuffer forgedState = ByteBuffer.wrap(state.clone());
+            int checksumOffset = state.length - Integer.BYTES;
+            forgedState.put(random.nextInt(checksumOffset), (byte) random.nextInt());
+            CRC32C checksum = new CRC32C();
+            checksum.update(forgedState.array(), 0, checksumOffset);
+            forgedState.putInt(checksumOffset, (int) checksum.getValue());
+            try {
+                fixture.selectPage("SELECT " + query, 1, forgedState.array());
+                acceptedCount++;
+            } catch (QueryException exception) {
+                assertThat(exception).hasMessageContaining("paging state");
+            }
+        }
+        assertThat(acceptedCount).isPositive();
     }
 
     @Test

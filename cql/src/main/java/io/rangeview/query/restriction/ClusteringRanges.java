@@ -2,6 +2,7 @@ package io.rangeview.query.restriction;
 
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.term.Scope;
+import io.rangeview.schema.Column;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
@@ -54,6 +55,31 @@ final class ClusteringRanges {
         return ranges;
     }
 
+    /** Returns the rows of the usual page read, one prefix and bounds on one column, without building lists of ranges. */
+    static KeyRange evaluateSingleRange(
+            Table table, byte[] partitionPrefix, List<byte[]> prefix, Slice slice, Scope scope) {
+        KeyRange keys = KeyRange.ofPrefix(RowKeys.encodeRowKey(table, partitionPrefix, prefix));
+        for (int side = 0; side < 2; side++) {
+            boolean isLowerBound = side == 0;
+            Bound bound = isLowerBound ? slice.lowerBound() : slice.upperBound();
+            if (bound != null) {
+                List<byte[]> clustering = new ArrayList<>(prefix);
+                KeyTerms.appendValues(bound.terms(), bound.columns(), scope, clustering);
+                KeyRange equalKeys = KeyRange.ofPrefix(RowKeys.encodeRowKey(table, partitionPrefix, clustering));
+                keys = applyBound(keys, equalKeys, bound.columns().getFirst(), isLowerBound, bound.isInclusive());
+            }
+        }
+        return keys;
+    }
+
+    /** Moves one end of {@code keys} to an end of {@code equalKeys}, the rows whose {@code column} equals the bound. */
+    private static KeyRange applyBound(
+            KeyRange keys, KeyRange equalKeys, Column column, boolean isLowerBound, boolean isInclusive) {
+        return isLowerBound != column.isDescending()
+                ? keys.withStart(isInclusive ? equalKeys.start() : equalKeys.end())
+                : keys.withEnd(isInclusive ? equalKeys.end() : equalKeys.start());
+    }
+
     private static List<byte[]> evaluateBound(@Nullable Bound bound, Scope scope) {
         return bound == null ? List.of() : KeyTerms.evaluateTuple(bound.terms(), bound.columns(), scope);
     }
@@ -70,11 +96,7 @@ final class ClusteringRanges {
             clustering.add(values.get(index));
             KeyRange equalKeys = getPrefixKeys(clustering);
             boolean isInclusive = bound.isInclusive() && index == values.size() - 1;
-            if (isLowerBound != bound.columns().get(index).isDescending()) {
-                ranges.add(parentKeys.withStart(isInclusive ? equalKeys.start() : equalKeys.end()));
-            } else {
-                ranges.add(parentKeys.withEnd(isInclusive ? equalKeys.end() : equalKeys.start()));
-            }
+            ranges.add(applyBound(parentKeys, equalKeys, bound.columns().get(index), isLowerBound, isInclusive));
             parentKeys = equalKeys;
         }
         return ranges;

@@ -79,11 +79,13 @@ public final class KeyRestrictions {
 
     /** Returns, for each of {@code partitionKeys}, its selected rows as ascending, disjoint, non-empty key ranges. */
     public List<List<KeyRange>> evaluateRowRanges(Scope scope, List<List<byte[]>> partitionKeys) {
-        if (partitionKeys.size() == 1 && clusteringPrefix.isEmpty() && !clusteringSlice.isBounded()) {
-            KeyRange rowKeys = KeyRange.ofPrefix(RowKeys.encodeRowKey(table, partitionKeys.getFirst(), List.of()));
-            return List.of(List.of(rowKeys));
-        }
         List<List<byte[]>> prefixes = evaluateClusteringPrefixes(scope, partitionKeys.size());
+        if (partitionKeys.size() == 1 && prefixes.size() == 1 && clusteringSlice.hasOnlySingleColumnBounds()) {
+            byte[] partitionPrefix = RowKeys.encodePartitionPrefix(table, partitionKeys.getFirst());
+            KeyRange keys = ClusteringRanges.evaluateSingleRange(
+                    table, partitionPrefix, prefixes.getFirst(), clusteringSlice, scope);
+            return List.of(keys.isEmpty() ? List.of() : List.of(keys));
+        }
         ClusteringRanges clusteringRanges = new ClusteringRanges(table, prefixes, clusteringSlice, scope);
         List<List<KeyRange>> rowRanges = new ArrayList<>(partitionKeys.size());
         for (List<byte[]> key : partitionKeys) {

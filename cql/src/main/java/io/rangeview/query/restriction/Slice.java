@@ -12,6 +12,11 @@ record Slice(@Nullable Bound lowerBound, @Nullable Bound upperBound) {
         return lowerBound != null || upperBound != null;
     }
 
+    boolean hasOnlySingleColumnBounds() {
+        return (lowerBound == null || lowerBound.columns().size() == 1)
+                && (upperBound == null || upperBound.columns().size() == 1);
+    }
+
     /** Adds {@code bound} at the end that {@code operator} limits, or at both ends for {@code =}. */
     Slice withBound(Operator operator, Bound bound, String subject) {
         boolean setsLowerBound = !operator.isUpperBound();
