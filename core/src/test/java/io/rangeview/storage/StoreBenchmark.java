@@ -166,11 +166,11 @@ final class StoreBenchmark {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
-    private static long getProcessNanos() {
+    static long getProcessNanos() {
         return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
     }
 
-    private static long readWrittenBytes() throws IOException {
+    static long readWrittenBytes() throws IOException {
         String line = Files.readAllLines(Path.of("/proc/self/io")).get(1);
         return Long.parseLong(line.substring("wchar: ".length()));
     }

@@ -16,14 +16,14 @@ final class CatchUpTest {
 
     private final ShipmentCluster cluster = new ShipmentCluster(1, 3);
 
-    /** A source has 16 feeds for the node, and can read chunks for only about half of their changes. */
+    /** A source has 16 feeds for the node, and can read chunks of 6 rows for only a part of their changes. */
     @Test
     void becomesReadableAlthoughAllCatchUpsTogetherCannotKeepUpWithTheWrites() {
         IntStream.range(0, VIEW_COUNT).forEach(index -> cluster.createView(Shipments.createDriverView(2 + index)));
         Machine lagging = cluster.getMachine(2);
         for (Machine machine : cluster.getMachines()) {
             machine.getDisk().setLatencyNanos(Duration.ofMillis(60).toNanos());
-            machine.callNode(node -> node.getFaultInjector().setChunkDivisor(128));
+            machine.callNode(node -> node.getFaultInjector().setChunkDivisor(171));
         }
         writeRepeatedly(0);
 
