@@ -53,7 +53,7 @@ nodes' applied indexes, summed over all ranges, never differed by more than abou
 
 ## Not solved
 
-- In the `full` profile, one replica that falls back to catch-up can stay unreadable while the cluster is saturated (in
+- (Addressed since, in [catch-up.md](catch-up.md).) In the `full` profile, one replica that falls back to catch-up can stay unreadable while the cluster is saturated (in
   one run for 13 minutes). The probable cause: catch-up sends a row's large cells with every change and live frames do
   not, so it needs more work than the feed that it tries to rejoin. One rack causes no refusals, so it gets no spare
   capacity. That node also used up to 994 MiB of a 768 MiB budget, and the others up to about 850.

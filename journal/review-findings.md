@@ -36,8 +36,7 @@ with a fast clock must be deleted if it came first.
 
 ## Known from reading, not tested or changed
 
-- A paused build or rebuild pauses every copy of that view. So it also delays replica moves and repairs.
-- A move ends only when the target's views are ready, so one base range without a majority delays all moves.
+- A paused build or rebuild also delays the repairs of that view. It [no longer](peer-copy.md#moves-that-waited-for-views) delays moves.
 - On a single node, a scrub that finds base drift closes the range until a restart, because no peer can replace it.
 - While any feed of a range catches up, its source keeps up to 2 MiB of batches. The bound is per range, not per node.
 - One entry may change 32 MiB of rows. Apply holds a copy of their small cells for each view, and a catch-up chunk holds

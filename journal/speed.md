@@ -59,7 +59,7 @@ messages: turns or tasks per second fall when pacing starts, and would make it o
 - Views could hold only a reference to a large cell and fetch it from the base when a read selects it. `full` would then
   cost about as much as `projected` to write and store, but a page with manifests would need a read from every range.
 - Copying a view replica from a peer needs segment digests without a base scan, to check the copy. Today a scrub computes
-  them, so the copy would save nothing.
+  them, so the copy would save nothing. (A second peer can check it instead: [peer-copy.md](peer-copy.md).)
 
 ## The kept changes at full size
 

@@ -96,7 +96,7 @@ final class BulkLoadBenchmark {
             }
         }
         waitForCompactions();
-        double rowCount = (double) BATCH_COUNT * (BATCH_BYTES / value.length);
+        double rowCount = (double) BATCH_COUNT * BATCH_BYTES / value.length;
         System.out.printf(
                 "%.2f us of CPU per row, %.2f bytes written per byte%n",
                 (StoreBenchmark.getProcessNanos() - startNanos) / 1e3 / rowCount,

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -192,14 +193,21 @@ public final class BaseReplica {
                 });
     }
 
-    /** As {@link #readSnapshot}, but the callback gets the result only once the chain up to the snapshot is verified. */
+    /**
+     * As {@link #readSnapshot}, but the callback gets the result only once the chain is verified up to the snapshot's index,
+     * which {@code indexExtractor} takes from that result.
+     */
     public <T> void readVerifiedSnapshot(
-            WorkerPool workers, Function<StoreReader, T> reader, Consumer<@Nullable T> callback) {
+            WorkerPool workers,
+            Function<StoreReader, T> reader,
+            ToLongFunction<T> indexExtractor,
+            Consumer<@Nullable T> callback) {
         readSnapshot(
                 workers,
                 reader,
                 result -> verifier.awaitVerified(
-                        getRaftGroup().getCommitIndex(), isVerified -> callback.accept(isVerified ? result : null)));
+                        result == null ? 0 : indexExtractor.applyAsLong(result),
+                        isVerified -> callback.accept(isVerified ? result : null)));
     }
 
     RaftGroup getRaftGroup() {

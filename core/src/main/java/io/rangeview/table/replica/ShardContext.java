@@ -20,7 +20,8 @@ public final class ShardContext {
     /** How long a sender waits before it calls {@link #isSendQueueLong} again. */
     public static final long SEND_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    private static final long LONG_SEND_QUEUE_BYTES = 4 << 20;
+    private static final long LONG_SEND_QUEUE_BYTES = 1 << 20;
+    private static final long FULL_SEND_QUEUE_BYTES = 4 << 20;
 
     private final ShardRuntime runtime;
     private final Transport transport;
@@ -139,7 +140,12 @@ public final class ShardContext {
         metadata = newMetadata;
     }
 
-    /** Returns whether the transport may soon drop messages to {@code nodeId}, so that bulk data has to wait. */
+    /** Returns whether the transport may soon drop messages to {@code nodeId}, so that live feeds have to catch up later. */
+    public boolean isSendQueueFull(long nodeId) {
+        return transport.getQueuedBytes(nodeId) > FULL_SEND_QUEUE_BYTES;
+    }
+
+    /** Returns whether bulk data for {@code nodeId} has to wait, so that it does not fill the queue. */
     public boolean isSendQueueLong(long nodeId) {
         return transport.getQueuedBytes(nodeId) > LONG_SEND_QUEUE_BYTES;
     }

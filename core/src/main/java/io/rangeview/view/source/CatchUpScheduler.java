@@ -18,7 +18,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /**
  * Serves the feeds of one shard that are catching up, one chunk at a time each, the least behind first. A feed costs less
@@ -93,27 +95,21 @@ final class CatchUpScheduler {
                 feed.getPosition().cursor(),
                 context.getFaults().getChunkSize(CatchUpReader.MAX_CHANGED_ROWS));
         runningChunkCount++;
-        replica.readSnapshot(context.getRuntime().foregroundWorkers(), reader::readChunk, chunk -> {
-            if (chunk == null) {
-                rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE);
-            } else if (chunk.isEmpty()) {
-                rejectFeed(feed, SubscriberMessage.RejectionCause.CHANGE_LOG_TRIMMED);
-            } else {
-                sendOnceVerified(feed, chunk.get());
-            }
-        });
-    }
-
-    /** Waits only for the snapshot's own index, as the commit index is far ahead of it on a loaded node. */
-    private void sendOnceVerified(OutgoingFeed feed, CatchUpReader.Chunk chunk) {
-        BaseReplica replica = feed.getSource().getReplica();
-        replica.getVerifier().awaitVerified(chunk.position().highWaterMark(), isVerified -> {
-            if (isVerified && !replica.isDropped(feed.getViewId())) {
-                sendFrames(feed, chunk.position(), new ArrayDeque<>(chunk.mutations()));
-            } else {
-                rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE);
-            }
-        });
+        ToLongFunction<Optional<CatchUpReader.Chunk>> indexExtractor =
+                chunk -> chunk.map(found -> found.position().highWaterMark()).orElse(0L);
+        replica.readVerifiedSnapshot(
+                context.getRuntime().foregroundWorkers(), reader::readChunk, indexExtractor, chunk -> {
+                    if (chunk == null || replica.isDropped(feed.getViewId())) {
+                        rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE);
+                    } else if (chunk.isEmpty()) {
+                        rejectFeed(feed, SubscriberMessage.RejectionCause.CHANGE_LOG_TRIMMED);
+                    } else {
+                        sendFrames(
+                                feed,
+                                chunk.get().position(),
+                                new ArrayDeque<>(chunk.get().mutations()));
+                    }
+                });
     }
 
     private void rejectFeed(OutgoingFeed feed, SubscriberMessage.RejectionCause cause) {

@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,13 +77,16 @@ final class CopyTask {
         int chunkBytes = context.getFaults().getChunkSize(CopyReader.CHUNK_BYTES);
         CopyReader reader =
                 new CopyReader(replica.getKeyspace(), tableKeys, destinations, context.getCounters(), chunkBytes);
-        replica.readVerifiedSnapshot(context.getRuntime().backgroundWorkers(), reader::readChunk, chunkEnd -> {
-            Table baseTable = replica.getSchema().getSchema().findTable(RowKeys.getTableId(tableKeys.start()));
-            if (baseTable != null && chunkEnd != null) {
-                chunkEnd.ifPresent(end -> reader.reportOmittedRows(baseTable, end, host.getOmittedRows()));
-            }
-            sendChunks(activeFeeds, destinations, reader, chunkEnd == null ? null : chunkEnd.orElse(null));
-        });
+        ToLongFunction<Optional<CopyReader.ChunkEnd>> indexExtractor =
+                end -> end.map(CopyReader.ChunkEnd::index).orElse(0L);
+        replica.readVerifiedSnapshot(
+                context.getRuntime().backgroundWorkers(), reader::readChunk, indexExtractor, chunkEnd -> {
+                    Table baseTable = replica.getSchema().getSchema().findTable(RowKeys.getTableId(tableKeys.start()));
+                    if (baseTable != null && chunkEnd != null) {
+                        chunkEnd.ifPresent(end -> reader.reportOmittedRows(baseTable, end, host.getOmittedRows()));
+                    }
+                    sendChunks(activeFeeds, destinations, reader, chunkEnd == null ? null : chunkEnd.orElse(null));
+                });
     }
 
     private void sendChunks(

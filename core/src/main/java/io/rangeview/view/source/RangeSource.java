@@ -239,7 +239,7 @@ final class RangeSource {
         if (mutations.isEmpty()) {
             return;
         }
-        if (byteCount > OutgoingFeed.MAX_FRAME_BYTES || context.isSendQueueLong(feed.getSubscriberId())) {
+        if (byteCount > OutgoingFeed.MAX_FRAME_BYTES || context.isSendQueueFull(feed.getSubscriberId())) {
             startCatchUp(feed);
         } else {
             feed.sendLiveFrame(released, mutations, null, false);
