@@ -99,6 +99,12 @@ public final class AdmissionController {
         return !replayingNodeIds.isEmpty() && replayingNodeIds.contains(nodeId);
     }
 
+    /** Returns whether reads should try another replica first, because this shard of {@code nodeId} is far behind. */
+    boolean isFarBehind(long nodeId) {
+        Report report = reportsByNodeId.isEmpty() ? null : reportsByNodeId.get(nodeId);
+        return report != null && (report.isReplaying() || report.backlogMillis() >= REFUSAL_BACKLOG_MILLIS);
+    }
+
     long getWriteDelayNanos() {
         return writeDelayNanos;
     }

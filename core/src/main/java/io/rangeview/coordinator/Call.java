@@ -114,6 +114,11 @@ final class Call {
         lastCause = cause;
     }
 
+    /** Records the refusal of an earlier attempt of a read, which explains more than a timeout would. */
+    void setLastCause(RequestException cause) {
+        lastCause = cause;
+    }
+
     /** Returns whether this is a write of which some attempt may have reached the log. */
     boolean isOutcomeUnknown() {
         return operation.isWrite() && unansweredAttemptCount > 0;

@@ -99,13 +99,14 @@ public final class ClusterDatabase implements Database {
     }
 
     @Override
-    public boolean refuseIfOverloaded() {
-        for (ShardCoordinator coordinator : coordinators) {
-            AdmissionController admission = coordinator.getAdmission();
-            if (!admission.getLimiter(true).isAtLimit()
-                    || !admission.getLimiter(false).isAtLimit()) {
-                return false;
-            }
+    public boolean isAtWriteLimit() {
+        return isAtLimit(true);
+    }
+
+    @Override
+    public boolean refuseIfOverloaded(boolean isKnownWrite) {
+        if (!isAtLimit(true) || !(isKnownWrite || isAtLimit(false))) {
+            return false;
         }
         counters.increment(Counters.Counter.OVERLOADED_REQUESTS);
         return true;
@@ -153,6 +154,15 @@ public final class ClusterDatabase implements Database {
     @Override
     public CompletableFuture<CommandResult> submitRoleCommand(MetadataCommand command) {
         return SchemaChanger.translateTimeout(metadataService.submit(command), RequestException.Kind.TIMEOUT);
+    }
+
+    private boolean isAtLimit(boolean isWrite) {
+        for (ShardCoordinator coordinator : coordinators) {
+            if (!coordinator.getAdmission().getLimiter(isWrite).isAtLimit()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Reads all buckets at once, each through the gate of its own range. One refusal fails the read. */

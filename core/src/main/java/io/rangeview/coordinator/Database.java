@@ -35,11 +35,16 @@ public interface Database {
     /** Returns whether this node currently hears from {@code nodeId}, and that node has replayed its log. */
     boolean isReachable(long nodeId);
 
+    /** Returns whether any write would now fail as {@code OVERLOADED}. */
+    default boolean isAtWriteLimit() {
+        return false;
+    }
+
     /**
-     * Returns whether any read or write would now fail as {@code OVERLOADED}, and then counts one refusal. The caller
-     * can refuse a request without the cost of decoding it.
+     * Returns whether any write, and unless {@code isKnownWrite} any read too, would now fail as {@code OVERLOADED}, and
+     * then counts one refusal. The caller can refuse a request without the cost of decoding or planning it.
      */
-    default boolean refuseIfOverloaded() {
+    default boolean refuseIfOverloaded(boolean isKnownWrite) {
         return false;
     }
 

@@ -3,7 +3,6 @@ package io.rangeview.coordinator;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardRuntime;
-import io.rangeview.schema.Table;
 import io.rangeview.table.Counters;
 import io.rangeview.table.Reply;
 import io.rangeview.table.RequestException;
@@ -13,9 +12,7 @@ import io.rangeview.table.replica.ShardContext;
 import io.rangeview.view.gate.ViewReader;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -40,11 +37,8 @@ public final class ShardCoordinator {
     private final RequestChannel channel;
     private final WriteSequencer sequencer;
     private final long requestTimeoutNanos;
-    private final long maxQueuedBytes;
-    private final Map<Long, Call> calls = new LinkedHashMap<>();
+    private final PendingCalls calls;
     private long nextCallId;
-    private long queuedWriteBytes;
-    private long queuedReadBytes;
     private boolean isTickScheduled;
 
     public ShardCoordinator(
@@ -61,7 +55,7 @@ public final class ShardCoordinator {
                 new RequestChannel(context, new RequestHandler(context, replicas, viewReader), this::handleReply);
         this.sequencer = new WriteSequencer(context.getRuntime().incarnation());
         this.requestTimeoutNanos = requestTimeout.toNanos();
-        this.maxQueuedBytes = maxQueuedBytes;
+        this.calls = new PendingCalls(context, maxQueuedBytes);
         this.nextCallId = context.getRuntime().random().nextLong();
         context.getTransport().addPeerListener((nodeId, isReachable) -> {
             if (!isReachable) {
@@ -139,12 +133,11 @@ public final class ShardCoordinator {
                 context.getNowNanos() + requestTimeoutNanos,
                 chooseFirstSlot(range));
         String overloadCause = findOverloadCause(operation);
-        calls.put(call.getId(), call);
-        addQueuedBytes(operation, 1);
+        calls.addCall(call);
         scheduleTick();
         if (overloadCause != null) {
             call.recordRefusal(new RequestException(RequestException.Kind.OVERLOADED, overloadCause));
-            giveUp(call);
+            calls.abandonCall(call);
         } else {
             startAttemptAfter(operation.isWrite() ? admission.getWriteDelayNanos() : 0, call);
         }
@@ -154,20 +147,12 @@ public final class ShardCoordinator {
         List<Long> replicaIds = context.getReplicas(range);
         int localSlot = replicaIds.indexOf(context.getNodeId());
         int slot = localSlot >= 0 ? localSlot : context.getRuntime().random().nextInt(RangePlacement.REPLICA_COUNT);
-        return slot < replicaIds.size() && admission.isReplaying(replicaIds.get(slot)) ? slot + 1 : slot;
-    }
-
-    private void addQueuedBytes(Call.Operation operation, int sign) {
-        if (operation.isWrite()) {
-            queuedWriteBytes += (long) sign * operation.getWeightBytes();
-        } else {
-            queuedReadBytes += (long) sign * operation.getWeightBytes();
-        }
+        return slot < replicaIds.size() && admission.isFarBehind(replicaIds.get(slot)) ? slot + 1 : slot;
     }
 
     private @Nullable String findOverloadCause(Call.Operation operation) {
-        if ((operation.isWrite() ? queuedWriteBytes : queuedReadBytes) >= maxQueuedBytes) {
-            return "the coordinator has " + calls.size() + " unfinished requests";
+        if (!calls.hasRoomFor(operation)) {
+            return "the coordinator has " + calls.getCallCount() + " unfinished requests";
         }
         return operation.isWrite() ? admission.getRefusalCause() : null;
     }
@@ -179,7 +164,7 @@ public final class ShardCoordinator {
         }
         int attemptCount = call.getAttemptCount();
         getLoop().schedule(delayNanos, () -> {
-            if (calls.containsKey(call.getId()) && call.getAttemptCount() == attemptCount) {
+            if (calls.findCall(call.getId()) != null && call.getAttemptCount() == attemptCount) {
                 startAttempt(call);
             }
         });
@@ -216,7 +201,7 @@ public final class ShardCoordinator {
     }
 
     private void handleReply(long callId, int attempt, Reply reply) {
-        Call call = calls.get(callId);
+        Call call = calls.findCall(callId);
         if (call == null) {
             return;
         }
@@ -225,17 +210,18 @@ public final class ShardCoordinator {
                 if (call.getOperation().isWrite() && call.isCurrentAttempt(attempt)) {
                     leaders.setHint(call.getRange(), call.getTargetId());
                 }
-                recordLatency(call, true);
-                removeCall(call);
+                calls.removeSuccessfulCall(call);
                 call.getOperation().complete(success.result());
             }
             case Reply.Failure(RequestException failure) -> {
-                removeCall(call);
+                calls.removeCall(call);
                 call.getOperation().fail(failure);
             }
             case Reply.Retry retry -> {
                 if (call.isCurrentAttempt(attempt)) {
                     handleRetry(call, retry);
+                } else if (!call.getOperation().isWrite()) {
+                    call.setLastCause(retry.cause());
                 }
             }
         }
@@ -251,7 +237,7 @@ public final class ShardCoordinator {
         if (retry.cause().getKind() == RequestException.Kind.OVERLOADED
                 && !call.isOutcomeUnknown()
                 && !hasOtherReplica) {
-            giveUp(call);
+            calls.abandonCall(call);
         } else {
             // A new leader announces itself, so writes need not poll for it at a rate that would delay its election.
             long delayFactor = Math.clamp(
@@ -262,18 +248,15 @@ public final class ShardCoordinator {
 
     /** Repeats, in their original order, the writes to {@code ranges} that wait for another node or for a retry. */
     private void redirectWrites(long leaderId, BitSet ranges) {
-        for (Call call : List.copyOf(calls.values())) {
-            if (ranges.get(call.getRange())
-                    && call.getOperation().isWrite()
-                    && call.getAttemptCount() > 0
-                    && call.getTargetId() != leaderId) {
-                startAttempt(call, leaderId);
-            }
-        }
+        calls.listCalls(call -> ranges.get(call.getRange())
+                        && call.getOperation().isWrite()
+                        && call.getAttemptCount() > 0
+                        && call.getTargetId() != leaderId)
+                .forEach(call -> startAttempt(call, leaderId));
     }
 
     private void retryCalls(Predicate<Call> predicate) {
-        for (Call call : calls.values().stream().filter(predicate).toList()) {
+        for (Call call : calls.listCalls(predicate)) {
             call.abandonAttempt();
             leaders.setHint(call.getRange(), ShardRuntime.NO_NODE);
             startAttempt(call);
@@ -281,7 +264,7 @@ public final class ShardCoordinator {
     }
 
     private void scheduleTick() {
-        if (!isTickScheduled && !calls.isEmpty()) {
+        if (!isTickScheduled && calls.getCallCount() > 0) {
             isTickScheduled = true;
             getLoop().schedule(TICK_NANOS, this::handleTick);
         }
@@ -289,10 +272,7 @@ public final class ShardCoordinator {
 
     private void handleTick() {
         long nowNanos = context.getNowNanos();
-        calls.values().stream()
-                .takeWhile(call -> call.isExpired(nowNanos))
-                .toList()
-                .forEach(this::giveUp);
+        calls.abandonExpiredCalls(nowNanos);
         retryCalls(call -> call.hasWaitedFor(computeAttemptTimeoutNanos(call), nowNanos));
         isTickScheduled = false;
         scheduleTick();
@@ -303,47 +283,5 @@ public final class ShardCoordinator {
         long queueingTimeoutNanos = ATTEMPT_TIMEOUT_PER_STANDING_LATENCY
                 * call.getAdmission().limiter().getStandingLatencyNanos();
         return Math.max(ATTEMPT_TIMEOUT_NANOS, Math.min(queueingTimeoutNanos, requestTimeoutNanos / 2));
-    }
-
-    private void giveUp(Call call) {
-        RequestException failure = call.createFailure(context.getMetadata().schema());
-        context.getCounters()
-                .increment(
-                        switch (failure.getKind()) {
-                            case OVERLOADED -> Counters.Counter.OVERLOADED_REQUESTS;
-                            case TIMEOUT -> Counters.Counter.TIMED_OUT_REQUESTS;
-                            case UNAVAILABLE, INVALID, STALE_SCHEMA -> Counters.Counter.UNAVAILABLE_REQUESTS;
-                        });
-        if (failure.getKind() == RequestException.Kind.TIMEOUT) {
-            recordLatency(call, false);
-        }
-        context.getStatistics().recordRefusal(findTable(call));
-        removeCall(call);
-        call.getOperation().fail(failure);
-    }
-
-    private void recordLatency(Call call, boolean isSuccess) {
-        boolean isWrite = call.getOperation().isWrite();
-        long startNanos = call.getAdmission().startNanos();
-        long nowNanos = context.getNowNanos();
-        call.getAdmission()
-                .limiter()
-                .recordLatency(isSuccess ? call.getAdmission().permitCount() : 0, startNanos, nowNanos);
-        if (isWrite) {
-            context.getMaintenancePacer().recordWrite(startNanos, nowNanos);
-        }
-        if (isSuccess) {
-            context.getStatistics().recordRequest(findTable(call), isWrite, nowNanos - startNanos);
-        }
-    }
-
-    private @Nullable Table findTable(Call call) {
-        return context.getMetadata().schema().findTable(call.getOperation().getTableId());
-    }
-
-    private void removeCall(Call call) {
-        call.getAdmission().limiter().releasePermits(call.getAdmission().permitCount());
-        calls.remove(call.getId());
-        addQueuedBytes(call.getOperation(), -1);
     }
 }

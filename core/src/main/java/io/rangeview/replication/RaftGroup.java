@@ -41,8 +41,7 @@ public interface RaftGroup {
      * Obtains an index that is at least that of every entry committed before this call. Works on a leader, follower or
      * learner. Concurrent requests share rounds.
      *
-     * @param callback called once, never inside this call, with the index, or with -1 after a leader change, the
-     *     group's removal or about 500 ms
+     * @param callback called once, never inside this call, with the index, or with -1 after the group's removal or about 500 ms; a new leader gets the request again
      */
     void requestReadIndex(LongConsumer callback);
 

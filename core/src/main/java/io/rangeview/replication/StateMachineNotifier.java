@@ -41,9 +41,6 @@ final class StateMachineNotifier {
     /** Makes the calls. Each of them may remove the group. */
     void notifyChanges(RaftNode node) {
         if (isOpen.getAsBoolean() && (node.getLeaderId() != notifiedLeaderId || node.getTerm() != notifiedTerm)) {
-            if (notifiedLeaderId != 0) {
-                reads.failReads();
-            }
             notifiedLeaderId = node.getLeaderId();
             notifiedTerm = node.getTerm();
             stateMachine.handleLeaderChange();

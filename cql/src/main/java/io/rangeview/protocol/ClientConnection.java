@@ -199,7 +199,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         }
         // Drivers read the system tables with QUERY, and must be able to connect to an overloaded node.
         if (header.opcode() == ProtocolConstants.Opcode.EXECUTE
-                && server.database().refuseIfOverloaded()) {
+                && server.database().refuseIfOverloaded(false)) {
             return ErrorResponses.createOverloaded("the node has reached its limit of unfinished requests");
         }
         String reachedLimit = usage.tryAddRequest(bodyLength);

@@ -1,6 +1,7 @@
 package io.rangeview.protocol;
 
 import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import com.datastax.oss.protocol.internal.ProtocolConstants.EventType;
 import com.datastax.oss.protocol.internal.request.AuthResponse;
@@ -114,6 +115,16 @@ final class ClientSession {
     }
 
     private void executeStatement(FrameHeader header, Message request) {
+        if (header.opcode() == ProtocolConstants.Opcode.EXECUTE
+                && server.database().isAtWriteLimit()
+                && !server.statements().isReadOnly(request)
+                && server.database().refuseIfOverloaded(true)) {
+            responses.writeMessage(
+                    header.streamId(),
+                    ErrorResponses.createOverloaded("the node has reached its limit of unfinished writes"));
+            usage.removeRequest(header.bodyLength());
+            return;
+        }
         server.statements().dispatchRequest(request, client).whenComplete((result, failure) -> {
             if (loop.inEventLoop()) {
                 finishStatement(header, request, result, failure);

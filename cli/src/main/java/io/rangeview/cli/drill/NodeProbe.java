@@ -30,7 +30,7 @@ import java.util.concurrent.TimeUnit;
 final class NodeProbe implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration INTERVAL = Duration.ofMillis(20);
-    private static final int INTERVALS_PER_SERIAL_READ = 5;
+    private static final int INTERVALS_PER_SERIAL_READ = 25;
     private static final int ROW_COUNT = 10_000;
     private static final int VIEW_KEY_COUNT = 1_000;
 

@@ -21,8 +21,10 @@ final class DepotRecordTest {
 
     @Test
     void acceptsExactPagesInBothDirections() {
-        assertThat(record.checkPage(DEPOT, new int[] {2, 4, 6}, 1, 7, 1, LATE_MILLIS)).isNull();
-        assertThat(record.checkPage(DEPOT, new int[] {6, 4, 2}, 7, 1, -1, LATE_MILLIS)).isNull();
+        assertThat(record.checkPage(DEPOT, new int[] {2, 4, 6}, 1, 7, 1, LATE_MILLIS))
+                .isNull();
+        assertThat(record.checkPage(DEPOT, new int[] {6, 4, 2}, 7, 1, -1, LATE_MILLIS))
+                .isNull();
     }
 
     @Test
@@ -40,7 +42,8 @@ final class DepotRecordTest {
         assertThat(checkLatePage(2, 4, 6)).isNull();
         int startMillis = record.getNowMillis();
         record.finishMove(4);
-        assertThat(record.checkPage(DEPOT, new int[] {2, 4, 6}, 1, 7, 1, startMillis + 10_000)).isNull();
+        assertThat(record.checkPage(DEPOT, new int[] {2, 4, 6}, 1, 7, 1, startMillis + 10_000))
+                .isNull();
         assertThat(checkLatePage(2, 4, 6)).contains("returned shipment 4");
     }
 

@@ -24,7 +24,8 @@ public final class ViewReader {
     private static final Logger LOGGER = LoggerFactory.getLogger(ViewReader.class);
     private static final long PREFERRED_PROOF_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long WARNING_PROOF_AGE_NANOS = TimeUnit.SECONDS.toNanos(8);
-    private static final long SERIAL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
+    /** The coordinator asks other replicas meanwhile, but each of those has to wait for a new proof from the start. */
+    private static final long SERIAL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1300);
 
     private final ShardContext context;
     private final Clock clock;

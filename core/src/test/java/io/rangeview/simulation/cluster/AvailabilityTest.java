@@ -65,7 +65,9 @@ final class AvailabilityTest {
         for (Machine machine : List.copyOf(cluster.getMachines().subList(0, MAX_NODE_COUNT - 3))) {
             load.disconnectFrom(machine);
             var removal = new MetadataCommand.RemoveNode(machine.getDisk().getNodeId());
-            cluster.waitFor(cluster.call(cluster.getMachines().getLast(), node -> node.getMetadataService().submit(removal)));
+            cluster.waitFor(cluster.call(
+                    cluster.getMachines().getLast(),
+                    node -> node.getMetadataService().submit(removal)));
             cluster.waitUntil("the node stops", machine::isRetired);
         }
 
@@ -110,6 +112,19 @@ final class AvailabilityTest {
         assertThat(replay).isCompleted();
     }
 
+    @Test
+    void answersASerialReadWhoseProofTakesLongerThanOneAttempt() {
+        ShipmentCluster cluster = createCluster(1, 6);
+        cluster.getCluster()
+                .getNetwork()
+                .setMaxDelayNanos(Duration.ofMillis(300).toNanos());
+        cluster.runFor(Duration.ofSeconds(2));
+
+        for (int index = 0; index < 20; index++) {
+            cluster.waitFor(cluster.startRead(cluster.getMachine(index % 6), DRIVER_VIEW, index % 4, true));
+        }
+    }
+
     private static ShipmentCluster createCluster(int seed, int nodeCount) {
         ShipmentCluster cluster = new ShipmentCluster(seed, nodeCount);
         cluster.createView(DRIVER_VIEW);
@@ -119,13 +134,16 @@ final class AvailabilityTest {
     private static Machine findLeader(ShipmentCluster cluster) {
         return cluster.getMachines().stream()
                 .filter(machine -> cluster.getStatus(machine).replicas().stream()
-                        .anyMatch(replica -> replica.leaderId() == machine.getDisk().getNodeId()))
+                        .anyMatch(replica ->
+                                replica.leaderId() == machine.getDisk().getNodeId()))
                 .findFirst()
                 .orElseThrow();
     }
 
     private static boolean isReportedAsUp(ShipmentCluster cluster, Machine observer, Machine machine) {
         long nodeId = machine.getDisk().getNodeId();
-        return cluster.waitFor(cluster.call(observer, node -> CompletableFuture.completedFuture(node.getDatabase().isReachable(nodeId))));
+        return cluster.waitFor(cluster.call(
+                observer,
+                node -> CompletableFuture.completedFuture(node.getDatabase().isReachable(nodeId))));
     }
 }

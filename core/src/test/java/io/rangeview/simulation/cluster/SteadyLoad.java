@@ -32,9 +32,11 @@ final class SteadyLoad {
 
     /** Sends requests to the machine from the time at which a server would open its CQL port. */
     void connectTo(Machine machine) {
-        cluster.waitUntil("the node is a member", () -> machine.isRunning()
-                && machine.getMetadata().findMember(machine.getDisk().getNodeId()) != null
-                && !machine.getMetadata().ranges().isEmpty());
+        cluster.waitUntil(
+                "the node is a member",
+                () -> machine.isRunning()
+                        && machine.getMetadata().findMember(machine.getDisk().getNodeId()) != null
+                        && !machine.getMetadata().ranges().isEmpty());
         cluster.waitFor(cluster.call(machine, node -> node.awaitReplay()));
         connectedMachines.add(machine);
     }
@@ -64,8 +66,10 @@ final class SteadyLoad {
         Machine machine = connectedMachines.get(number / RANGE_COUNT % connectedMachines.size());
         long startNanos = cluster.getSimulator().getNowNanos();
         trackRequest(cluster.startWrite(machine, number % ROW_COUNT, List.of(createUpsert(0, number % 5, 10)))
-                .thenRun(() -> maxWriteNanos = Math.max(maxWriteNanos, cluster.getSimulator().getNowNanos() - startNanos)));
-        trackRequest(cluster.startRead(machine, DRIVER_VIEW, number % RANGE_COUNT, number % READS_PER_SERIAL_READ == 0));
+                .thenRun(() -> maxWriteNanos =
+                        Math.max(maxWriteNanos, cluster.getSimulator().getNowNanos() - startNanos)));
+        trackRequest(
+                cluster.startRead(machine, DRIVER_VIEW, number % RANGE_COUNT, number % READS_PER_SERIAL_READ == 0));
         cluster.getSimulator().schedule(INTERVAL.toNanos(), this::sendRequests);
     }
 
