@@ -11,6 +11,7 @@ import io.rangeview.cli.local.TemporaryCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,7 +23,7 @@ import picocli.CommandLine.ExitCode;
 @Command(
         name = "archive-classes",
         description = {
-            "Make nodes start faster: run a temporary node and save its classes beside rangeview.jar.",
+            "Make nodes and CQL commands start faster: run a temporary node and client, and save their classes beside rangeview.jar.",
             "A checkout does this after each build. Repeat it after installing a release or another JDK."
         })
 final class ArchiveClassesCommand extends BaseCommand {
@@ -41,23 +42,27 @@ final class ArchiveClassesCommand extends BaseCommand {
         Path archiveFile = ClassArchive.getFile();
         Path recordedFile = archiveFile.resolveSibling(
                 "recording-" + ProcessHandle.current().pid() + ".jsa");
+        Path recordedClientFile = Path.of(recordedFile + ".client");
         if (!Files.isWritable(archiveFile.getParent())) {
             throw new CommandException("cannot write to " + archiveFile.getParent());
         }
         try {
-            recordClasses(recordedFile);
-            if (!Files.exists(recordedFile)) {
+            recordClasses(recordedFile, recordedClientFile);
+            if (!Files.exists(recordedFile) || !Files.exists(recordedClientFile)) {
                 throw new CommandException("this JDK wrote no archive; nodes run without one");
             }
-            ClassArchive.publishArchive(recordedFile);
+            ClassArchive.publishArchive(recordedFile, archiveFile);
+            ClassArchive.publishArchive(recordedClientFile, ClassArchive.getClientFile());
         } finally {
             Files.deleteIfExists(recordedFile);
+            Files.deleteIfExists(recordedClientFile);
         }
-        getOutput().println("Wrote " + archiveFile + ".");
+        getOutput().println("Wrote " + archiveFile + " and " + ClassArchive.getClientFile() + ".");
         return ExitCode.OK;
     }
 
-    private static void recordClasses(Path recordedFile) throws IOException, InterruptedException {
+    private static void recordClasses(Path recordedFile, Path recordedClientFile)
+            throws IOException, InterruptedException {
         var silentOutput = new PrintWriter(Writer.nullWriter());
         var options = new LaunchOptions(
                 Map.of("memory", "512m", "require_credentials", "true"),
@@ -70,7 +75,34 @@ final class ArchiveClassesCommand extends BaseCommand {
                     CqlSessions.openSession(List.of(node.getCqlAddress()), node.readCredentials(), TIMEOUT, null)) {
                 TRAINING_STATEMENTS.forEach(session::execute);
             }
+            recordClientClasses(node, temporaryCluster.getCluster().getCredentialsDirectory(), recordedClientFile);
             controller.stopNodes(List.of(node));
+        }
+    }
+
+    private static void recordClientClasses(LocalNode node, Path clusterDirectory, Path recordedFile)
+            throws IOException, InterruptedException {
+        var builder = new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                ClassArchive.getRecordingOption(recordedFile),
+                "--enable-native-access=ALL-UNNAMED",
+                "-jar",
+                System.getProperty("java.class.path"),
+                "export",
+                "--table=ks.base",
+                "--host=" + node.address(),
+                "--cluster-directory=" + clusterDirectory,
+                "-");
+        builder.environment().keySet().removeIf(name -> name.startsWith("RANGEVIEW_"));
+        Process process = builder.redirectErrorStream(true)
+                .redirectOutput(Redirect.DISCARD)
+                .start();
+        try {
+            if (!process.waitFor(TIMEOUT) || process.exitValue() != 0) {
+                throw new CommandException("the export from the temporary node failed");
+            }
+        } finally {
+            process.destroyForcibly().waitFor();
         }
     }
 }

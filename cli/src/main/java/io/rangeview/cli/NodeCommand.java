@@ -22,7 +22,9 @@ final class NodeCommand extends BaseCommand {
 
     @Override
     public Integer call() {
-        NodeCommandLine.buildCommand(configurationFile, jvmOptions).forEach(getOutput()::println);
+        // Exit code 2 tells a supervisor that a restart cannot help.
+        parseOptions(() -> NodeCommandLine.buildCommand(configurationFile, jvmOptions))
+                .forEach(getOutput()::println);
         return ExitCode.OK;
     }
 }

@@ -50,6 +50,10 @@ class RangeviewCommandTest {
             cluster start --directory DIR --nodes 3 --address-prefix 127 | 127.X.Y
             init --config DIR/node.yaml --shards 0                       | shard count
             node                                                         | --config
+            node --config DIR/missing.yaml                               | does not exist
+            import --host HOST --table k.t --resume -                    | --resume needs a file
+            import --host HOST --table k.t --decimal-separator x -       | a point or a comma
+            export --host HOST --table k.t --concurrency 0 DIR/t.csv     | --concurrency must be from 1
             status --host HOST --wait-healthy -1                         | --wait-healthy must be from 0
             status --host HOST --port 0                                  | --port must be from 1
             status --host HOST --password secret                         | --password
@@ -77,9 +81,10 @@ class RangeviewCommandTest {
             jobs --host HOST watch                     | Connection refused
             shell --host HOST -e HELP                  | Connection refused
             shell --host HOST -f DIR/missing.cql       | no such file or directory
+            import --host HOST --table k.t DIR/t.csv   | no such file or directory
+            export --host HOST --table k.t DIR/t.csv   | Connection refused
             cluster stop --directory DIR               | holds no local cluster
             cluster start --directory DIR --node 1     | holds no local cluster
-            node --config DIR/missing.yaml             | does not exist
             debug inject-drift --data-directory DIR --table k.t --kind stale --rows 1 | not the data directory of a node
             """)
     void exitsOneWithOneLineOnFailureAndWritesNoFile(String arguments, String expectedCause) {

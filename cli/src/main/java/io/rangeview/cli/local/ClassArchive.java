@@ -32,12 +32,17 @@ public final class ClassArchive {
         return "-XX:ArchiveClassesAtExit=" + file;
     }
 
-    /** Replaces the archive with {@code recordedFile}. A JVM never sees part of one, even after a power loss. */
-    public static void publishArchive(Path recordedFile) throws IOException {
+    /** Returns the archive that the launcher gives to {@code shell}, {@code import} and {@code export}. */
+    public static Path getClientFile() {
+        return getFile().resolveSibling("client.jsa");
+    }
+
+    /** Replaces {@code archiveFile} with {@code recordedFile}. A JVM never sees part of one, even after a power loss. */
+    public static void publishArchive(Path recordedFile, Path archiveFile) throws IOException {
         try (FileChannel channel = FileChannel.open(recordedFile, StandardOpenOption.READ)) {
             channel.force(true);
         }
-        Files.move(recordedFile, getFile(), StandardCopyOption.ATOMIC_MOVE);
+        Files.move(recordedFile, archiveFile, StandardCopyOption.ATOMIC_MOVE);
     }
 
     /** Returns the options that use the archive, if there is one and {@code extraJvmOptions} allow it. */

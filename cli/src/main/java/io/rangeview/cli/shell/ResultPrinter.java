@@ -3,14 +3,20 @@ package io.rangeview.cli.shell;
 import com.datastax.oss.driver.api.core.cql.ColumnDefinition;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.data.ByteUtils;
+import com.datastax.oss.driver.api.core.type.DataType;
 import io.rangeview.cli.console.TextTable;
+import io.rangeview.cli.value.ValueFormatter;
+import io.rangeview.cli.value.ValueTypes;
 import java.io.PrintWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Prints query results as one table per page, so that memory use does not grow with the result. */
 final class ResultPrinter {
     private static final String DEFINITION_COLUMN = "create_statement";
+    private static final ValueFormatter FORMATTER = new ValueFormatter();
 
     private ResultPrinter() {}
 
@@ -62,22 +68,18 @@ final class ResultPrinter {
     private static Object[] formatRow(Row row) {
         Object[] values = new Object[row.size()];
         for (int index = 0; index < values.length; index++) {
-            Object value = row.isNull(index) ? null : row.getObject(index);
-            values[index] = TextTable.escapeControlCharacters(
-                    switch (value) {
-                        case null -> "null";
-                        case String text -> text;
-                        default ->
-                            removeQuotes(row.codecRegistry()
-                                    .codecFor(row.getType(index))
-                                    .format(value));
-                    });
+            values[index] = TextTable.escapeControlCharacters(formatValue(row, index));
         }
         return values;
     }
 
-    /** Removes the quotes that a CQL literal has around dates, times and addresses. */
-    private static String removeQuotes(String literal) {
-        return literal.startsWith("'") ? literal.substring(1, literal.length() - 1) : literal;
+    /** Formats a collection, tuple or user type as its CQL literal, and any other value as an export does. */
+    private static String formatValue(Row row, int index) {
+        ByteBuffer value = row.getBytesUnsafe(index);
+        DataType type = row.getType(index);
+        if (value != null && ValueTypes.isComposite(type)) {
+            return row.codecRegistry().codecFor(type).format(row.getObject(index));
+        }
+        return String.valueOf(FORMATTER.formatText(value == null ? null : ByteUtils.getArray(value), type));
     }
 }

@@ -37,7 +37,7 @@ public final class ValueTypes {
         return text.replace('\u00a0', ' ').strip();
     }
 
-    static boolean isComposite(DataType type) {
+    public static boolean isComposite(DataType type) {
         return type instanceof ListType
                 || type instanceof SetType
                 || type instanceof MapType
