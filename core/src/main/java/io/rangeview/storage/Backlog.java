@@ -8,14 +8,13 @@ enum Backlog {
     /** Writes will soon block. */
     NEAR_STALL;
 
-    private static final double GROWING_FRACTION = 0.45;
     private static final double NEAR_STALL_FRACTION = 0.85;
 
-    /** Classifies a backlog that blocks writes at a {@code stallFraction} of 1. */
-    static Backlog classify(double stallFraction) {
+    /** Classifies a backlog that blocks writes at a {@code stallFraction} of 1, and is normal below {@code growingFraction}. */
+    static Backlog classify(double stallFraction, double growingFraction) {
         if (stallFraction >= NEAR_STALL_FRACTION) {
             return NEAR_STALL;
         }
-        return stallFraction >= GROWING_FRACTION ? GROWING : NONE;
+        return stallFraction >= growingFraction ? GROWING : NONE;
     }
 }

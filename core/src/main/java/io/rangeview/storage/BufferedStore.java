@@ -20,6 +20,9 @@ final class BufferedStore implements Store, AutoCloseable {
     /** Bounds the writes that the Raft log and the feeds must repeat after a crash. */
     private static final long MAX_BUFFER_AGE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+    /** A paced flush normally ends before the next buffer is half full. */
+    private static final double GROWING_FILL_FRACTION = 0.6;
+
     /** A number of {@link #write} calls, and the bytes that they added to the buffers. */
     record WriteVolume(long writeCount, long byteCount) {}
 
@@ -138,7 +141,9 @@ final class BufferedStore implements Store, AutoCloseable {
     Backlog getBacklog() {
         Layers currentLayers = layers;
         double fillFraction = (double) currentLayers.active().getByteCount() / bufferBytes;
-        Backlog flushBacklog = currentLayers.isPreviousDurable() ? Backlog.NONE : Backlog.classify(fillFraction);
+        Backlog flushBacklog = currentLayers.isPreviousDurable()
+                ? Backlog.NONE
+                : Backlog.classify(fillFraction, GROWING_FILL_FRACTION);
         return Collections.max(List.of(flushBacklog, database.getCompactionBacklog()));
     }
 

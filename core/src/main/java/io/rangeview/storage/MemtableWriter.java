@@ -8,31 +8,26 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
-/** Copies a {@link WriteBuffer} into RocksDB's memtables, in small batches at the pace of a {@link FlushPacer}. */
+/** Copies a {@link WriteBuffer} into RocksDB's memtables, in batches that fit the processor's cache. */
 final class MemtableWriter implements WriteSink, AutoCloseable {
     private static final int BATCH_BYTES = 128 << 10;
-
-    /** A record costs about as much CPU as this many more bytes. */
-    private static final int RECORD_OVERHEAD_BYTES = 100;
 
     private final Path directory;
     private final RocksDB database;
     private final List<ColumnFamilyHandle> families;
-    private final FlushPacer pacer;
+
     private final WriteOptions options = new WriteOptions().setDisableWAL(true);
     private final WriteBatch batch = new WriteBatch();
     private long batchBytes;
-    private long batchStartNanos = System.nanoTime();
 
     private interface BatchOperation {
         void addToBatch(ColumnFamilyHandle family) throws RocksDBException;
     }
 
-    MemtableWriter(Path directory, RocksDB database, List<ColumnFamilyHandle> families, FlushPacer pacer) {
+    MemtableWriter(Path directory, RocksDB database, List<ColumnFamilyHandle> families) {
         this.directory = directory;
         this.database = database;
         this.families = families;
-        this.pacer = pacer;
     }
 
     @Override
@@ -65,12 +60,11 @@ final class MemtableWriter implements WriteSink, AutoCloseable {
     private void addOperation(Family family, int byteCount, BatchOperation operation) {
         try {
             operation.addToBatch(families.get(family.ordinal()));
-            batchBytes += byteCount + RECORD_OVERHEAD_BYTES;
+            batchBytes += byteCount;
             if (batchBytes >= BATCH_BYTES) {
                 writeBatch();
-                pacer.waitAfterWork(batchStartNanos, batchBytes);
+
                 batchBytes = 0;
-                batchStartNanos = System.nanoTime();
             }
         } catch (RocksDBException exception) {
             throw RocksErrors.translate(directory, exception);

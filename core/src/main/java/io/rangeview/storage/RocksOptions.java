@@ -60,10 +60,6 @@ final class RocksOptions implements AutoCloseable {
         this.bufferBytes = bufferBytes;
     }
 
-    FlushPacer getPacer() {
-        return pacer;
-    }
-
     /** Starts RocksDB's shared threads before a database does, because they inherit the priority of their creator. */
     static void startBackgroundThreads(long bufferBytes) {
         Runnable starter = () -> {

@@ -26,6 +26,7 @@ import org.rocksdb.Snapshot;
  */
 final class RocksStore implements StoreReader, AutoCloseable {
     private static final byte[] FORMAT_VERSION = {1};
+    private static final double GROWING_BACKLOG_FRACTION = 0.4;
 
     private final Path directory;
     private final RocksOptions options;
@@ -58,7 +59,7 @@ final class RocksStore implements StoreReader, AutoCloseable {
      */
     void writeDurably(Consumer<WriteSink> source) {
         long stamp = beginUse();
-        try (MemtableWriter writer = new MemtableWriter(directory, database, families, options.getPacer());
+        try (MemtableWriter writer = new MemtableWriter(directory, database, families);
                 FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
             source.accept(writer);
             writer.writeBatch();
@@ -167,7 +168,7 @@ final class RocksStore implements StoreReader, AutoCloseable {
             stallFraction = Math.max(stallFraction, level0FileCount / RocksOptions.LEVEL_0_SLOWDOWN_FILE_COUNT);
             stallFraction = Math.max(stallFraction, pendingBytes / RocksOptions.SOFT_PENDING_COMPACTION_BYTES);
         }
-        return Backlog.classify(stallFraction);
+        return Backlog.classify(stallFraction, GROWING_BACKLOG_FRACTION);
     }
 
     private RocksCursor openCursor(Family family, @Nullable Snapshot snapshot, Scan scan) {

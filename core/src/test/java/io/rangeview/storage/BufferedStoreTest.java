@@ -105,13 +105,13 @@ final class BufferedStoreTest {
     @Test
     void pacerFollowsIncomingWritesAndBacklog() {
         pacer.updateRate(100e6, true, false);
-        assertThat(pacer.getBytesPerSecond()).isEqualTo(300_000_000);
+        assertThat(pacer.getFileLimiter().getBytesPerSecond()).isEqualTo(200_000_000);
         pacer.updateRate(100e6, true, true);
-        assertThat(pacer.getFileLimiter().getBytesPerSecond()).isEqualTo(600_000_000);
+        assertThat(pacer.getFileLimiter().getBytesPerSecond()).isEqualTo(300_000_000);
         pacer.updateRate(1, true, false);
-        assertThat(pacer.getBytesPerSecond()).isBetween(300_000_000L, 599_999_999L);
+        assertThat(pacer.getFileLimiter().getBytesPerSecond()).isBetween(200_000_000L, 299_999_999L);
         pacer.updateRate(0, false, false);
-        assertThat(pacer.getBytesPerSecond()).isGreaterThan(10_000_000_000L);
+        assertThat(pacer.getFileLimiter().getBytesPerSecond()).isGreaterThan(10_000_000_000L);
     }
 
     @ParameterizedTest
