@@ -87,7 +87,7 @@ tried: a preempted thread can hold RocksDB's write lock while foreground work wa
 - **Many threads cost memory.** With `memory: 1g`, a node reached 1,108 MiB resident after loading 40,000 rows and 20 s at
   5,000 writes/s, and trimming the native heap released 342 MiB of it: glibc keeps freed memtables in one arena per thread.
   With `-XX:TrimNativeHeapInterval=2000`, the three nodes of a second run peaked at 770 to 803 MiB. The CPU cost of trimming
-  has not been measured.
+  has not been measured. Fewer arenas later replaced it: see [footprint.md](footprint.md).
 
 ## Open question
 

@@ -1,0 +1,82 @@
+# Start time, idle cost and the memory limit
+
+## Problem
+
+A node should start in 2 s and idle at 200 MiB and 1% of a core, and `memory` should cover heap and native memory. It
+started in about 2 s and idled at 1.5%. Under overload it reached 946 MiB with `768m`, although it trimmed the native heap
+every 2 s.
+
+All runs shared 22 of 32 CPUs with other work, at load averages from 45 to 105. So elapsed times are too high, and CPU
+times vary by a third. Nodes had `-XX:ActiveProcessorCount=2` and their data in tmpfs. JDK 25, glibc 2.36.
+
+## Native memory
+
+```sh
+bin/rangeview cluster start --directory D --nodes 3 --memory 768m
+bin/rangeview bench --profile full --rows 20000 --constant-rows --rate max,300% --in-flight 1024,30000 \
+  --seconds 25,40 --warm-up-seconds 20 --no-final-check
+```
+
+The peak is the highest `VmHWM` of the three nodes. Faults and system time are summed over them from second 45 on. These
+runs already had the write buffers on the heap, which by itself brought the peak below the limit.
+
+| Option | Peak, MiB | Page faults per write | System µs per write |
+| --- | --- | --- | --- |
+| Trim every 2 s | 712, 706, 697 | 1.52, 2.00, 1.83 | 59, 55, 59 |
+| glibc's defaults | **777** | 0.31 | 46 |
+| Two arenas, `mmap_threshold` 32 MiB, `trim_threshold` 64 MiB | 705 | 0.17 | 50 |
+| One arena, the same thresholds (kept) | 661, 640, 656 | 0.08, 0.20, 0.45 | 52, 45, 53 |
+
+The first and last rows ran side by side. User time was 475 to 645 µs in both, too noisy to show contention for the one
+arena's lock. As a precaution a node gets one arena for each 2 GiB, up to four; no such node was measured. The tunables are
+set in the environment, because glibc reads them before the JVM creates its first threads.
+
+The write buffers had moved to the heap while their budget stayed native, and a `384m` node ran out of heap during the
+load. The heap now gets a quarter of the stores' share. With that:
+
+| `memory` | Overload | Peak, MiB | Page faults per write |
+| --- | --- | --- | --- |
+| `768m`, 30,000 rows | 300 s | 703 | 0.01 |
+| `512m` | 90 s | 478 | 0.01 |
+| `384m`, two runs | 25 s | 381 and **387**; in the first, **one node ran out of heap** | 0.1 |
+
+That heap dump had no single cause. Of 123 MiB, write buffers held 44, view deltas and catch-up chunks 28, and message
+buffers 17. So `384m` does not survive overload with large rows, and the documentation says so.
+
+## Start
+
+One node of three is restarted, with a table and two views. The time runs from the JVM's launch until the CQL port accepts.
+The options alternate.
+
+| Option | Load average | Elapsed, s | CPU, s | Resident, MiB |
+| --- | --- | --- | --- | --- |
+| No archive | 56 | 1.53 to 3.39 | 3.3 to 3.9 | 135 to 146 |
+| AOT cache: 47 MB, 6.6 s to write | 56 | 0.80 to 1.50 | 1.9 to 2.3 | 137 to 139 |
+| Dynamic CDS archive: 26 MB, 1.9 s to write | 56 | 0.98 to 1.42 | 2.1 to 2.4 | 127 to 129 |
+| No archive, a later build | 68 | 2.88 to 4.45 | 3.8 to 4.7 | 153 to 160 |
+| `archive-classes` (kept): CDS, trained with TLS, 41 MB | 68 | 2.02 to 2.89 | 2.4 to 3.0 | 148 to 155 |
+| No archive | 77 | 5.4 to 8.2 | 3.8 to 4.8 | 142 to 153 |
+| `archive-classes` | 77 | 4.4 to 10.6 | 2.4 to 3.1 | 146 to 149 |
+
+The AOT cache is hardly faster than CDS, and takes more memory and three times as long to write. Either needs a training
+run on the user's own JDK, so Maven cannot ship one. `-XX:+AutoCreateSharedArchive` needs no command, but writes the archive
+only at a clean exit: it would slow that shutdown, and not help a node that has only ever crashed.
+
+## Idle
+
+Three nodes with `1g`, a table and two views. CPU is the sum of `/proc/PID/task/*/schedstat` over 20 to 60 s.
+
+| Build | Idle for | CPU of a core | Resident, MiB |
+| --- | --- | --- | --- |
+| Before metrics | 11 min | 1.84, 1.54, 1.57% | **265**, 205, 187 |
+| With metrics, one arena and the archive, side by side | 11 min | 1.86, 1.56, 1.51% | **253**, 189, 198 |
+| Also a collection once a minute (kept) | 9 min | 1.88, 1.68, 1.59% | 195, 197, 199 |
+| The same run | 13 min | 1.71, 1.57, 1.52% | 197, 197, 200 |
+
+The earlier 161 to 180 MiB did not last. An idle node allocates slowly through a young generation that G1 has sized for
+load, and the metadata leader had touched 115 MiB of heap against another node's 40. `G1PeriodicGCInterval` holds all three
+near 42 MiB, for about 0.04% of a core. The total has no margin, and still rose by up to 2 MiB in the last four minutes.
+
+**The 1% is missed.** The shard thread takes 1.2% in about 70 wake-ups a second, and the stores' 200 ms tick 0.15%. Its
+profile is flat: no repeating task has more than 5% of the thread. We had hoped for one expensive timer. What remains is
+to stop the Raft ticks and heartbeats of quiet ranges, which changes failure detection and was not tried.
