@@ -18,7 +18,8 @@ bin/rangeview bench --profile full --rows 20000 --constant-rows --rate max,300% 
 ```
 
 The peak is the highest `VmHWM` of the three nodes. Faults and system time are summed over them from second 45 on. These
-runs already had the write buffers on the heap, which by itself brought the peak below the limit.
+runs are shorter than the one that reached 946 MiB, and already had the write buffers on the heap, so they do not compare
+with it.
 
 | Option | Peak, MiB | Page faults per write | System µs per write |
 | --- | --- | --- | --- |
@@ -78,5 +79,5 @@ load, and the metadata leader had touched 115 MiB of heap against another node's
 near 42 MiB, for about 0.04% of a core. The total has no margin, and still rose by up to 2 MiB in the last four minutes.
 
 **The 1% is missed.** The shard thread takes 1.2% in about 70 wake-ups a second, and the stores' 200 ms tick 0.15%. Its
-profile is flat: no repeating task has more than 5% of the thread. We had hoped for one expensive timer. What remains is
+profile, taken while one peer was restarting, is flat: the largest repeating task has 5% of the thread. We had hoped for one expensive timer. What remains is
 to stop the Raft ticks and heartbeats of quiet ranges, which changes failure detection and was not tried.
