@@ -87,6 +87,9 @@ final class RocksOptions implements AutoCloseable {
                 .setSkipStatsUpdateOnDbOpen(true)
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setAllowFAllocate(false)
+                // RocksDB reads blobs one at a time, so a scan of uncached ones needs the kernel's readahead. See
+                // journal/bulk-reads.md.
+                .setAdviseRandomOnOpen(false)
                 // Gradual writeback keeps a finished table file from delaying the log's next sync.
                 .setBytesPerSync(MIB)
                 .setMaxManifestFileSize(16 * MIB)
