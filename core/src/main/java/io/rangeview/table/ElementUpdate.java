@@ -31,10 +31,6 @@ public record ElementUpdate(int columnId, Kind kind, byte @Nullable [] key, byte
         SET
     }
 
-    public static String describeIndexError(String columnName, int index, int elementCount) {
-        return "list index " + index + " is out of bounds; " + columnName + " has " + elementCount + " elements";
-    }
-
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeVarLong(columnId).writeEnum(kind).writeNullableBytes(key).writeNullableBytes(value);

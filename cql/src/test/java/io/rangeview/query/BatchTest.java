@@ -107,7 +107,7 @@ class BatchTest {
             ``                | DELETE FROM copies WHERE isbn = 2 AND copy = 1 IF EXISTS        | one partition
             ``                | DELETE FROM loans WHERE holder = 'ana' IF EXISTS                | one table
             ``                | INSERT INTO loans (holder) VALUES ('ana') USING TTL -1          | from 0 to 630720000
-            ``                | UPDATE loans SET isbns[0] = 1 WHERE holder = 'ana'              | out of bounds
+            ``                | UPDATE loans SET isbns += [1], isbns -= [1], isbns[0] = 1 WHERE holder = 'ana' | out of bounds
             ``                | INSERT INTO loans (holder) VALUES (null)                        | null value for holder
             """)
     void refusesWholeBatchBeforeWriting(String using, String statement, String expectedText) {

@@ -89,13 +89,15 @@ record ClauseGenerator(RandomTable table, Choices choices) {
         if (type.isCollection() && choices.isChosen(25)) {
             return generateContains(column);
         }
-        boolean hasParts = type.kind() == Kind.LIST || type.kind() == Kind.MAP || type.kind() == Kind.USER;
+        // Cassandra compares the values of a map as if they had the type of its keys.
+        boolean hasParts = type.kind() == Kind.LIST
+                || type.kind() == Kind.USER
+                || (type.kind() == Kind.MAP
+                        && type.subtypes().getFirst().equals(type.subtypes().getLast()));
         Part part = hasParts && choices.isChosen(40) ? generatePart(column) : new Part(column.name(), type);
-        // Cassandra orders the values of a map wrongly in a condition.
-        boolean isMapValue = type.kind() == Kind.MAP && !part.type().equals(type);
         Supplier<String> operands = () -> choices.isChosen(25) ? Step.markValue("null") : generateOperand(part.type());
         return part.text()
-                + switch (choices.pickNumber(0, isMapValue ? 3 : 5)) {
+                + switch (choices.pickNumber(0, 5)) {
                     case 0 -> generateInList(operands);
                     case 4, 5 -> choices.pickText(" < ", " <= ", " > ", " >= ") + generateBound(part.type());
                     default -> choices.pickText(" = ", " != ") + operands.get();

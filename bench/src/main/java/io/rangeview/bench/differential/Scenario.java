@@ -110,11 +110,14 @@ public final class Scenario {
             WriteGenerator.Options options = new WriteGenerator.Options(
                     partitionKey,
                     isConditional && (statements.isEmpty() || choices.isChosen(25)),
-                    isConditional ? 0 : 12,
+                    isConditional,
+                    statementCount == 1,
                     allowsTimestamps && choices.isChosen(timestampPercent) ? generateTimestampMicros() : 0,
                     isExpiring ? SHORT_TTL_SECONDS : generateTtlSeconds());
+            WriteGenerator generator = new WriteGenerator(isOnePartition ? sharedTable : pickTable(), choices, options);
+            // A conditional batch that names no row may show another row than in Cassandra.
             statements.add(
-                    new WriteGenerator(isOnePartition ? sharedTable : pickTable(), choices, options).generateWrite());
+                    isConditional && statements.size() == 1 ? generator.generateInsert() : generator.generateWrite());
         }
         return statements;
     }

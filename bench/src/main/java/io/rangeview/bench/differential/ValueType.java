@@ -2,7 +2,6 @@ package io.rangeview.bench.differential;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -78,7 +77,10 @@ record ValueType(Kind kind, String name, boolean isMultiCell, List<ValueType> su
 
     private List<Value> generateEntries(Choices choices) {
         List<Value> entries = new ArrayList<>();
-        for (Value key : new LinkedHashSet<>(generateElements(choices))) {
+        // Different literals of a compound key can be equal, and Cassandra keeps an arbitrary value of a repeated key.
+        int maxSize = subtypes.getFirst().kind() == Kind.SCALAR ? Integer.MAX_VALUE : 1;
+        for (Value key :
+                generateElements(choices).stream().distinct().limit(maxSize).toList()) {
             Value value = subtypes.getLast().generateValue(choices);
             String jsonKey = key.json().startsWith("\"") ? key.json() : quoteJson(key.json());
             entries.add(new Value(key.literal() + ": " + value.literal(), jsonKey + ": " + value.json()));

@@ -13,16 +13,23 @@ final class WriteGenerator {
      * The choices that the statements of a batch share.
      *
      * @param partitionKey a value for each partition key column, or empty for random ones
-     * @param inPercent the probability that a key column is restricted by {@code IN}
+     * @param isInConditionalRequest whether this statement or another of its batch has a condition
+     * @param isAlone whether the statement is not in a batch
      * @param timestampMicros the operand of {@code USING TIMESTAMP}, or 0 for none
      * @param ttlSeconds the operand of {@code USING TTL}, or -1 for none
      */
     record Options(
             List<ValueType.Value> partitionKey,
             boolean isConditional,
-            int inPercent,
+            boolean isInConditionalRequest,
+            boolean isAlone,
             int timestampMicros,
-            int ttlSeconds) {}
+            int ttlSeconds) {
+        /** Returns the probability that a key column is restricted by {@code IN}. */
+        int getInPercent() {
+            return isInConditionalRequest ? 0 : 12;
+        }
+    }
 
     private final RandomTable table;
     private final Choices choices;
@@ -47,10 +54,10 @@ final class WriteGenerator {
         return percentile < 90 ? generateCellDeletion() : generateRowDeletion();
     }
 
-    private String generateInsert() {
+    String generateInsert() {
         List<RandomColumn> cells = choices.pickSubset(table.listCellColumns(), 70);
         List<RandomColumn> key = table.listColumns(Role.PARTITION_KEY);
-        if (!table.listColumns(Role.STATIC).isEmpty() && !options.isConditional() && choices.isChosen(15)) {
+        if (!table.listColumns(Role.STATIC).isEmpty() && !options.isInConditionalRequest() && choices.isChosen(15)) {
             cells = table.listColumns(Role.STATIC);
         } else {
             key = table.listKeyColumns();
@@ -79,7 +86,15 @@ final class WriteGenerator {
     }
 
     private String generateUpdate() {
-        List<RandomColumn> columns = pickCellColumns();
+        List<RandomColumn> columns = pickChangedColumns();
+        ValueType firstType = columns.getFirst().type();
+        if (options.isAlone()
+                && options.timestampMicros() == 0
+                && firstType.isCollection()
+                && firstType.isMultiCell()
+                && choices.isChosen(25)) {
+            columns = List.of(columns.getFirst(), columns.getFirst());
+        }
         List<String> assignments =
                 columns.stream().map(clauses::generateAssignment).toList();
         return "UPDATE " + table.getName() + formatUsing(true) + " SET " + String.join(", ", assignments)
@@ -87,7 +102,7 @@ final class WriteGenerator {
     }
 
     private String generateCellDeletion() {
-        List<RandomColumn> columns = pickCellColumns();
+        List<RandomColumn> columns = pickChangedColumns();
         List<String> targets =
                 columns.stream().map(clauses::generateDeletionTarget).toList();
         return "DELETE " + String.join(", ", targets) + " FROM " + table.getName() + formatUsing(false)
@@ -100,7 +115,7 @@ final class WriteGenerator {
             return prefix + generateRowClauses(List.of());
         }
         List<String> restrictions = generatePartitionRestrictions();
-        restrictions.addAll(clauses.generateClusteringRange(options.inPercent()));
+        restrictions.addAll(clauses.generateClusteringRange(options.getInPercent()));
         return prefix + " WHERE " + String.join(" AND ", restrictions) + generateCondition(pickCellColumns());
     }
 
@@ -114,9 +129,9 @@ final class WriteGenerator {
         boolean isStaticOnly =
                 !changedColumns.isEmpty() && columns.stream().allMatch(column -> column.role() == Role.STATIC);
         List<String> restrictions = generatePartitionRestrictions();
-        if (!isStaticOnly || choices.isChosen(options.inPercent() / 3)) {
+        if (!isStaticOnly || choices.isChosen(options.getInPercent() / 3)) {
             // Cassandra would append to a static list once for each row.
-            int inPercent = changesStaticColumn ? 0 : options.inPercent();
+            int inPercent = changesStaticColumn ? 0 : options.getInPercent();
             restrictions.addAll(clauses.generateEqualities(table.listColumns(Role.CLUSTERING), inPercent));
         }
         return " WHERE " + String.join(" AND ", restrictions) + generateCondition(testedColumns);
@@ -125,7 +140,7 @@ final class WriteGenerator {
     private List<String> generatePartitionRestrictions() {
         List<RandomColumn> key = table.listColumns(Role.PARTITION_KEY);
         if (options.partitionKey().isEmpty()) {
-            return clauses.generateEqualities(key, options.inPercent());
+            return clauses.generateEqualities(key, options.getInPercent());
         }
         return key.stream()
                 .map(column -> column.name() + " = " + column.formatOperand(generateValue(column)))
@@ -148,13 +163,18 @@ final class WriteGenerator {
                 : column.generateValue(choices);
     }
 
+    /** In a conditional batch, Cassandra does not read the lists of the rows that have no condition. */
+    private List<RandomColumn> pickChangedColumns() {
+        boolean avoidsLists = options.isInConditionalRequest() && !options.isAlone();
+        return Stream.generate(this::pickCellColumns)
+                .filter(columns -> !avoidsLists
+                        || columns.stream().noneMatch(column -> column.type().kind() == ValueType.Kind.LIST))
+                .findFirst()
+                .orElseThrow();
+    }
+
     private List<RandomColumn> pickCellColumns() {
         List<RandomColumn> columns = choices.shuffleElements(table.listCellColumns());
-        if (columns.getFirst().type().isMultiCell()
-                && columns.getFirst().type().isCollection()
-                && choices.isChosen(15)) {
-            return List.of(columns.getFirst(), columns.getFirst());
-        }
         return columns.subList(0, choices.isChosen(60) ? 1 : 2);
     }
 

@@ -9,6 +9,7 @@ import io.rangeview.schema.CqlType;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Values;
 import io.rangeview.table.ElementUpdate;
+import io.rangeview.table.ListUpdateResolver;
 import io.rangeview.table.row.DriftException;
 import io.rangeview.table.row.ElementLayout;
 import io.rangeview.table.row.ElementStamps;

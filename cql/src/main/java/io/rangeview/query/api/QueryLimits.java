@@ -44,8 +44,8 @@ public final class QueryLimits {
 
     public static final int MAX_BATCH_STATEMENT_COUNT = 10_000;
 
-    /** The most uses of {@code list[index]} in a write to several partitions. Each takes a read. */
-    public static final int MAX_CHECKED_INDEX_COUNT = 128;
+    /** The most lists that a write to several partitions changes by index. Each takes a read. */
+    public static final int MAX_CHECKED_LIST_COUNT = 128;
 
     public static final int MAX_KEY_COLUMN_COUNT = 32;
     public static final int MAX_KEYSPACE_NAME_LENGTH = 48;

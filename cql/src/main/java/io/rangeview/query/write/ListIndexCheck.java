@@ -11,15 +11,13 @@ import io.rangeview.schema.Column;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
-import io.rangeview.schema.Values;
 import io.rangeview.table.ElementUpdate;
+import io.rangeview.table.ListUpdateResolver;
 import io.rangeview.table.PartitionWrite;
 import io.rangeview.table.ReadRequest;
 import io.rangeview.table.RowOperation;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -30,7 +28,8 @@ import java.util.function.Supplier;
  * can refuse only its own partition, and no part of a logged batch. The lists are read one after another.
  */
 final class ListIndexCheck {
-    private record IndexUse(ReadRequest read, Column column, int index, int addedCount) {}
+    /** The updates that one statement makes to one list, of which at least one names an index. */
+    private record IndexUse(ReadRequest read, Column column, List<ElementUpdate> updates) {}
 
     private ListIndexCheck() {}
 
@@ -51,8 +50,8 @@ final class ListIndexCheck {
         }
         CompletableFuture<Void> checks = CompletableFuture.completedFuture(null);
         for (IndexUse use : uses) {
-            checks = checks.thenCompose(_ -> readSize(database, use.read()))
-                    .thenAccept(size -> checkIndex(use, size + use.addedCount()));
+            checks = checks.thenCompose(_ -> readList(database, use.read(), use.column()))
+                    .thenAccept(values -> checkIndexes(use, values));
         }
         return checks.thenCompose(_ -> sender.get());
     }
@@ -60,39 +59,28 @@ final class ListIndexCheck {
     private static void collectUses(RowOperation operation, PartitionWrite write, Table table, List<IndexUse> uses) {
         RowOperation plainOperation =
                 operation instanceof RowOperation.Timestamped timestamped ? timestamped.operation() : operation;
-        if (!(plainOperation instanceof RowOperation.Upsert upsert)) {
+        if (!(plainOperation instanceof RowOperation.Upsert upsert)
+                || upsert.elementUpdates().isEmpty()) {
             return;
         }
-        // For each list, what the earlier updates of the statement have added to its size.
-        Map<Integer, Integer> addedCounts = new HashMap<>();
-        for (ElementUpdate update : upsert.elementUpdates()) {
-            Column column = Objects.requireNonNull(table.findColumn(update.columnId()));
-            if (!(column.type() instanceof CollectionType type) || type.kind() != CollectionType.Kind.LIST) {
-                continue;
-            }
-            byte[] key = update.key();
-            if (key != null) {
-                ReadRequest read = createRead(write, table, upsert.clustering(), column);
-                uses.add(new IndexUse(
-                        read, column, (int) Values.decodeInteger(key), addedCounts.getOrDefault(column.id(), 0)));
+        int[] indexedColumnIds = upsert.elementUpdates().stream()
+                .filter(update -> update.key() != null)
+                .mapToInt(ElementUpdate::columnId)
+                .distinct()
+                .toArray();
+        for (int columnId : indexedColumnIds) {
+            Column column = Objects.requireNonNull(table.findColumn(columnId));
+            if (column.type() instanceof CollectionType type && type.kind() == CollectionType.Kind.LIST) {
+                List<ElementUpdate> updates = upsert.elementUpdates().stream()
+                        .filter(update -> update.columnId() == columnId)
+                        .toList();
+                uses.add(new IndexUse(createRead(write, table, upsert.clustering(), column), column, updates));
                 QueryLimits.checkLimit(
-                        "the number of list indexes in a write to several partitions",
+                        "the number of indexed lists in a write to several partitions",
                         uses.size(),
-                        QueryLimits.MAX_CHECKED_INDEX_COUNT);
+                        QueryLimits.MAX_CHECKED_LIST_COUNT);
             }
-            addedCounts.merge(column.id(), getAddedCount(update), Integer::sum);
         }
-    }
-
-    /** Counts nothing for a removal by value, so an index after one is checked only by the replica. */
-    private static int getAddedCount(ElementUpdate update) {
-        byte[] value = update.value();
-        if (value == null) {
-            return -1;
-        }
-        return update.kind() == ElementUpdate.Kind.ADD || update.kind() == ElementUpdate.Kind.PREPEND
-                ? new ByteReader(value).readInt()
-                : 0;
     }
 
     private static ReadRequest createRead(PartitionWrite write, Table table, List<byte[]> clustering, Column column) {
@@ -103,20 +91,22 @@ final class ListIndexCheck {
         return column.isStatic() ? read.withStaticOnlyRows() : read;
     }
 
-    private static CompletableFuture<Integer> readSize(Database database, ReadRequest read) {
+    private static CompletableFuture<List<byte[]>> readList(Database database, ReadRequest read, Column column) {
         return database.read(read).thenCompose(result -> {
             KeyRange remainingKeys = result.remainingKeys();
             if (result.rowCount() == 0 && remainingKeys != null) {
-                return readSize(database, read.withKeys(remainingKeys));
+                return readList(database, read.withKeys(remainingKeys), column);
             }
             ByteReader row = new ByteReader(result.rows());
-            return CompletableFuture.completedFuture(result.rowCount() == 0 || row.readInt() < 0 ? 0 : row.readInt());
+            int length = result.rowCount() == 0 ? -1 : row.readInt();
+            return CompletableFuture.completedFuture(
+                    length < 0 ? List.of() : ((CollectionType) column.type()).decodeElements(row.readRaw(length)));
         });
     }
 
-    private static void checkIndex(IndexUse use, int size) {
-        if (use.index() < 0 || use.index() >= size) {
-            throw createInvalid(ElementUpdate.describeIndexError(use.column().name(), use.index(), size));
-        }
+    private static void checkIndexes(IndexUse use, List<byte[]> storedValues) {
+        ListUpdateResolver.resolveUpdates(use.column(), storedValues, use.updates(), error -> {
+            throw createInvalid(error);
+        });
     }
 }

@@ -1,12 +1,12 @@
-package io.rangeview.table.apply;
+package io.rangeview.table;
 
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.Values;
-import io.rangeview.table.ElementUpdate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Rewrites the updates that one statement makes to one list, so that they refer only to the stored list. As in
  * Cassandra, each update sees the earlier ones of its statement, but not the other statements of its batch.
  */
-final class ListUpdateResolver {
+public final class ListUpdateResolver {
     private static final int PREPENDED = -1;
     private static final int APPENDED = -2;
 
@@ -40,7 +40,7 @@ final class ListUpdateResolver {
      * Returns equivalent updates without {@code REMOVE}, whose indexes exist in {@code storedValues}. An update whose index
      * is out of bounds is described to {@code errorHandler} and omitted.
      */
-    static List<ElementUpdate> resolveUpdates(
+    public static List<ElementUpdate> resolveUpdates(
             Column column, List<byte[]> storedValues, List<ElementUpdate> updates, Consumer<String> errorHandler) {
         ListUpdateResolver resolver = new ListUpdateResolver(column, storedValues);
         for (ElementUpdate update : updates) {
@@ -74,13 +74,16 @@ final class ListUpdateResolver {
 
     private void setElement(int index, byte @Nullable [] value, Consumer<String> errorHandler) {
         if (index < 0 || index >= elements.size()) {
-            errorHandler.accept(ElementUpdate.describeIndexError(column.name(), index, elements.size()));
+            errorHandler.accept("list index " + index + " is out of bounds; " + column.name() + " has "
+                    + elements.size() + " elements");
             return;
         }
         emitChange(elements.get(index), value);
         if (value == null) {
             elements.remove(index);
-        } else {
+        } else if (elements.get(index).origin() >= 0
+                || Arrays.compareUnsigned(value, elements.get(index).value()) > 0) {
+            // A new element has this statement's timestamp, and the greater value wins a tie.
             elements.set(index, new Element(elements.get(index).origin(), value));
         }
     }
