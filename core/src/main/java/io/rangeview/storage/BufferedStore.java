@@ -26,7 +26,18 @@ final class BufferedStore implements Store, AutoCloseable {
     /** A number of {@link #write} calls, and the bytes that they added to the buffers. */
     record WriteVolume(long writeCount, long byteCount) {}
 
-    private record Layers(WriteBuffer active, WriteBuffer previous, boolean isPreviousDurable) {}
+    /** How far the previous buffer has come, in ascending order. */
+    private enum FlushStage {
+        COPYING,
+        IN_MEMTABLE,
+        DURABLE
+    }
+
+    private record Layers(WriteBuffer active, WriteBuffer previous, FlushStage stage) {
+        boolean isPreviousDurable() {
+            return stage == FlushStage.DURABLE;
+        }
+    }
 
     private final RocksStore database;
     private final long bufferBytes;
@@ -49,7 +60,7 @@ final class BufferedStore implements Store, AutoCloseable {
         this.database = database;
         this.bufferBytes = bufferBytes;
         this.chunkPool = new ChunkPool(bufferBytes);
-        this.layers = new Layers(new WriteBuffer(chunkPool), new WriteBuffer(chunkPool), true);
+        this.layers = new Layers(new WriteBuffer(chunkPool), new WriteBuffer(chunkPool), FlushStage.DURABLE);
         this.flushThread = Thread.ofPlatform().name(threadName).daemon().start(this::flushUntilClosed);
     }
 
@@ -98,7 +109,7 @@ final class BufferedStore implements Store, AutoCloseable {
     public StoreSnapshot openSnapshot() {
         while (true) {
             Layers currentLayers = layers;
-            WriteBuffer flushingBuffer = currentLayers.isPreviousDurable() ? null : currentLayers.previous();
+            WriteBuffer flushingBuffer = currentLayers.stage() == FlushStage.COPYING ? currentLayers.previous() : null;
             StoreSnapshot snapshot =
                     new LayeredSnapshot(currentLayers.active(), flushingBuffer, database.openSnapshot());
             // After a rotation, RocksDB's snapshot might hold later writes, and a pin might have come too late.
@@ -191,7 +202,7 @@ final class BufferedStore implements Store, AutoCloseable {
     private void rotateBuffers() {
         rotatedBytes += layers.active().getByteCount();
         WriteBuffer oldestBuffer = layers.previous();
-        layers = new Layers(new WriteBuffer(chunkPool), layers.active(), false);
+        layers = new Layers(new WriteBuffer(chunkPool), layers.active(), FlushStage.COPYING);
         oldestBuffer.retire();
         activeBufferNumber++;
         monitor.notifyAll();
@@ -216,9 +227,13 @@ final class BufferedStore implements Store, AutoCloseable {
         ThreadPriority.BACKGROUND.applyToCurrentThread();
         try {
             for (WriteBuffer buffer = takeBuffer(); buffer != null; buffer = takeBuffer()) {
-                database.writeDurably(buffer::copyTo);
+                database.write(buffer::copyTo);
                 synchronized (monitor) {
-                    layers = new Layers(layers.active(), buffer, true);
+                    layers = new Layers(layers.active(), buffer, FlushStage.IN_MEMTABLE);
+                }
+                database.flush();
+                synchronized (monitor) {
+                    layers = new Layers(layers.active(), buffer, FlushStage.DURABLE);
                     durableBufferNumber++;
                     monitor.notifyAll();
                 }

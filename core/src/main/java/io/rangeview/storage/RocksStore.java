@@ -54,15 +54,24 @@ final class RocksStore implements StoreReader, AutoCloseable {
     }
 
     /**
-     * Stores what {@code source} passes to its sink, and flushes it. Nothing else flushes (see {@link RocksOptions}), so
-     * a crash keeps all of it or none. After a failure, the caller must write no more.
+     * Writes what {@code source} passes to its sink. It becomes durable only by {@link #flush} (see {@link RocksOptions}),
+     * so a crash keeps all of it or none. After a failure, the caller must neither write nor flush.
      */
-    void writeDurably(Consumer<WriteSink> source) {
+    void write(Consumer<WriteSink> source) {
         long stamp = beginUse();
-        try (MemtableWriter writer = new MemtableWriter(directory, database, families);
-                FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
+        try (MemtableWriter writer = new MemtableWriter(directory, database, families)) {
             source.accept(writer);
             writer.writeBatch();
+        } catch (RocksDBException exception) {
+            throw RocksErrors.translate(directory, exception);
+        } finally {
+            usageLock.unlockRead(stamp);
+        }
+    }
+
+    void flush() {
+        long stamp = beginUse();
+        try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
             database.flush(flushOptions, families);
         } catch (RocksDBException exception) {
             throw RocksErrors.translate(directory, exception);

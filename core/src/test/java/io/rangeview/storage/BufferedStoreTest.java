@@ -93,7 +93,7 @@ final class BufferedStoreTest {
             throw new StorageException("injected failure");
         };
         try (RocksStore database = openDatabase()) {
-            assertThatThrownBy(() -> database.writeDurably(failingSource)).hasMessage("injected failure");
+            assertThatThrownBy(() -> database.write(failingSource)).hasMessage("injected failure");
             assertThat(database.get(Family.ROWS, new byte[] {0})).isNotNull();
         }
 
