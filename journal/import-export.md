@@ -1,0 +1,55 @@
+# Import and export
+
+## Duplicate keys
+
+The last row of a key must win while 1,000 writes are in flight to different nodes and some are retried.
+
+| Option | Why not |
+| --- | --- |
+| Wait for a key's earlier write | A write that timed out can still be applied after its successor |
+| `USING TIMESTAMP` | A client with a slow clock would lose against stored rows, silently |
+| Driver timestamps in file order, kept on retry | Chosen. The server already orders one session's writes by them |
+
+The choice was by reasoning. `TransferIT` sends 3,000 rows on three keys.
+
+## Checkpoints
+
+Writes leave the window in file order, so an import's checkpoint is one line number. A resumed import parses up to that
+line again instead of seeking, because a byte offset depends on the decoder's state; skipping 87,000 lines took about 1 s.
+An export's checkpoint is a synced file length and one paging state for each token interval.
+
+An import of 1,000,000 rows was killed with SIGKILL and resumed, with a node killed and restarted meanwhile. Its export
+was killed and resumed too. The sorted exports of the table and of a view had the checksum of the sorted input.
+
+## CSV
+
+- FastCSV reports whether a field was quoted, which tells null from empty text. It reads an unclosed quote to the end of
+  the file without an error, which would store the rest of the file in one cell. The reader appends a marker line that no
+  decoded file can hold, and fails if a quoted field ends with it.
+- The formula escape is an apostrophe. Stripping every leading apostrophe on import would damage `'s-Hertogenbosch` in a
+  file from elsewhere, so only one that precedes a formula prefix is stripped.
+- A script wrote 79 variants of a CSV file and 56 of a JSON Lines file, as people and spreadsheets save them. One was
+  misread silently: in a file that quotes every field, null became empty text. A fully quoted header now switches that.
+  Bare `NaN` in JSON, which Python writes, was rejected and is now accepted. Extra columns, ambiguous dates and numbers,
+  and total rows are still rejected, with their cause.
+- In the C locale the JVM replaced the non-ASCII bytes of `shell -e`, and the row was stored so. The launcher now sets
+  `C.UTF-8`.
+
+## Where the time goes
+
+All runs shared an oversubscribed machine. Importing 1,000,000 narrow rows into a table with two views took 28 to 72 s.
+In the fastest run the nodes used 160 µs of CPU a row and the client 37 µs, of which the parsing thread had 9.5 µs. The
+guess that regular expressions for dates and numbers would limit the import was wrong: they take under half of that
+thread, which was idle for two thirds of the run. They were left as they are.
+
+The worst gap was the fixed cost: four rows took seconds.
+
+| Change | Four rows, CPU seconds in user mode, three runs |
+| --- | --- |
+| Neither | 6.1 |
+| Class archive only | 3.8 to 3.9 |
+| Class archive, and the driver's Java clock instead of its native one | 2.9 to 3.1 |
+| Later, alternating, with the Java clock: without and with the archive | 4.7 to 5.1, and 3.0 to 3.4 |
+
+The first three rows are exports and the last is imports. Using only the C1 compiler gave 3.2 to 3.5 s in place of 6.1,
+but was not kept, because large files need C2.
