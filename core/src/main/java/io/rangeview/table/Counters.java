@@ -13,6 +13,10 @@ public final class Counters {
     public enum Counter {
         /** Log entries applied by base replicas. */
         APPLIED_ENTRIES,
+        /** Base rows from which replicas on this node have removed expired values. */
+        EXPIRED_ROWS,
+        /** Parts of logged batches that replicas on this node have had to refuse, so that the batch is incomplete. */
+        REFUSED_BATCH_PARTS,
         /** Base rows that rebuild tasks on this node have read. */
         SCANNED_BASE_ROWS,
         /** View rows that this node has received from rebuild tasks. */

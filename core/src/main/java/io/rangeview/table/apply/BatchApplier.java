@@ -122,7 +122,7 @@ public final class BatchApplier {
             case Command.FinishBatch finish -> outcome = writeApplier.finishBatch(finish.batchIndex());
             case Command.SetSchema setSchema -> applySchema(setSchema.schema());
             case Command.ContinueSweep _ -> createCleaner().continueSweep();
-            case Command.ExpireRows _ -> nextExpirySeconds = createCleaner().expireRows();
+            case Command.ExpireRows _ -> expireRows();
             case Command.PurgeTombstones purge -> createCleaner().purgeTombstones(purge.keys());
         }
         return outcome;
@@ -148,6 +148,12 @@ public final class BatchApplier {
             }
         }
         createCleaner().continueSweep();
+    }
+
+    private void expireRows() {
+        RowCleaner cleaner = createCleaner();
+        nextExpirySeconds = cleaner.expireRows();
+        counters.add(Counters.Counter.EXPIRED_ROWS, cleaner.getRowCount());
     }
 
     private RowCleaner createCleaner() {

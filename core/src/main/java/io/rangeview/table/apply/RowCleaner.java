@@ -28,6 +28,11 @@ final class RowCleaner {
         this.recorder = recorder;
     }
 
+    /** Returns how many records this step has rewritten. */
+    int getRowCount() {
+        return rowCount;
+    }
+
     void purgeTombstones(List<byte[]> keys) {
         keys.forEach(this::refreshRecord);
     }

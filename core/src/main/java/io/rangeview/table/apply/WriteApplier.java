@@ -182,6 +182,7 @@ final class WriteApplier {
             return null;
         }
         if (refusal.getKind() != RequestException.Kind.STALE_SCHEMA) {
+            counters.increment(Counters.Counter.REFUSED_BATCH_PARTS);
             LOGGER.error("A logged batch is incomplete. {}", refusal.getMessage());
         }
         return new WriteOutcome(id, refusal);

@@ -33,6 +33,7 @@ public final class ShardContext {
     private final long queueBytes;
     private final ReadThrottle readThrottle;
     private final SchemaCache schemaCache = new SchemaCache();
+    private final CleanupPacer cleanupPacer = new CleanupPacer(this);
     private final RangeLayout layout;
     private ClusterMetadata metadata;
     private Set<Long> backloggedNodeIds = Set.of();
@@ -109,6 +110,10 @@ public final class ShardContext {
 
     public void setPartSender(PartSender newPartSender) {
         partSender = newPartSender;
+    }
+
+    CleanupPacer getCleanupPacer() {
+        return cleanupPacer;
     }
 
     SchemaCache getSchemaCache() {

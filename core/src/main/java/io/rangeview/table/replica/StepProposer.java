@@ -1,52 +1,48 @@
 package io.rangeview.table.replica;
 
 import io.rangeview.table.apply.Command;
-import io.rangeview.table.apply.PendingWork;
 import java.util.concurrent.TimeUnit;
 
-/** Proposes the steps of a leader's range deletes, expiry and sweeps, one unapplied step of each kind at a time. */
+/** Proposes the steps of a leader's range deletes, expiry and sweeps. */
 final class StepProposer {
-    /** A sweep rewrites a whole table on every range at once, and nothing waits for it. */
-    private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-
     private final ShardContext context;
     private final BaseReplica replica;
     private long deleteStepIndex;
-    private long expiryStepIndex;
-    private long sweepStepIndex;
-    private long lastSweepNanos;
+    private boolean isSweepNext;
 
     StepProposer(ShardContext context, BaseReplica replica) {
         this.context = context;
         this.replica = replica;
-        this.lastSweepNanos = context.getNowNanos();
     }
 
+    /** A client waits for a delete, so its next step follows at once. The others wait for the {@link CleanupPacer}. */
     void proposeSteps() {
-        PendingWork.Summary work = replica.getPendingWork();
         WriteProposer proposer = replica.getProposer();
-        long nowMicros = proposer.getLeaderTimeMicros();
-        if (work.hasDeletes() && isApplied(deleteStepIndex)) {
-            deleteStepIndex = proposer.propose(Command.encodeContinueDelete(nowMicros));
+        if (replica.getPendingWork().hasDeletes() && deleteStepIndex <= replica.getAppliedIndex()) {
+            deleteStepIndex = proposer.propose(Command.encodeContinueDelete(proposer.getLeaderTimeMicros()));
         }
-        if (work.nextExpirySeconds() <= TimeUnit.MICROSECONDS.toSeconds(nowMicros) && isApplied(expiryStepIndex)) {
-            expiryStepIndex = proposer.propose(Command.encodeExpireRows(nowMicros));
+        if (replica.getPendingWork().hasSweeps() || isExpiryDue()) {
+            context.getCleanupPacer().requestStep(replica);
         }
-        if (work.hasSweeps()
-                && isApplied(sweepStepIndex)
-                && context.getNowNanos() - lastSweepNanos >= SWEEP_INTERVAL_NANOS) {
-            lastSweepNanos = context.getNowNanos();
-            sweepStepIndex = proposer.propose(Command.encodeContinueSweep(nowMicros));
+    }
+
+    /** Proposes a step of expiry or of a sweep, alternately if both are due, and returns its index or -1. */
+    long proposeCleanup() {
+        WriteProposer proposer = replica.getProposer();
+        boolean isExpiryDue = isExpiryDue();
+        isSweepNext = !isSweepNext;
+        if (replica.getPendingWork().hasSweeps() && (isSweepNext || !isExpiryDue)) {
+            return proposer.propose(Command.encodeContinueSweep(proposer.getLeaderTimeMicros()));
         }
+        return isExpiryDue ? proposer.propose(Command.encodeExpireRows(proposer.getLeaderTimeMicros())) : -1;
     }
 
     void forgetProposals() {
         deleteStepIndex = 0;
-        expiryStepIndex = 0;
-        sweepStepIndex = 0;
     }
 
-    private boolean isApplied(long index) {
-        return index <= replica.getAppliedIndex();
+    private boolean isExpiryDue() {
+        return replica.getPendingWork().nextExpirySeconds()
+                <= TimeUnit.MICROSECONDS.toSeconds(replica.getProposer().getLeaderTimeMicros());
     }
 }

@@ -83,6 +83,11 @@ public final class WriteProposer {
         }
     }
 
+    /** Proposes one step of expiry or of a sweep, and returns its index, or -1 if it proposed none. */
+    long proposeCleanup() {
+        return isLeader() ? stepProposer.proposeCleanup() : -1;
+    }
+
     void handleTick() {
         batchDelivery.allowRetries();
         proposeMaintenance();

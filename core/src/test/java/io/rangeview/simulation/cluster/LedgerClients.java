@@ -45,6 +45,7 @@ final class LedgerClients {
     private final AccountHistory accounts = new AccountHistory();
     private final LeaseHistory leases = new LeaseHistory();
     private final int[] lastSeenHeads = new int[Ledger.ACCOUNT_COUNT];
+    private final int[] lastSentHeads = new int[Ledger.ACCOUNT_COUNT];
     private final ArrayDeque<Integer> renewableLeases = new ArrayDeque<>();
     private boolean isStopped;
 
@@ -55,6 +56,7 @@ final class LedgerClients {
         this.operator = new Operator(cluster);
         this.random = simulator.getRandom().split();
         Arrays.fill(lastSeenHeads, Ledger.NONE);
+        Arrays.fill(lastSentHeads, Ledger.NONE);
     }
 
     void start() {
@@ -111,6 +113,7 @@ final class LedgerClients {
     private void sendAppend(Machine machine, Schema schema, List<Integer> accountIds) {
         Table table = Ledger.findAccounts(schema);
         Append append = accounts.addAppend(accountIds, null, Ledger.getExtraColumnId(table), simulator.getNowNanos());
+        accountIds.forEach(account -> lastSentHeads[account] = append.id());
         List<PartitionWrite> writes = accountIds.stream()
                 .map(account -> createAppend(schema, append, account))
                 .toList();
@@ -125,7 +128,8 @@ final class LedgerClients {
 
     private void sendConditionalAppend(Machine machine, Schema schema, int account) {
         Table table = Ledger.findAccounts(schema);
-        int head = lastSeenHeads[account];
+        // A head that is still in flight can make a condition fail first and hold when it is retried.
+        int head = random.nextInt(4) == 0 ? lastSentHeads[account] : lastSeenHeads[account];
         Append append =
                 accounts.addAppend(List.of(account), head, Ledger.getExtraColumnId(table), simulator.getNowNanos());
         Condition condition = head == Ledger.NONE

@@ -49,7 +49,7 @@ public final class LeaseHistory {
                 if (request.getOutcome() != ModelWrite.Outcome.NOT_APPLIED
                         && request.getStartNanos() <= read.endNanos()) {
                     boolean isSuperseding = request.getEndNanos() < read.freshNanos();
-                    isPossible = (isPossible && !isSuperseding) || canExplain(grant, read, 2 * maxClockErrorNanos);
+                    isPossible = (isPossible && !isSuperseding) || canExplain(grant, read, maxClockErrorNanos);
                 }
             }
             if (!isPossible) {
@@ -58,16 +58,20 @@ public final class LeaseHistory {
         }
     }
 
-    /** The expiry is a whole second, so a value lives between {@code ttl - 1} and {@code ttl} seconds. */
-    private static boolean canExplain(Grant grant, Read read, long toleranceNanos) {
-        if (grant.ttlSeconds() == 0) {
+    private static boolean canExplain(Grant grant, Read read, long clockErrorNanos) {
+        Request request = grant.request();
+        if (grant.ttlSeconds() == 0 || (read.isPresent() && request.getOutcome() == ModelWrite.Outcome.UNKNOWN)) {
             return read.isPresent();
         }
-        long ttlNanos = grant.ttlSeconds() * SECOND_NANOS;
         return read.isPresent()
-                ? read.startNanos() - ttlNanos - toleranceNanos
-                        <= grant.request().getEndNanos()
-                : read.endNanos() - ttlNanos + SECOND_NANOS + toleranceNanos
-                        >= grant.request().getStartNanos();
+                ? read.startNanos() - clockErrorNanos
+                        < computeExpiryNanos(grant, request.getEndNanos() + clockErrorNanos)
+                : read.endNanos() + clockErrorNanos
+                        >= computeExpiryNanos(grant, request.getStartNanos() - clockErrorNanos);
+    }
+
+    /** A value expires at a whole second, and a simulation starts at one. */
+    private static long computeExpiryNanos(Grant grant, long writeNanos) {
+        return (Math.floorDiv(writeNanos, SECOND_NANOS) + grant.ttlSeconds()) * SECOND_NANOS;
     }
 }

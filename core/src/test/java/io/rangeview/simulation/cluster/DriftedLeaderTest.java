@@ -1,0 +1,57 @@
+package io.rangeview.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.schema.Values;
+import io.rangeview.simulation.model.Shipments;
+import io.rangeview.table.Condition;
+import io.rangeview.table.ConditionResult;
+import io.rangeview.table.Conditions;
+import io.rangeview.table.PartitionWrite;
+import io.rangeview.table.RowOperation;
+import io.rangeview.table.WriteTimestamp;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class DriftedLeaderTest {
+    private static final List<byte[]> KEY = List.of(Values.encodeInt(1));
+    private static final List<byte[]> STOP = List.of(Values.encodeInt(0));
+
+    private final ScriptedCluster cluster = new ScriptedCluster(3, Duration.ofDays(1), List.of(Shipments.TABLE));
+
+    @Test
+    void conditionalWriteReportsTheOutcomeOfTheMajority() {
+        cluster.allowDrift();
+        cluster.write(Shipments.TABLE, KEY, assignDriver(1).operations());
+        Condition isFirstDriver = new Condition.ColumnMatches(
+                STOP, Shipments.DRIVER, null, io.rangeview.schema.Operator.EQUAL, List.of(Values.encodeInt(1)));
+        PartitionWrite reassignment =
+                assignDriver(3).withConditions(new Conditions(List.of(isFirstDriver), List.of(Shipments.DRIVER)));
+
+        ConditionResult result = cluster.callNode(findLeaderIndex(), node -> {
+            node.getFaultInjector().skipWrites(1);
+            CompletableFuture<Void> skippedWrite = node.getDatabase().write(assignDriver(2));
+            return node.getDatabase().writeIf(reassignment).thenCombine(skippedWrite, (outcome, _) -> outcome);
+        });
+
+        assertThat(result.isApplied()).isFalse();
+        assertThat(result.rows().getFirst()).containsExactly(Values.encodeInt(2));
+    }
+
+    private int findLeaderIndex() {
+        long leaderId = cluster.getMachine(0).getStatus().replicas().getFirst().leaderId();
+        return IntStream.range(0, 3)
+                .filter(index -> cluster.getMachine(index).getDisk().getNodeId() == leaderId)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static PartitionWrite assignDriver(int driver) {
+        RowOperation update = new RowOperation.Upsert(
+                STOP, false, List.of(new RowOperation.Assignment(Shipments.DRIVER, Values.encodeInt(driver))));
+        return new PartitionWrite(Shipments.TABLE.id(), 1, KEY, List.of(update), WriteTimestamp.NONE, true);
+    }
+}
