@@ -131,14 +131,35 @@ final class SnapshotReceiver {
         context.getCounters().increment(Counters.Counter.RECOVERY_CHUNKS);
         context.getCounters().add(Counters.Counter.RESTORED_BYTES, byteCount);
         if (state != null) {
-            isStored = true;
-            member.handleSnapshotStored(state);
+            installSnapshot(current.writer, state);
             return;
         }
         context.getMaintenancePacer().paceWrite(store, byteCount, chunk.rows().size(), () -> {
             current.lastProgressNanos = context.getNowNanos();
             send(current, new SnapshotMessage.Acknowledgement(current.id, ++current.acknowledgedChunkCount));
         });
+    }
+
+    /** Stops if the member has closed. The next owner of the range's keys then completes or deletes the staged chunks. */
+    private void installSnapshot(SnapshotWriter writer, RangeState state) {
+        if (!equals(member.getReceiver())) {
+            return;
+        }
+        member.getBarrier()
+                .submitExclusively(context.getRuntime().backgroundWorkers(), writer::installStagedChunk, chunk -> {
+                    if (chunk.isEmpty()) {
+                        isStored = true;
+                        member.handleSnapshotStored(state);
+                    } else {
+                        context.getCounters().increment(Counters.Counter.RECOVERY_CHUNKS);
+                        context.getMaintenancePacer()
+                                .paceWrite(
+                                        store,
+                                        chunk.get().countBytes(),
+                                        chunk.get().rows().size(),
+                                        () -> installSnapshot(writer, state));
+                    }
+                });
     }
 
     private void send(Transfer current, SnapshotMessage message) {

@@ -14,6 +14,7 @@ import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.row.RowStorage;
+import java.util.Optional;
 
 /**
  * Stores the chunks of one snapshot transfer. One worker uses it at a time.
@@ -35,6 +36,7 @@ final class SnapshotWriter {
     private final boolean isDrifted;
     private boolean hasStarted;
     private boolean isStaging;
+    private int nextStagedSequence;
 
     SnapshotWriter(Store store, RangeKeyspace keyspace, StoredRange marker, boolean isDrifted) {
         this.store = store;
@@ -43,7 +45,7 @@ final class SnapshotWriter {
         this.isDrifted = isDrifted;
     }
 
-    /** Stores the next chunk. After the last chunk, the store holds the snapshot as the range. */
+    /** Stores the next chunk. After the last one, {@link #installStagedChunk} makes the snapshot the range. */
     void storeChunk(SnapshotMessage.Chunk chunk) {
         if (chunk.isEmpty()) {
             return;
@@ -60,6 +62,14 @@ final class SnapshotWriter {
         }
     }
 
+    /** Installs the next staged chunk and returns it, or returns nothing if the snapshot is installed. */
+    Optional<SnapshotMessage.Chunk> installStagedChunk() {
+        Optional<SnapshotMessage.Chunk> chunk =
+                isStaging ? installChunkFrom(store, keyspace, nextStagedSequence) : Optional.empty();
+        chunk.ifPresent(installed -> nextStagedSequence = installed.sequence() + 1);
+        return chunk;
+    }
+
     /** Completes an installation that a crash interrupted, or else discards the staged chunks. */
     static void recoverStagedChunks(Store store, RangeKeyspace keyspace) {
         KeyRange keys = getStagingKeys(keyspace);
@@ -71,7 +81,10 @@ final class SnapshotWriter {
             isComplete = decodeChunk(chunks.getValue()).isLast();
         }
         if (isComplete) {
-            installStagedChunks(store, keyspace);
+            Optional<SnapshotMessage.Chunk> chunk = installChunkFrom(store, keyspace, 0);
+            while (chunk.isPresent()) {
+                chunk = installChunkFrom(store, keyspace, chunk.get().sequence() + 1);
+            }
             store.flush();
         } else {
             WriteSet writes = new WriteSet();
@@ -104,9 +117,6 @@ final class SnapshotWriter {
             discardOldRange(chunk, writes);
         }
         store.write(writes);
-        if (chunk.isLast()) {
-            installStagedChunks(store, keyspace);
-        }
     }
 
     private void discardOldRange(SnapshotMessage.Chunk chunk, WriteSet writes) {
@@ -118,16 +128,21 @@ final class SnapshotWriter {
         marker.writeRestoreMarker(keyspace, writes);
     }
 
-    /** Every write is blind, so this may be repeated. */
-    private static void installStagedChunks(Store store, RangeKeyspace keyspace) {
-        KeyRange keys = getStagingKeys(keyspace);
+    /** Every write is blind, so this may be repeated. It reads with an iterator, because that verifies checksums. */
+    private static Optional<SnapshotMessage.Chunk> installChunkFrom(
+            Store store, RangeKeyspace keyspace, int minSequence) {
+        KeyRange keys = getStagingKeys(keyspace).withStart(encodeStagingKey(keyspace, minSequence));
+        SnapshotMessage.Chunk chunk;
         try (StoreIterator chunks = store.openIterator(Family.LARGE_CELLS, keys.start(), keys.end(), false, false)) {
-            while (chunks.next()) {
-                WriteSet writes = new WriteSet();
-                addChunk(store, keyspace, decodeChunk(chunks.getValue()), writes);
-                store.write(writes);
+            if (!chunks.next()) {
+                return Optional.empty();
             }
+            chunk = decodeChunk(chunks.getValue());
         }
+        WriteSet writes = new WriteSet();
+        addChunk(store, keyspace, chunk, writes);
+        store.write(writes);
+        return Optional.of(chunk);
     }
 
     private static void addChunk(Store store, RangeKeyspace keyspace, SnapshotMessage.Chunk chunk, WriteSet writes) {

@@ -2,6 +2,8 @@ package io.rangeview.table.replica;
 
 import io.rangeview.runtime.WorkerPool;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Counts the worker tasks that are writing to one range of a store, so that the next owner of the range's keys
@@ -33,11 +35,22 @@ public final class WriteBarrier {
 
     /** Runs {@code task} on {@code workers} when no other task is running, and then {@code callback} on the loop. */
     public void runExclusively(WorkerPool workers, Runnable task, Runnable callback) {
+        submitExclusively(
+                workers,
+                () -> {
+                    task.run();
+                    return Boolean.TRUE;
+                },
+                _ -> callback.run());
+    }
+
+    /** As {@link #runExclusively}, for a task with a result. */
+    <T> void submitExclusively(WorkerPool workers, Supplier<T> task, Consumer<T> callback) {
         runWhenIdle(() -> {
             beginTask();
-            workers.run(task, () -> {
+            workers.submit(task, result -> {
                 endTask();
-                callback.run();
+                callback.accept(result);
             });
         });
     }

@@ -30,8 +30,6 @@ final class CatchUpScheduler {
     /** A chunk takes several turns of the loop, so under load fewer chunks could not keep up with the writes. */
     private static final int MAX_RUNNING_CHUNKS = 4;
 
-    private static final int FRAME_BYTES = 1 << 20;
-
     private final ShardContext context;
     private final FeedSource host;
     private final NavigableMap<Priority, OutgoingFeed> waitingFeeds = new TreeMap<>(
@@ -144,7 +142,7 @@ final class CatchUpScheduler {
     private static List<RowMutation> takeFrameMutations(ArrayDeque<RowMutation> unsentMutations) {
         List<RowMutation> mutations = new ArrayList<>();
         long byteCount = 0;
-        while (byteCount < FRAME_BYTES && !unsentMutations.isEmpty()) {
+        while (byteCount < OutgoingFeed.MAX_FRAME_BYTES && !unsentMutations.isEmpty()) {
             mutations.add(unsentMutations.removeFirst());
             byteCount += mutations.getLast().getByteCount();
         }

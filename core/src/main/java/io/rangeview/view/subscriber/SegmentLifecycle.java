@@ -173,12 +173,16 @@ final class SegmentLifecycle {
 
     static BitSet findAwaitingRanges(IncomingFeed feed) {
         BitSet viewRanges = new BitSet();
+        addAwaitingRanges(feed, viewRanges);
+        return viewRanges;
+    }
+
+    static void addAwaitingRanges(IncomingFeed feed, BitSet viewRanges) {
         for (SegmentGroup group : feed.getGroups()) {
             if (group.getState() == SegmentState.AWAITING_PEER) {
                 viewRanges.or(group.getViewRanges());
             }
         }
-        return viewRanges;
     }
 
     /** Moves an awaiting segment to {@code position}, from which it catches up or, if that is incomplete, is rebuilt. */

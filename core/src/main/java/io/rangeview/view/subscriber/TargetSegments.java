@@ -75,7 +75,7 @@ public final class TargetSegments {
         List<ViewRangeId> ids = new ArrayList<>();
         for (ViewFeeds view : registry.listViews()) {
             BitSet ranges = new BitSet();
-            view.getFeeds().forEach(feed -> ranges.or(SegmentLifecycle.findAwaitingRanges(feed)));
+            view.getFeeds().forEach(feed -> SegmentLifecycle.addAwaitingRanges(feed, ranges));
             ranges.stream().forEach(range -> ids.add(new ViewRangeId(view.getViewId(), range)));
         }
         return ids;

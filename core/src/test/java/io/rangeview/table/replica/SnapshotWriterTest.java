@@ -31,6 +31,9 @@ final class SnapshotWriterTest {
         var marker = new StoredRange(0, oldState.getPosition(), null);
         var writer = new SnapshotWriter(store, TestRange.KEYSPACE, marker, isDrifted);
         readChunks(source, isIncremental ? base : null).forEach(writer::storeChunk);
+        while (writer.installStagedChunk().isPresent()) {
+            assertThat(crashedStores).hasSizeLessThan(1_000);
+        }
 
         assertThat(dumpRows(store)).isEqualTo(dumpRows(source)).isNotEqualTo(oldRows);
         Set<Boolean> outcomes = new HashSet<>();
