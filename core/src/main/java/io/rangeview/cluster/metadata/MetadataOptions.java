@@ -31,6 +31,9 @@ public record MetadataOptions(
     public static final Duration DEFAULT_NODE_DOWN_TIMEOUT = Duration.ofMinutes(5);
     public static final Duration DEFAULT_BACKGROUND_REPAIR_INTERVAL = Duration.ofHours(24);
 
+    /** Until a move ends, its target has one more subscription for each base range and view. */
+    private static final int MAX_MOVING_SEGMENTS_PER_VIEW = 4096;
+
     public static MetadataOptions createDefault(
             ClusterIdentity identity, NodeInfo self, boolean isFounder, List<InetSocketAddress> seeds) {
         return new MetadataOptions(
@@ -40,7 +43,7 @@ public record MetadataOptions(
                 seeds,
                 DEFAULT_NODE_DOWN_TIMEOUT,
                 DEFAULT_BACKGROUND_REPAIR_INTERVAL,
-                16,
+                Math.clamp(MAX_MOVING_SEGMENTS_PER_VIEW / identity.rangeCount(), 2, 16),
                 () -> DiskUsage.UNLIMITED);
     }
 

@@ -97,9 +97,7 @@ final class SegmentLifecycle {
         if (becomesInexact || (frame.proof() != null && subscriptions.isReadWaitingForProofs())) {
             writer.markGateChanged(feed.getViewId());
         } else if (!isLive || frame.proof() != null) {
-            writer.markGateImproved(
-                    feed.getViewId(),
-                    context.getLayout().rangeCount() / context.getRuntime().shardCount());
+            markGateImproved(feed);
         }
         group.applyFrame(frame);
         writer.addMutations(frame.mutations());
@@ -248,7 +246,8 @@ final class SegmentLifecycle {
             removeGroup(other);
         }
         if (!absorbedGroups.isEmpty()) {
-            markChanged(feed);
+            writer.markFeedChanged(feed);
+            markGateImproved(feed);
             subscriptions.renewSubscription(provenGroup);
         }
     }
@@ -277,6 +276,14 @@ final class SegmentLifecycle {
 
     private static long countBytes(SubscriberMessage.Frame frame) {
         return frame.mutations().stream().mapToLong(RowMutation::getByteCount).sum();
+    }
+
+    private void markGateImproved(IncomingFeed feed) {
+        writer.markGateImproved(
+                feed.getViewId(),
+                context.getLayout().rangeCount()
+                        / context.getRuntime().shardCount()
+                        * feed.getGroups().size());
     }
 
     private void markChanged(IncomingFeed feed) {

@@ -2,11 +2,13 @@ package io.rangeview.view.subscriber;
 
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.codec.ByteReader;
+import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.table.Counters;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.transport.Channel;
 import io.rangeview.view.feed.ProbeStamp;
+import io.rangeview.view.feed.SegmentState;
 import io.rangeview.view.feed.SourceMessage;
 import io.rangeview.view.feed.SubscriberMessage;
 import java.util.List;
@@ -24,6 +26,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 final class SubscriptionManager {
     private static final long MIN_URGENT_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
     private static final long URGENT_PROOF_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
+    private static final int MAX_UNPROVEN_SUBSCRIPTIONS = 128;
 
     private final ShardContext context;
     private final FeedRegistry registry;
@@ -33,6 +36,8 @@ final class SubscriptionManager {
     private final Long2ObjectHashMap<SegmentGroup> groupsBySubscriptionId = new Long2ObjectHashMap<>();
     private final Map<Long, Integer> subscriptionCountsBySourceId = new TreeMap<>();
     private final Set<Integer> urgentViewIds = new TreeSet<>();
+    private final SubscriptionWindow window = new SubscriptionWindow(MAX_UNPROVEN_SUBSCRIPTIONS);
+    private final CoalescedTask admission;
     private long nextUrgentProbeNanos;
 
     SubscriptionManager(
@@ -46,6 +51,7 @@ final class SubscriptionManager {
         this.segments = segments;
         this.writer = writer;
         this.maxQueuedBytes = maxQueuedBytes;
+        this.admission = new CoalescedTask(context.getRuntime().loop(), this::admitWaitingGroups);
         this.nextUrgentProbeNanos = context.getNowNanos();
         context.getTransport().setHandler(Channel.FEED_SUBSCRIBER, this::handleMessage);
         context.getTransport().addPeerListener(this::handleReachabilityChange);
@@ -61,7 +67,11 @@ final class SubscriptionManager {
         Subscription subscription = group.getSubscription();
         long sourceId =
                 context.findReachableReplica(feed.getBaseRange(), findPairedSlot(group) + subscription.getSlotOffset());
-        if (sourceId == ShardRuntime.NO_NODE) {
+        // Copying groups must subscribe together to share a scan, and failing ones must not hold the window.
+        boolean isLimited = group.getProof() == null
+                && group.getState() == SegmentState.COMPLETE
+                && subscription.getFailureCount() == 0;
+        if (sourceId == ShardRuntime.NO_NODE || (isLimited && !window.tryAdmit(group))) {
             return;
         }
         subscription.start(context.getRuntime().random().nextLong(), sourceId, context.getNowNanos());
@@ -87,6 +97,7 @@ final class SubscriptionManager {
                     subscription.getSourceId(), (_, count) -> count == 1 ? null : count - 1);
             send(subscription.getSourceId(), new SourceMessage.Unsubscribe(subscription.getId()));
             subscription.stop();
+            releaseWindowSlot(group);
         }
     }
 
@@ -121,6 +132,20 @@ final class SubscriptionManager {
     /** Returns whether a read has asked for proofs so recently that it may still be waiting. */
     boolean isReadWaitingForProofs() {
         return context.getNowNanos() - nextUrgentProbeNanos < URGENT_PROOF_TIMEOUT_NANOS;
+    }
+
+    private void releaseWindowSlot(SegmentGroup group) {
+        if (window.release(group)) {
+            admission.requestRun();
+        }
+    }
+
+    private void admitWaitingGroups() {
+        for (SegmentGroup group = window.pollWaitingGroup(); group != null; group = window.pollWaitingGroup()) {
+            if (!group.getSubscription().isActive()) {
+                renewSubscription(group);
+            }
+        }
     }
 
     private void sendProbes(int urgentViewId) {
@@ -167,6 +192,9 @@ final class SubscriptionManager {
             return;
         }
         subscription.recordFrame(frame, context.getNowNanos());
+        if (frame.proof() != null) {
+            releaseWindowSlot(group);
+        }
         if (frame.kind() != SubscriberMessage.FrameKind.LIVE) {
             long sourceId = subscription.getSourceId();
             SourceMessage acknowledgement =

@@ -22,8 +22,8 @@ import java.util.function.IntFunction;
  * store. What arrives during a write forms the next batch.
  */
 final class ViewWriter {
-    /** Computing a gate state visits every feed of the view. This wait limits that to about 1% of a core. */
-    private static final long GATE_DELAY_NANOS_PER_FEED = 50_000;
+    /** Computing a gate state visits every group of the view. This wait limits that to about 1% of a core. */
+    private static final long GATE_DELAY_NANOS_PER_GROUP = 50_000;
 
     private static final long MAX_GATE_DELAY_NANOS = 250_000_000;
 
@@ -87,9 +87,9 @@ final class ViewWriter {
     }
 
     /** Publishes the view's gate state soon. The change must close no range. */
-    void markGateImproved(int viewId, int feedCount) {
+    void markGateImproved(int viewId, int groupCount) {
         if (improvedGateViewIds.add(viewId)) {
-            runtime.loop().schedule(Math.min(MAX_GATE_DELAY_NANOS, feedCount * GATE_DELAY_NANOS_PER_FEED), () -> {
+            runtime.loop().schedule(Math.min(MAX_GATE_DELAY_NANOS, groupCount * GATE_DELAY_NANOS_PER_GROUP), () -> {
                 improvedGateViewIds.remove(viewId);
                 markGateChanged(viewId);
             });
