@@ -2,7 +2,6 @@ package io.rangeview.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rangeview.cluster.Member;
 import io.rangeview.cluster.RangeSharing;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.storage.Store;
@@ -20,20 +19,22 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Slows writes, and then refuses them, so that healthy view replicas stay less than a second behind.
  *
- * <p>Each shard measures its backlog, the time that committed entries wait to be applied and view rows to be stored,
- * and tells its peers on the LOAD channel (a varint of milliseconds, and whether it replays its log) while it has one. The worst backlog delays new
- * writes, by at most 5 ms if one rack has a backlog and 50 ms otherwise. Writes are refused only when two racks' replicas of one range are behind, as one slow replica merely leaves
- * reads to the other two. A node that is down or far behind counts for nothing.
+ * <p>Each shard measures its backlog, the time that committed entries wait to be applied and view rows to be stored.
+ * While it has one, it tells its peers in a {@link LoadReport}.
+ * The worst backlog delays new writes, by at most 5 ms if one rack has a backlog and 50 ms otherwise. Writes are refused
+ * only when two racks' replicas of one range are behind, as one slow replica merely leaves reads to the other two. A
+ * node that is down or replaying counts for nothing.
  *
  * <p>Views also fall behind in ways that neither queue shows: their source's log lags, or their feed is catching up.
- * Old proofs show both. They count only while the shard refuses requests at its {@link ConcurrencyLimiter}, because
- * otherwise their cause is a fault and not the load.
+ * Old proofs show both. They count only while the shard refuses writes at its {@link ConcurrencyLimiter}, because
+ * otherwise their cause is a fault and not the load. Such a shard also throttles its limits while proofs are late in two racks.
  */
 public final class AdmissionController {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -44,6 +45,9 @@ public final class AdmissionController {
     private static final long REFUSAL_BACKLOG_MILLIS = 600;
     private static final long IGNORED_BACKLOG_MILLIS = 2000;
     private static final long WRITE_STALL_BACKLOG_MILLIS = 300;
+    /** With no lag at all, a proof gets up to 750 ms old before the next arrives. */
+    private static final long MIN_LATE_PROOF_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final long MIN_OLD_PROOF_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long MAX_OLD_PROOF_NANOS = TimeUnit.SECONDS.toNanos(60);
     private static final int SATURATION_MEMORY_TICKS = 20;
@@ -58,7 +62,7 @@ public final class AdmissionController {
     private final ConcurrencyLimiter writeLimiter;
     private final ConcurrencyLimiter readLimiter;
     private final ReplayMonitor replayMonitor;
-    private final Map<Long, Report> reportsByNodeId = new TreeMap<>();
+    private final Map<Long, ReceivedReport> reportsByNodeId = new TreeMap<>();
     private Map<BaseReplica, CommitSample> commitSamples = Map.of();
     private volatile Set<Long> replayingNodeIds = Set.of();
     private int remainingSaturatedTickCount;
@@ -66,7 +70,7 @@ public final class AdmissionController {
     private long writeDelayNanos;
     private @Nullable String refusalCause;
 
-    private record Report(long backlogMillis, boolean isReplaying, long receivedNanos) {}
+    private record ReceivedReport(LoadReport load, long receivedNanos) {}
 
     private record CommitSample(long commitIndex, long nanos) {}
 
@@ -79,9 +83,7 @@ public final class AdmissionController {
         this.readLimiter = new ConcurrencyLimiter(context.getRuntime().shardCount(), context.getNowNanos());
         this.replayMonitor = new ReplayMonitor(context, replicas);
         context.getTransport()
-                .setHandler(
-                        Channel.LOAD,
-                        (senderId, reader) -> addReport(senderId, reader.readVarLong(), reader.readBoolean()));
+                .setHandler(Channel.LOAD, (senderId, reader) -> addReport(senderId, LoadReport.readFrom(reader)));
         context.getRuntime().loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
     }
 
@@ -101,8 +103,8 @@ public final class AdmissionController {
 
     /** Returns whether reads should try another replica first, because this shard of {@code nodeId} is far behind. */
     boolean isFarBehind(long nodeId) {
-        Report report = reportsByNodeId.isEmpty() ? null : reportsByNodeId.get(nodeId);
-        return report != null && (report.isReplaying() || report.backlogMillis() >= REFUSAL_BACKLOG_MILLIS);
+        ReceivedReport report = reportsByNodeId.isEmpty() ? null : reportsByNodeId.get(nodeId);
+        return report != null && (report.load().isReplaying() || report.load().isBehindBy(REFUSAL_BACKLOG_MILLIS));
     }
 
     long getWriteDelayNanos() {
@@ -119,19 +121,15 @@ public final class AdmissionController {
         remainingSaturatedTickCount = writeLimiter.consumeSaturation()
                 ? SATURATION_MEMORY_TICKS
                 : Math.max(0, remainingSaturatedTickCount - 1);
-        long backlogMillis = Math.max(measureBacklogMillis(), areViewsBehindUnderLoad() ? REFUSAL_BACKLOG_MILLIS : 0);
-        boolean isReplaying = replayMonitor.pollReplay();
+        LoadReport load = measureLoad();
         int reportTickCount = 1 + context.getMetadata().members().size() / MEMBERS_PER_REPORT_TICK;
         remainingReportTickCount = Math.max(0, remainingReportTickCount - 1);
-        if ((backlogMillis >= DELAY_BACKLOG_MILLIS || isReplaying) && remainingReportTickCount == 0) {
+        boolean isReportNeeded = load.isBehindBy(DELAY_BACKLOG_MILLIS) || load.isReplaying() || load.hasLateProofs();
+        if (isReportNeeded && remainingReportTickCount == 0) {
             remainingReportTickCount = reportTickCount;
-            addReport(context.getNodeId(), backlogMillis, isReplaying);
+            addReport(context.getNodeId(), load);
             for (long peerId : context.getTransport().getReachablePeers()) {
-                context.getTransport()
-                        .sendDeferrable(
-                                peerId,
-                                Channel.LOAD,
-                                writer -> writer.writeVarLong(backlogMillis).writeBoolean(isReplaying));
+                context.getTransport().sendDeferrable(peerId, Channel.LOAD, load);
             }
         }
         reportsByNodeId
@@ -139,19 +137,22 @@ public final class AdmissionController {
                 .removeIf(
                         report -> context.getNowNanos() - report.receivedNanos() >= (reportTickCount + 2) * TICK_NANOS);
         context.setBackloggedNodeIds(Set.copyOf(reportsByNodeId.keySet()));
-        replayingNodeIds = reportsByNodeId.keySet().stream()
-                .filter(nodeId -> requireNonNull(reportsByNodeId.get(nodeId)).isReplaying())
-                .collect(Collectors.toUnmodifiableSet());
+        replayingNodeIds = findNodes(LoadReport::isReplaying);
         updateLimits();
     }
 
-    private void addReport(long nodeId, long backlogMillis, boolean isReplaying) {
-        reportsByNodeId.put(nodeId, new Report(backlogMillis, isReplaying, context.getNowNanos()));
+    private void addReport(long nodeId, LoadReport load) {
+        reportsByNodeId.put(nodeId, new ReceivedReport(load, context.getNowNanos()));
     }
 
-    private boolean areViewsBehindUnderLoad() {
+    private LoadReport measureLoad() {
+        if (replayMonitor.pollReplay()) {
+            return LoadReport.REPLAYING;
+        }
         long proofAgeNanos = remainingSaturatedTickCount > 0 ? views.computeOldestProofAgeNanos() : 0;
-        return proofAgeNanos >= MIN_OLD_PROOF_NANOS && proofAgeNanos < MAX_OLD_PROOF_NANOS;
+        boolean hasLateProofs = proofAgeNanos >= MIN_LATE_PROOF_NANOS && proofAgeNanos < MAX_OLD_PROOF_NANOS;
+        long proofBacklogMillis = hasLateProofs && proofAgeNanos >= MIN_OLD_PROOF_NANOS ? REFUSAL_BACKLOG_MILLIS : 0;
+        return new LoadReport(Math.max(measureBacklogMillis(), proofBacklogMillis), false, hasLateProofs);
     }
 
     private long measureBacklogMillis() {
@@ -178,37 +179,54 @@ public final class AdmissionController {
     }
 
     private void updateLimits() {
-        long worstBacklogMillis = 0;
-        Set<Long> reportingNodeIds = new TreeSet<>();
-        Set<Long> laggingNodeIds = new TreeSet<>();
-        Set<String> laggingRacks = new TreeSet<>();
-        for (Map.Entry<Long, Report> entry : reportsByNodeId.entrySet()) {
-            // A node that replays its log is as good as down.
-            long backlogMillis =
-                    entry.getValue().isReplaying() ? 0 : entry.getValue().backlogMillis();
-            Member member = context.getMetadata().findMember(entry.getKey());
-            if (backlogMillis < IGNORED_BACKLOG_MILLIS) {
-                worstBacklogMillis = Math.max(worstBacklogMillis, backlogMillis);
-            }
-            if (member != null && backlogMillis >= DELAY_BACKLOG_MILLIS) {
-                reportingNodeIds.add(member.getId());
-            }
-            if (member != null && backlogMillis >= REFUSAL_BACKLOG_MILLIS) {
-                laggingRacks.add(member.info().rack());
-                laggingNodeIds.add(member.getId());
-            }
-        }
-        long maxDelayMillis = RangeSharing.spansTwoRacksOfAnyRange(context.getMetadata(), reportingNodeIds)
+        long worstBacklogMillis = reportsByNodeId.values().stream()
+                .mapToLong(report -> report.load().backlogMillis())
+                .filter(backlogMillis -> backlogMillis < IGNORED_BACKLOG_MILLIS)
+                .max()
+                .orElse(0);
+        Set<Long> delayedNodeIds = findNodes(load -> load.isBehindBy(DELAY_BACKLOG_MILLIS));
+        long maxDelayMillis = RangeSharing.spansTwoRacksOfAnyRange(context.getMetadata(), delayedNodeIds)
                 ? MAX_DELAY_MILLIS
                 : MAX_DELAY_MILLIS_FOR_ONE_RACK;
         long delayMillis =
                 Math.clamp((worstBacklogMillis - DELAY_BACKLOG_MILLIS) / BACKLOG_PER_DELAY, 0, maxDelayMillis);
         writeDelayNanos = TimeUnit.MILLISECONDS.toNanos(delayMillis);
-        boolean isRefusing = !laggingRacks.isEmpty()
-                && (countRacks() == 1 || RangeSharing.spansTwoRacksOfAnyRange(context.getMetadata(), laggingNodeIds));
-        refusalCause = isRefusing
-                ? "replicas in racks " + laggingRacks + " are more than " + REFUSAL_BACKLOG_MILLIS + " ms behind"
+        Set<Long> laggingNodeIds = findNodes(load -> load.isBehindBy(REFUSAL_BACKLOG_MILLIS));
+        refusalCause = affectsTwoRacks(laggingNodeIds)
+                ? "replicas in racks " + listRacks(laggingNodeIds) + " are more than " + REFUSAL_BACKLOG_MILLIS
+                        + " ms behind"
                 : null;
+        List<ConcurrencyLimiter> limiters = List.of(writeLimiter, readLimiter);
+        if (remainingSaturatedTickCount == 0) {
+            limiters.forEach(ConcurrencyLimiter::restoreMinimumLimit);
+        } else if (affectsTwoRacks(findNodes(LoadReport::hasLateProofs))) {
+            limiters.forEach(ConcurrencyLimiter::throttleLimit);
+        }
+    }
+
+    /** In a cluster with one rack, that rack is enough. */
+    private boolean affectsTwoRacks(Set<Long> nodeIds) {
+        return !nodeIds.isEmpty()
+                && (countRacks() == 1 || RangeSharing.spansTwoRacksOfAnyRange(context.getMetadata(), nodeIds));
+    }
+
+    /** Returns the members whose current report satisfies {@code predicate}. */
+    private Set<Long> findNodes(Predicate<LoadReport> predicate) {
+        Set<Long> nodeIds = new TreeSet<>();
+        reportsByNodeId.forEach((nodeId, report) -> {
+            if (predicate.test(report.load()) && context.getMetadata().findMember(nodeId) != null) {
+                nodeIds.add(nodeId);
+            }
+        });
+        return nodeIds;
+    }
+
+    private Set<String> listRacks(Set<Long> nodeIds) {
+        return nodeIds.stream()
+                .map(nodeId -> requireNonNull(context.getMetadata().findMember(nodeId))
+                        .info()
+                        .rack())
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     private long countRacks() {

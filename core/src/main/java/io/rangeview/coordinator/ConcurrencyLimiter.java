@@ -11,6 +11,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  * queueing, and the limit becomes the number that finished per target latency. An election or one slow node delays only
  * some requests, so it does not lower the limit. Otherwise the limit grows, up to one second of the recent peak rate.
  *
+ * <p>A limit that keeps requests fast may still leave too little CPU time to the views. {@link AdmissionController}
+ * then throttles it further, even below the usual minimum.
+ *
  * <p>Any thread may acquire permits. Only the shard's event loop calls the other methods.
  */
 final class ConcurrencyLimiter {
@@ -19,6 +22,8 @@ final class ConcurrencyLimiter {
     private static final long MAX_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MIN_LIMIT_PER_NODE = 512;
 
+    private static final int MIN_THROTTLED_LIMIT_PER_NODE = 32;
+    private static final double THROTTLING_FACTOR = 0.9;
     /** What an idle node accepts at once. */
     private static final int BURST_LIMIT_PER_NODE = 4096;
 
@@ -27,6 +32,7 @@ final class ConcurrencyLimiter {
     private static final double PEAK_RATE_DECAY_PER_WINDOW = 0.95;
 
     private final int minLimit;
+    private final int minThrottledLimit;
     private final int burstLimit;
     private final AtomicInteger permitCount = new AtomicInteger();
     private volatile int limit;
@@ -39,6 +45,7 @@ final class ConcurrencyLimiter {
 
     ConcurrencyLimiter(int shardCount, long nowNanos) {
         this.minLimit = Math.ceilDiv(MIN_LIMIT_PER_NODE, shardCount);
+        this.minThrottledLimit = Math.ceilDiv(MIN_THROTTLED_LIMIT_PER_NODE, shardCount);
         this.burstLimit = Math.ceilDiv(BURST_LIMIT_PER_NODE, shardCount);
         this.limit = burstLimit;
         this.windowStartNanos = nowNanos;
@@ -77,6 +84,16 @@ final class ConcurrencyLimiter {
         return permitCount.get() >= limit;
     }
 
+    /** Lowers the limit to a little below the permits in use. It grows back window by window. */
+    void throttleLimit() {
+        limit = Math.max(minThrottledLimit, (int) (Math.min(limit, permitCount.get()) * THROTTLING_FACTOR));
+    }
+
+    /** Ends the effect of {@link #throttleLimit}, which would outlast an idle time. */
+    void restoreMinimumLimit() {
+        limit = Math.max(minLimit, limit);
+    }
+
     /** Returns the latency of the fastest request in the last window. */
     long getStandingLatencyNanos() {
         return standingLatencyNanos;
@@ -98,7 +115,7 @@ final class ConcurrencyLimiter {
         double newLimit = standingLatencyNanos > TARGET_LATENCY_NANOS
                 ? Math.min(limit, successesPerNano * TARGET_LATENCY_NANOS)
                 : Math.min(limit * GROWTH_PER_WINDOW, Math.max(burstLimit, peakSuccessesPerNano * MAX_BACKLOG_NANOS));
-        limit = (int) Math.max(minLimit, Math.ceil(newLimit));
+        limit = (int) Math.ceil(Math.max(Math.min(minLimit, limit * GROWTH_PER_WINDOW), newLimit));
         windowStartNanos = nowNanos;
         successCount = 0;
         minLatencyNanos = Long.MAX_VALUE;

@@ -12,7 +12,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Open-loop load on a simulated cluster whose disks limit its capacity. All times are simulated. */
@@ -55,6 +57,18 @@ final class OverloadTest {
                 .as("writes after the overload")
                 .isEqualTo(PARTITION_CAPACITY_PER_SECOND);
         assertThatErrorsWereTrue();
+    }
+
+    @Test
+    void answersViewReadsWhileWritesAreAtTheCoordinatorsLimit() {
+        cluster.createView(DRIVER_VIEW);
+        Machine machine = cluster.getMachine(0);
+        List<CompletableFuture<Void>> writes = IntStream.range(0, 5_000)
+                .mapToObj(id -> cluster.startWrite(machine, id, List.of(createUpsert(0, 1, 10))))
+                .toList();
+
+        cluster.waitFor(cluster.startRead(machine, DRIVER_VIEW, 0, false));
+        assertThat(writes.getLast()).isCompletedExceptionally();
     }
 
     @Test
