@@ -6,13 +6,17 @@ import io.rangeview.query.parse.Expression;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.CollectionType.Kind;
 import io.rangeview.schema.CqlType;
+import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.TupleType;
 import io.rangeview.schema.UserType;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Compiles the literals of collections, tuples and user types. {@code subject} names the literal. */
 record CompoundLiterals(TermCompiler compiler, String subject) {
+    private static final Term OMITTED_FIELD = new Term.Constant(ScalarType.BLOB, null);
+
     Term compileLiteral(Expression literal, CqlType type) {
         Kind kind = type instanceof CollectionType collection ? collection.kind() : null;
         List<Term> parts = switch (literal) {
@@ -94,8 +98,7 @@ record CompoundLiterals(TermCompiler compiler, String subject) {
     }
 
     private List<Term> compileFields(List<Expression> namesAndValues, UserType type) {
-        List<Term> terms = new ArrayList<>();
-        type.fieldTypes().forEach(fieldType -> terms.add(new Term.Constant(fieldType, null)));
+        List<Term> terms = new ArrayList<>(Collections.nCopies(type.fieldTypes().size(), OMITTED_FIELD));
         for (int entryIndex = 0; entryIndex < namesAndValues.size(); entryIndex += 2) {
             if (!(namesAndValues.get(entryIndex) instanceof Expression.ColumnName(String name))) {
                 throw createInvalid("the keys of the " + type.getCqlName() + " literal for " + subject

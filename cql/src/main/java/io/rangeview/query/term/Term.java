@@ -75,7 +75,9 @@ public sealed interface Term {
                 }
                 values.add(constant.value());
             }
-            return new Constant(type, encodeParts(type, values));
+            byte[] value = encodeParts(type, values);
+            QueryLimits.checkValueSize(value.length);
+            return new Constant(type, value);
         }
 
         @Override

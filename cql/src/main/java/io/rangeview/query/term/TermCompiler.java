@@ -35,6 +35,7 @@ public final class TermCompiler {
     private final Table table;
     private final Map<Integer, ColumnSpecification> variables;
     private final @Nullable RowSource rowSource;
+    private @Nullable TypeResolver typeResolver;
 
     public TermCompiler(Table table) {
         this(table, new TreeMap<>(), null);
@@ -151,7 +152,10 @@ public final class TermCompiler {
     }
 
     private CqlType resolveType(TypeName name) {
-        return TypeResolver.ofTable(table).resolveValueType(name);
+        if (typeResolver == null) {
+            typeResolver = TypeResolver.ofTable(table);
+        }
+        return typeResolver.resolveValueType(name);
     }
 
     static Term checkType(Term term, CqlType expectedType, String subject) {

@@ -16,7 +16,9 @@ import io.rangeview.schema.Table;
 import io.rangeview.schema.TupleType;
 import io.rangeview.schema.UserType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Turns the syntax of a type into a {@link CqlType}, by Cassandra's rules on what must be frozen.
@@ -30,9 +32,9 @@ public record TypeResolver(String keyspace, List<UserType> userTypes) {
 
     /** Knows the user types that the columns of {@code table} use. */
     static TypeResolver ofTable(Table table) {
-        List<UserType> userTypes = new ArrayList<>();
+        Map<String, UserType> userTypes = new HashMap<>();
         table.getColumns().forEach(column -> collectUserTypes(column.type(), userTypes));
-        return new TypeResolver(table.keyspace(), userTypes);
+        return new TypeResolver(table.keyspace(), List.copyOf(userTypes.values()));
     }
 
     /** Returns whether {@code name} is that of a built-in type, so that no user type can have it. */
@@ -148,9 +150,9 @@ public record TypeResolver(String keyspace, List<UserType> userTypes) {
         return typeCount;
     }
 
-    private static void collectUserTypes(CqlType type, List<UserType> userTypes) {
+    private static void collectUserTypes(CqlType type, Map<String, UserType> userTypes) {
         if (type instanceof UserType userType) {
-            userTypes.add(userType);
+            userTypes.putIfAbsent(userType.name(), userType);
         }
         type.getSubtypes().forEach(subtype -> collectUserTypes(subtype, userTypes));
     }
