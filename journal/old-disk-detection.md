@@ -82,9 +82,8 @@ down. `WitnessSetTest` has each case.
   the copy's witnesses, and every node that has saved something later is unreachable.** With three nodes: one peer left no
   more than about 2.5 s before the copy and no more than 0.9 s after the node's next sync, and the other peer is down
   when the copy starts. The next sync may be much later if the node was stopped, isolated or idle. The writes since the
-  copy are then lost, however many. No rule can do better without giving up availability: the two disks are the same as
-  after a power loss of the whole cluster from which one node never returns. `acceptsCopyFromMomentAtWhichOnlyOtherSurvivorLeft`
-  shows it. The copy is still detected when a node that knows better returns.
+  copy are then lost, however many. [No rule avoids that](#why-the-loss-cannot-be-limited-to-one-second) and stays available.
+  `acceptsCopyFromMomentAtWhichOnlyOtherSurvivorLeft` shows it. The copy is still detected when a node that knows better returns.
 - A witness that was replaced or removed no longer counts, so an old disk together with that node's lost disk is two lost
   copies. A copy from a time when the set was frozen has the witnesses of the start before.
 - A sole voter needs nobody's agreement. An old disk from the time when it was the sole voter leads its groups until the
@@ -94,3 +93,33 @@ down. `WitnessSetTest` has each case.
 - A report cannot tell which side is the exception. If all nodes are restored from backups of different times, every node
   whose backup is older than a peer's record sets its data aside. Take such backups with the cluster stopped.
 - The history holds 32 starts. A record from before them is compared by its count alone.
+
+## Why the loss cannot be limited to one second
+
+The intent was that a range stays available when one node is dead and another restarts, at the price of at most the last
+second of a disk's writes. No rule gives both. Take replicas A, B and C, with C dead, and a time T.
+
+| | Run 1 | Run 2 |
+| --- | --- | --- |
+| At T | A stops | A's disk is copied, and B is cut off. It keeps running |
+| For an hour | B waits | C starts again. A and C acknowledge writes |
+| Then | A starts | C dies, A starts from the copy, and B is reconnected |
+
+At the end, A has the same disk and clock in both runs, and B has received the same messages at the same times. So they
+decide alike. In run 1 they must serve: one node is dead and another has restarted. In run 2 that loses the hour. The only way
+out is to forbid the writes of run 2. But there B looks dead to A and C, and C has restarted, which is the same required
+case. More nodes do not help if they are cut off with B; any that is not, and is reachable at the end, detects the copy.
+`acceptsCopyThatRunningWitnessCannotTellFromRestartBesideDeadNode` plays both runs.
+
+None of these narrower rules was built:
+
+| Rule | Why not |
+| --- | --- |
+| Only a witness that has not restarted may vouch | B never restarts in run 2. It would also stop a three-node cluster that loses power and one node |
+| A witness vouches only after an absence of at most D | This does limit the loss to D. A restart takes longer than a second and a reboot minutes, and every longer absence beside a dead node would need an operator |
+| Once A and B have excluded C, it counts again only with B's consent | It forbids run 2, and also stops a range whose two live replicas hold every write |
+| Store the log directory's inode and birth time, and refuse to be vouched for if they changed | It uses a fact from outside the disk's contents, so it catches a copy by `cp` or `tar`. It misses a volume or VM snapshot, so the stated limit would stay |
+
+Run 2 has three faults at once: a copy restored against the instructions, the death of the only other current replica, and a
+third replica that was away from the time of the copy. Two of three copies of those writes never existed or were destroyed,
+and the third is on C's disk. The copy is detected when C returns.

@@ -57,13 +57,14 @@ A few thousand seeds had found none of these:
 | Large cells without a row, probably from a rebuild between two catch-up chunks | A range records which columns have ever been large, and catch-up deletes all that the row lacks. The change log no longer lists them |
 | The first of these fixes left about 90 of 97,500 runs without recovery: the only voter that could confirm the source was gone for good, or needed a snapshot too | Such voters do not count |
 
-The last run, on commit 53a5d43, had 100,000 seeds and no wrong answer. Four runs failed a progress check, and still do:
+The last run, on commit 53a5d43, had 100,000 seeds and no wrong answer. Four runs failed a progress check. Each passes on
+that commit with these fixes alone applied, and an unchanged limit:
 
-| Scenario, seed | Failure |
-| --- | --- |
-| timing 1081529, override 1004650 | Not recovered after 180 s. Each has a dozen or more queued rebuilds, one-row chunks and an injected delay per chunk that is never lifted. Both pass with a limit of 20 minutes |
-| dead_node 1085222 | A `SERIAL` read was refused 30 ms after a node lost power: no proof arrived within the 1.8 s request timeout |
-| timing 1011125 | A repair failed for a node that had been paused for longer than `node_down_timeout`, while the other two were paused at times too. The check did not accept that as a cause |
+| Scenario, seed | Failure | Cause and fix |
+| --- | --- | --- |
+| timing 1081529, override 1004650 | Not recovered after 180 s | A dozen or more rebuilds, mostly equal, ran one after another with slow copies. A request now joins an equal rebuild that is still queued |
+| dead_node 1085222 | A `SERIAL` read was refused 30 ms after a node lost power | A removed leader closed without a successor; see [failover.md](failover.md) |
+| timing 1011125 | A repair failed "without cause" | The check was wrong. The node had been paused for 11.7 s of a 10 s timeout, and the metadata leader had counted 10.06 s. That leader paused for 0.46 s meanwhile, which restarted the checker's timer (tolerance 0.4 s) but not its own (1 s). The checker now keeps an outage through a pause of its observer of up to 1 s, if it has not seen the node return. Restarting the product's timer sooner would let a busy leader postpone a replacement forever |
 
 ## Limits of the faults
 

@@ -115,14 +115,13 @@ final class AvailabilityTest {
     @Test
     void answersASerialReadWhoseProofTakesLongerThanOneAttempt() {
         ShipmentCluster cluster = createCluster(1, 6);
-        cluster.getCluster()
-                .getNetwork()
-                .setMaxDelayNanos(Duration.ofMillis(300).toNanos());
-        cluster.runFor(Duration.ofSeconds(2));
+        cluster.getMachines()
+                .forEach(machine ->
+                        machine.getDisk().setLatencyNanos(Duration.ofMillis(200).toNanos()));
+        SteadyLoad load = new SteadyLoad(cluster);
+        cluster.runFor(Duration.ofSeconds(3));
 
-        for (int index = 0; index < 20; index++) {
-            cluster.waitFor(cluster.startRead(cluster.getMachine(index % 6), DRIVER_VIEW, index % 4, true));
-        }
+        assertThat(load.finishLoad()).isEmpty();
     }
 
     private static ShipmentCluster createCluster(int seed, int nodeCount) {
