@@ -6,16 +6,16 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Measures the CPU time of local processes, which on Linux comes from {@code /proc/PID/stat}. */
-final class CpuMeter {
+public final class CpuMeter {
     private final List<ProcessHandle> processes;
     private @Nullable Duration startCpuTime;
 
-    CpuMeter(List<ProcessHandle> processes) {
+    public CpuMeter(List<ProcessHandle> processes) {
         this.processes = processes;
         this.startCpuTime = readCpuTime();
     }
 
-    static List<ProcessHandle> findProcesses(List<Long> pids) {
+    public static List<ProcessHandle> findProcesses(List<Long> pids) {
         return pids.stream()
                 .map(pid -> ProcessHandle.of(pid).orElseThrow(() -> new WorkloadException("no process has pid " + pid)))
                 .toList();
@@ -24,12 +24,18 @@ final class CpuMeter {
     /** Returns the usage since the last call or the start, or null if there is no process or one has exited. */
     @Nullable
     CpuUsage takeUsage(Statistics statistics) {
+        Duration cpuTime = takeCpuTime();
+        return cpuTime == null ? null : CpuUsage.of(cpuTime.toNanos() / 1e9, statistics);
+    }
+
+    /** As {@link #takeUsage}, but returns only the CPU time. */
+    public @Nullable Duration takeCpuTime() {
         Duration previousCpuTime = startCpuTime;
         startCpuTime = readCpuTime();
         if (previousCpuTime == null || startCpuTime == null) {
             return null;
         }
-        return CpuUsage.of(startCpuTime.minus(previousCpuTime).toNanos() / 1e9, statistics);
+        return startCpuTime.minus(previousCpuTime);
     }
 
     private @Nullable Duration readCpuTime() {

@@ -9,14 +9,14 @@ import java.time.Duration;
 import java.util.List;
 
 /** Opens driver sessions. Routing, retries and timestamps keep the driver's defaults. */
-final class DriverSessions {
+public final class DriverSessions {
     private static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(10);
     private static final int IO_THREADS_PER_SESSION = 2;
     private static final int MAX_REQUESTS_PER_CONNECTION = 16_384;
 
     private DriverSessions() {}
 
-    static CqlSession openSession(ConnectionOptions options, String keyspace) {
+    public static CqlSession openSession(ConnectionOptions options, String keyspace) {
         CqlSessionBuilder builder = CqlSession.builder()
                 .addContactPoints(options.contactPoints())
                 .withConfigLoader(createConfiguration(options, keyspace));

@@ -15,7 +15,7 @@ public record LatencySummary(
         long sampleCount, double p50Millis, double p99Millis, double p999Millis, double maxMillis, String histogram) {
     private static final double MICROS_PER_MILLI = 1_000;
 
-    static LatencySummary summarizeMicros(Histogram histogram) {
+    public static LatencySummary summarizeMicros(Histogram histogram) {
         ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
         int byteCount = histogram.encodeIntoCompressedByteBuffer(buffer);
         return new LatencySummary(

@@ -1,25 +1,19 @@
 package io.rangeview.bench;
 
 import com.datastax.oss.driver.api.core.CqlSession;
-import com.datastax.oss.driver.api.core.cql.SimpleStatement;
-import com.datastax.oss.driver.api.core.loadbalancing.NodeDistance;
-import com.datastax.oss.driver.api.core.metadata.Node;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongConsumer;
 
 /** Runs the {@code nilo} workload through the stock Java driver. {@code docs/benchmark.md} defines it. */
 public final class NiloWorkload implements Workload {
-    private static final int MAX_REPLICATION_FACTOR = 3;
     private static final int LOAD_INSERTS_PER_SESSION = 256;
-    private static final Duration SCHEMA_CHANGE_TIMEOUT = Duration.ofSeconds(30);
 
     private final WorkloadOptions workloadOptions;
     private final ClientShare share;
@@ -101,12 +95,7 @@ public final class NiloWorkload implements Workload {
 
     @Override
     public void createTable() {
-        List<Node> localNodes = clients.getFirst().getSession().getMetadata().getNodes().values().stream()
-                .filter(node -> node.getDistance() == NodeDistance.LOCAL)
-                .toList();
-        String datacenter = Objects.requireNonNull(localNodes.getFirst().getDatacenter());
-        changeSchema(schema.formatDropKeyspace());
-        changeSchema(schema.formatCreateKeyspace(datacenter, Math.min(MAX_REPLICATION_FACTOR, localNodes.size())));
+        SchemaChanges.recreateKeyspace(clients.getFirst().getSession(), schema.keyspace());
         changeSchema(schema.formatCreateTable());
         clients.forEach(ShipmentClient::prepareTableStatements);
     }
@@ -124,9 +113,7 @@ public final class NiloWorkload implements Workload {
     }
 
     void changeSchema(String cql) {
-        SimpleStatement statement = SimpleStatement.newInstance(cql).setTimeout(SCHEMA_CHANGE_TIMEOUT);
-        Retries.callWithRetries(
-                "run " + cql, () -> clients.getFirst().getSession().execute(statement));
+        SchemaChanges.changeSchema(clients.getFirst().getSession(), cql);
     }
 
     @Override

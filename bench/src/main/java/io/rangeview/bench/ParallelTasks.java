@@ -9,13 +9,13 @@ import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 
 /** Runs numbered blocking tasks on virtual threads. The first failure ends the run. */
-final class ParallelTasks {
+public final class ParallelTasks {
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
 
     private ParallelTasks() {}
 
     /** Runs tasks 0 to {@code taskCount - 1}; {@code progressListener} gets the completed count, on this thread. */
-    static void runTasks(int threadCount, int taskCount, IntConsumer task, LongConsumer progressListener) {
+    public static void runTasks(int threadCount, int taskCount, IntConsumer task, LongConsumer progressListener) {
         AtomicInteger nextIndex = new AtomicInteger();
         AtomicInteger completedCount = new AtomicInteger();
         AtomicReference<Throwable> failure = new AtomicReference<>();

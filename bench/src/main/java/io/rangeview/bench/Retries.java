@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.function.Supplier;
 
 /** Repeats blocking, idempotent requests through node failures. */
-final class Retries {
+public final class Retries {
     static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(2);
 
     /** A node that has not yet received a schema change rejects valid statements for a short time. */
@@ -16,7 +16,7 @@ final class Retries {
 
     private Retries() {}
 
-    static <T> T callWithRetries(String description, Supplier<T> request) {
+    public static <T> T callWithRetries(String description, Supplier<T> request) {
         return callWithRetries(description, DEFAULT_TIMEOUT, request);
     }
 
@@ -40,7 +40,7 @@ final class Retries {
     }
 
     /** Sleeps, and turns an interrupt into a {@link WorkloadException}. A negative duration returns at once. */
-    static void sleepFor(Duration duration) {
+    public static void sleepFor(Duration duration) {
         try {
             Thread.sleep(duration);
         } catch (InterruptedException exception) {

@@ -10,15 +10,6 @@ record ShipmentSchema(String keyspace, Profile profile) {
         return view == null ? Workload.BASE_TABLE_NAME : view.getTableName();
     }
 
-    String formatDropKeyspace() {
-        return "DROP KEYSPACE IF EXISTS " + keyspace;
-    }
-
-    String formatCreateKeyspace(String datacenter, int replicationFactor) {
-        return "CREATE KEYSPACE IF NOT EXISTS %s WITH replication = {'class': 'NetworkTopologyStrategy', '%s': %s}"
-                .formatted(keyspace, datacenter.replace("'", "''"), replicationFactor);
-    }
-
     String formatCreateTable() {
         String definitions = ShipmentColumn.ALL.stream()
                 .map(column -> column.getCqlName() + " " + column.getCqlType())

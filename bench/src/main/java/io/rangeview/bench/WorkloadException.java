@@ -4,7 +4,7 @@ package io.rangeview.bench;
 public final class WorkloadException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
-    WorkloadException(String message) {
+    public WorkloadException(String message) {
         super(message);
     }
 

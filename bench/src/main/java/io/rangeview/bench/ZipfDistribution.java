@@ -1,11 +1,11 @@
 package io.rangeview.bench;
 
 /** Maps random bits to a rank in constant time (Vose's alias method). Rank 0 is the most frequent. Immutable. */
-final class ZipfDistribution {
+public final class ZipfDistribution {
     private final float[] thresholds;
     private final int[] aliases;
 
-    ZipfDistribution(int rankCount, double exponent) {
+    public ZipfDistribution(int rankCount, double exponent) {
         thresholds = new float[rankCount];
         aliases = new int[rankCount];
         double[] weights = computeWeightsWithMeanOne(rankCount, exponent);
@@ -51,7 +51,7 @@ final class ZipfDistribution {
         return aliases.length;
     }
 
-    int drawRank(long randomBits) {
+    public int drawRank(long randomBits) {
         int rank = (int) (((randomBits >>> 32) * aliases.length) >>> 32);
         float fraction = (randomBits & 0xFF_FFFF) * 0x1p-24f;
         return fraction < thresholds[rank] ? rank : aliases[rank];

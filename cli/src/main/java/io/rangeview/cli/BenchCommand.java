@@ -1,11 +1,9 @@
 package io.rangeview.cli;
 
-import io.rangeview.admin.ClientCredentials;
 import io.rangeview.bench.Benchmark;
 import io.rangeview.bench.BenchmarkOptions;
 import io.rangeview.bench.BenchmarkReport;
 import io.rangeview.bench.ClientShare;
-import io.rangeview.bench.ConnectionOptions;
 import io.rangeview.bench.Profile;
 import io.rangeview.bench.Rate;
 import io.rangeview.bench.ReportFormatter;
@@ -13,15 +11,12 @@ import io.rangeview.bench.RunOptions;
 import io.rangeview.bench.WorkloadOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -41,21 +36,11 @@ import picocli.CommandLine.Spec;
         })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class BenchCommand implements Callable<Integer> {
-    private static final Pattern CONTACT_POINT = Pattern.compile("(\\[.+]|[^:]+)(?::([0-9]{1,5}))?");
-    private static final int DEFAULT_CQL_PORT = 9042;
-    private static final int CORES_PER_SESSION = 2;
-    private static final int MAX_DEFAULT_SESSION_COUNT = 4;
-
     @Spec
     CommandSpec specification;
 
-    @Option(
-            names = "--contact-points",
-            split = ",",
-            paramLabel = "H:P",
-            defaultValue = "127.0.0.1:9042",
-            description = "Nodes to connect to first.")
-    List<String> contactPoints;
+    @Mixin
+    BenchTargetArguments target;
 
     @Option(
             names = "--profile",
@@ -113,28 +98,6 @@ final class BenchCommand implements Callable<Integer> {
     Long seed;
 
     @Option(
-            names = "--sessions",
-            paramLabel = "N",
-            description = "Driver sessions (default: one per two cores, at most 4).")
-    @Nullable
-    Integer sessionCount;
-
-    @Option(
-            names = "--request-timeout-millis",
-            paramLabel = "N",
-            defaultValue = "10000",
-            description = "The driver's request timeout.")
-    int requestTimeoutMillis;
-
-    @Option(
-            names = "--server-pids",
-            split = ",",
-            paramLabel = "PID",
-            description = "Local server processes whose CPU time is reported.")
-    @Nullable
-    List<Long> serverPids;
-
-    @Option(
             names = "--progress-seconds",
             paramLabel = "N",
             defaultValue = "5",
@@ -182,9 +145,6 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--no-final-check", description = "Leave the scan of all tables to a resumed run.")
     boolean isFinalCheckSkipped;
 
-    @Mixin
-    LoginArguments login;
-
     @Override
     public Integer call() throws IOException {
         BenchmarkOptions options;
@@ -216,7 +176,7 @@ final class BenchCommand implements Callable<Integer> {
         }
         long runSeed = seed == null ? WorkloadOptions.generateSeed() : seed;
         return new BenchmarkOptions(
-                createConnectionOptions(),
+                target.createConnectionOptions(),
                 new WorkloadOptions(WorkloadOptions.DEFAULT_KEYSPACE, profile, rowCount, runSeed, isRowCountConstant),
                 new RunOptions(
                         new ClientShare(clientIndex, clientCount),
@@ -232,34 +192,6 @@ final class BenchCommand implements Callable<Integer> {
                 inFlightLimits,
                 lagSampleCount,
                 isSerialReadEnabled,
-                serverPids == null ? List.of() : serverPids);
-    }
-
-    private ConnectionOptions createConnectionOptions() throws IOException {
-        int coreCount = Runtime.getRuntime().availableProcessors();
-        ClientCredentials credentials = login.readCredentials();
-        return new ConnectionOptions(
-                contactPoints.stream().map(BenchCommand::resolveContactPoint).toList(),
-                credentials == null
-                        ? null
-                        : new ConnectionOptions.Credentials(credentials.userName(), credentials.password()),
-                credentials == null ? null : credentials.sslContext(),
-                Duration.ofMillis(requestTimeoutMillis),
-                sessionCount == null
-                        ? Math.clamp(coreCount / CORES_PER_SESSION, 1, MAX_DEFAULT_SESSION_COUNT)
-                        : sessionCount);
-    }
-
-    private static InetSocketAddress resolveContactPoint(String text) {
-        Matcher matcher = CONTACT_POINT.matcher(text);
-        if (!matcher.matches()) {
-            throw new IllegalArgumentException("--contact-points needs HOST or HOST:PORT, got '" + text + "'");
-        }
-        int port = matcher.group(2) == null ? DEFAULT_CQL_PORT : Integer.parseInt(matcher.group(2));
-        var address = new InetSocketAddress(matcher.group(1), port);
-        if (address.isUnresolved()) {
-            throw new CommandException("unknown host '" + matcher.group(1) + "'");
-        }
-        return address;
+                target.getServerPids());
     }
 }

@@ -37,6 +37,7 @@ import picocli.CommandLine.TypeConversionException;
             ImportCommand.class,
             ExportCommand.class,
             BenchCommand.class,
+            BenchShapesCommand.class,
             ChaosCommand.class,
             DrillCommand.class,
             DebugCommand.class
