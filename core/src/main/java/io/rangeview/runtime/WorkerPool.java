@@ -20,4 +20,9 @@ public interface WorkerPool {
                 },
                 _ -> callback.run());
     }
+
+    /** Returns these workers for tasks of {@code urgency}, which is otherwise {@link Urgency#NORMAL}. It is a hint. */
+    default WorkerPool withUrgency(Urgency urgency) {
+        return this;
+    }
 }

@@ -5,11 +5,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ThreadPriority;
+import io.rangeview.runtime.Urgency;
 import io.rangeview.runtime.WorkerPool;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -40,7 +42,13 @@ final class ThreadWorkerPool implements WorkerPool {
     /** Limits the effect of one slow task on the average. */
     private static final long MAX_SAMPLE_NANOS = MILLISECONDS.toNanos(2);
 
-    private record QueuedTask(Runnable action, long submitNanos) {}
+    /** Tasks run in the order of their deadlines. */
+    private record QueuedTask(Runnable action, long submitNanos, long deadlineNanos) implements Comparable<QueuedTask> {
+        @Override
+        public int compareTo(QueuedTask other) {
+            return Long.signum(deadlineNanos - other.deadlineNanos);
+        }
+    }
 
     private final String name;
     private final int maxThreadCount;
@@ -51,7 +59,7 @@ final class ThreadWorkerPool implements WorkerPool {
 
     // The lock guards all mutable fields.
     private final Object lock = new Object();
-    private final ArrayDeque<QueuedTask> queue = new ArrayDeque<>();
+    private final PriorityQueue<QueuedTask> queue = new PriorityQueue<>();
     private final List<Worker> workers = new ArrayList<>();
 
     /** A stack, so that the thread with the warmest cache runs next. */
@@ -76,11 +84,26 @@ final class ThreadWorkerPool implements WorkerPool {
 
     @Override
     public <T> void submit(Supplier<T> task, Consumer<T> callback) {
+        enqueueTask(Urgency.NORMAL, task, callback);
+    }
+
+    @Override
+    public WorkerPool withUrgency(Urgency urgency) {
+        return new WorkerPool() {
+            @Override
+            public <T> void submit(Supplier<T> task, Consumer<T> callback) {
+                enqueueTask(urgency, task, callback);
+            }
+        };
+    }
+
+    private <T> void enqueueTask(Urgency urgency, Supplier<T> task, Consumer<T> callback) {
         Runnable action = () -> {
             T result = task.get();
             loop.execute(() -> callback.accept(result));
         };
-        QueuedTask queuedTask = new QueuedTask(action, System.nanoTime());
+        long nowNanos = System.nanoTime();
+        QueuedTask queuedTask = new QueuedTask(action, nowNanos, nowNanos + urgency.getSlackNanos());
         synchronized (lock) {
             queue.add(queuedTask);
             if (isDispatchPending) {
@@ -142,8 +165,8 @@ final class ThreadWorkerPool implements WorkerPool {
     /** Returns the active workers if a task has waited for them too long, and otherwise none. */
     private List<Worker> listStalledWorkers() {
         synchronized (lock) {
-            QueuedTask oldestTask = queue.peek();
-            boolean isStalled = oldestTask != null && System.nanoTime() - oldestTask.submitNanos() >= STALL_NANOS;
+            QueuedTask nextTask = queue.peek();
+            boolean isStalled = nextTask != null && System.nanoTime() - nextTask.submitNanos() >= STALL_NANOS;
             return isStalled
                     ? workers.stream().filter(worker -> worker.isActive).toList()
                     : List.of();

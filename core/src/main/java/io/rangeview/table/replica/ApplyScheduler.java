@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.rangeview.raft.Entry;
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.runtime.Urgency;
+import io.rangeview.runtime.WorkerPool;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.apply.AppliedBatch;
@@ -12,15 +14,17 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Applies the committed entries of a shard's replicas on foreground workers. One task serves many ranges with one store
  * write. More tasks run in parallel only when work queues up, as it does when rows must be read from the disk.
+ * Clients wait for leaders only, so those have their own, urgent tasks.
  */
 final class ApplyScheduler {
-    private static final int MAX_RUNNING_TASKS = 8;
+    private static final int MAX_RUNNING_TASKS_PER_QUEUE = 6;
     private static final int MAX_TASK_ENTRIES = 128;
     private static final int MAX_TASK_BYTES = 2 << 20;
     private static final int ESTIMATE_DECAY_DIVISOR = 8;
@@ -30,11 +34,23 @@ final class ApplyScheduler {
     private final Store store;
     private final long maxRunningBytes;
     private final CoalescedTask dispatcher;
-    private final LinkedHashSet<BaseReplica> readyReplicas = new LinkedHashSet<>();
+    private final ApplyQueue leaderQueue;
+    private final ApplyQueue followerQueue;
     private final Set<BaseReplica> applyingReplicas = new HashSet<>();
-    private int runningTaskCount;
-    private long lastTaskStartNanos;
+
     private long estimatedTaskBytes;
+
+    /** The replicas of one role that have entries to apply, and their running tasks. */
+    private static final class ApplyQueue {
+        private final WorkerPool workers;
+        private final LinkedHashSet<BaseReplica> readyReplicas = new LinkedHashSet<>();
+        private int runningTaskCount;
+        private long lastTaskStartNanos;
+
+        ApplyQueue(WorkerPool workers) {
+            this.workers = workers;
+        }
+    }
 
     private record Work(BaseReplica replica, List<Entry> entries) {}
 
@@ -46,6 +62,8 @@ final class ApplyScheduler {
         this.runtime = runtime;
         this.store = store;
 
+        this.leaderQueue = new ApplyQueue(runtime.foregroundWorkers().withUrgency(Urgency.HIGH));
+        this.followerQueue = new ApplyQueue(runtime.foregroundWorkers().withUrgency(Urgency.LOW));
         this.dispatcher = new CoalescedTask(runtime.loop(), this::dispatchTasks);
     }
 
@@ -54,32 +72,40 @@ final class ApplyScheduler {
         if (!replica.isClosed()
                 && replica.getRaftGroup().getCommitIndex() > replica.getAppliedIndex()
                 && !applyingReplicas.contains(replica)) {
-            readyReplicas.add(replica);
+            ApplyQueue queue = replica.getRaftGroup().isLeader() ? leaderQueue : followerQueue;
+            queue.readyReplicas.add(replica);
             dispatcher.requestRun();
         }
     }
 
     private void dispatchTasks() {
-        boolean isBacklogged =
-                runningTaskCount == 0 || runtime.getNowNanos() - lastTaskStartNanos >= PARALLEL_TASK_DELAY_NANOS;
-        long maxTaskCount = Math.clamp(maxRunningBytes / (estimatedTaskBytes + 1), 1, MAX_RUNNING_TASKS);
-        while (isBacklogged && runningTaskCount < maxTaskCount && !readyReplicas.isEmpty()) {
-            List<Work> works = collectWork();
+        dispatchTasks(leaderQueue);
+        dispatchTasks(followerQueue);
+    }
+
+    private void dispatchTasks(ApplyQueue queue) {
+        boolean isBacklogged = queue.runningTaskCount == 0
+                || runtime.getNowNanos() - queue.lastTaskStartNanos >= PARALLEL_TASK_DELAY_NANOS;
+        long maxTaskCount = Math.clamp(maxRunningBytes / 2 / (estimatedTaskBytes + 1), 1, MAX_RUNNING_TASKS_PER_QUEUE);
+        while (isBacklogged && queue.runningTaskCount < maxTaskCount && !queue.readyReplicas.isEmpty()) {
+            List<Work> works = collectWork(queue.readyReplicas);
             if (!works.isEmpty()) {
-                runningTaskCount++;
-                lastTaskStartNanos = runtime.getNowNanos();
-                runtime.foregroundWorkers().submit(() -> applyWork(works), result -> finishTask(works, result));
+                queue.runningTaskCount++;
+                queue.lastTaskStartNanos = runtime.getNowNanos();
+                queue.workers.submit(() -> applyWork(works), result -> finishTask(queue, works, result));
             }
         }
     }
 
-    private List<Work> collectWork() {
+    private List<Work> collectWork(SequencedSet<BaseReplica> readyReplicas) {
         List<Work> works = new ArrayList<>();
         int entryCount = 0;
         long entryBytes = 0;
         while (entryCount < MAX_TASK_ENTRIES && entryBytes < MAX_TASK_BYTES && !readyReplicas.isEmpty()) {
             BaseReplica replica = readyReplicas.removeFirst();
-            List<Entry> entries = replica.isClosed() ? List.of() : replica.fetchCommittedEntries();
+            // A replica whose role has changed can be in both queues.
+            boolean isReady = !replica.isClosed() && !applyingReplicas.contains(replica);
+            List<Entry> entries = isReady ? replica.fetchCommittedEntries() : List.of();
             if (!entries.isEmpty()) {
                 applyingReplicas.add(replica);
                 replica.getMember().getBarrier().beginTask();
@@ -109,8 +135,8 @@ final class ApplyScheduler {
         return new TaskResult(batches, writes.getByteCount() + deltaBytes);
     }
 
-    private void finishTask(List<Work> works, TaskResult result) {
-        runningTaskCount--;
+    private void finishTask(ApplyQueue queue, List<Work> works, TaskResult result) {
+        queue.runningTaskCount--;
         estimatedTaskBytes =
                 Math.max(result.byteCount(), estimatedTaskBytes - estimatedTaskBytes / ESTIMATE_DECAY_DIVISOR);
         for (int index = 0; index < works.size(); index++) {

@@ -2,6 +2,7 @@ package io.rangeview.view.subscriber;
 
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.runtime.Urgency;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.row.RowMutation;
@@ -131,7 +132,9 @@ final class ViewWriter {
         if (batch.isEmpty()) {
             finishWrite(gateStates, batchCallbacks);
         } else {
-            runtime.foregroundWorkers().run(() -> store.write(batch), () -> finishWrite(gateStates, batchCallbacks));
+            runtime.foregroundWorkers()
+                    .withUrgency(Urgency.LOW)
+                    .run(() -> store.write(batch), () -> finishWrite(gateStates, batchCallbacks));
         }
     }
 

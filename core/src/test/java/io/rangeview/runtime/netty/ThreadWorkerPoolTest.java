@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ThreadPriority;
+import io.rangeview.runtime.Urgency;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -46,6 +49,26 @@ class ThreadWorkerPoolTest {
         }
 
         assertThat(usedThreads).hasSize(1);
+        failStop.stopTasks();
+        assertThat(pool.awaitTermination(Duration.ofSeconds(30))).isTrue();
+    }
+
+    @Test
+    void urgentTaskDoesNotOvertakeOverdueOne() throws Exception {
+        ManualLoop loop = new ManualLoop();
+        FailStop failStop = new FailStop(_ -> {});
+        ThreadWorkerPool pool = new ThreadWorkerPool("test", 1, 1, ThreadPriority.FOREGROUND, loop, failStop);
+        List<String> completions = new ArrayList<>();
+        pool.withUrgency(Urgency.LOW).submit(() -> "overdue", completions::add);
+        Thread.sleep(Duration.ofNanos(Urgency.LOW.getSlackNanos() + 1_000_000));
+        pool.withUrgency(Urgency.HIGH).submit(() -> "urgent", completions::add);
+        pool.withUrgency(Urgency.LOW).submit(() -> "recent", completions::add);
+
+        for (int index = 0; index < 1 + 3; index++) {
+            loop.tasks.take().run();
+        }
+
+        assertThat(completions).containsExactly("overdue", "urgent", "recent");
         failStop.stopTasks();
         assertThat(pool.awaitTermination(Duration.ofSeconds(30))).isTrue();
     }

@@ -1,5 +1,6 @@
 package io.rangeview.server.config;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -27,6 +28,7 @@ public record MemoryBudget(long totalBytes) {
     private static final long BYTES_PER_MALLOC_ARENA = 2048 * MEBIBYTE;
 
     private static final int MAX_MALLOC_ARENA_COUNT = 4;
+    private static final long MIN_HUGE_PAGE_BYTES = 2048 * MEBIBYTE;
 
     /** glibc's maximum. A smaller allocation reuses freed memory, whereas a new mapping takes a fault for each page. */
     private static final long MMAP_THRESHOLD_BYTES = 32 * MEBIBYTE;
@@ -79,7 +81,7 @@ public record MemoryBudget(long totalBytes) {
     /** Returns the options of the {@code java} command that runs a node within this budget. */
     public List<String> getJvmOptions() {
         long heapMebibytes = getMaxHeapBytes() / MEBIBYTE;
-        return List.of(
+        List<String> options = new ArrayList<>(List.of(
                 "-Xms" + heapMebibytes + "m",
                 "-Xmx" + heapMebibytes + "m",
                 "-XX:MaxDirectMemorySize=" + (getDirectBytes() + DIRECT_SLACK_BYTES) / MEBIBYTE + "m",
@@ -92,7 +94,11 @@ public record MemoryBudget(long totalBytes) {
                 // The statistics file is memory-mapped, so a busy disk could block a safepoint.
                 "-XX:+PerfDisableSharedMem",
                 "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow");
+                "--sun-misc-unsafe-memory-access=allow"));
+        if (usesHugePages()) {
+            options.add("-XX:+UseTransparentHugePages");
+        }
+        return options;
     }
 
     /**
@@ -102,7 +108,12 @@ public record MemoryBudget(long totalBytes) {
     public String getMallocTunables() {
         return "glibc.malloc.arena_max=" + Math.clamp(totalBytes / BYTES_PER_MALLOC_ARENA, 1, MAX_MALLOC_ARENA_COUNT)
                 + ":glibc.malloc.mmap_threshold=" + MMAP_THRESHOLD_BYTES + ":glibc.malloc.trim_threshold="
-                + 2 * MMAP_THRESHOLD_BYTES;
+                + 2 * MMAP_THRESHOLD_BYTES + (usesHugePages() ? ":glibc.malloc.hugetlb=1" : "");
+    }
+
+    /** Most of a write's time is cache and TLB misses, but a small node cannot afford to round its memory up. */
+    private boolean usesHugePages() {
+        return totalBytes >= MIN_HUGE_PAGE_BYTES && "Linux".equals(System.getProperty("os.name"));
     }
 
     private long getSharedBytes() {
