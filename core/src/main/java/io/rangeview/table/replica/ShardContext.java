@@ -21,7 +21,8 @@ public final class ShardContext {
     public static final long SEND_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private static final long LONG_SEND_QUEUE_BYTES = 1 << 20;
-    private static final long FULL_SEND_QUEUE_BYTES = 4 << 20;
+    /** Above a long queue and one catch-up chunk together. */
+    private static final long FULL_SEND_QUEUE_BYTES = 6 << 20;
 
     private final ShardRuntime runtime;
     private final Transport transport;
