@@ -13,7 +13,7 @@ public final class Counters {
     public enum Counter {
         /** Log entries applied by base replicas. */
         APPLIED_ENTRIES,
-        /** Base rows from which replicas on this node have removed expired values. */
+        /** Base rows from which replicas on this node have removed expired values, or purged their tombstones. */
         EXPIRED_ROWS,
         /** Parts of logged batches that replicas on this node have had to refuse, so that the batch is incomplete. */
         REFUSED_BATCH_PARTS,

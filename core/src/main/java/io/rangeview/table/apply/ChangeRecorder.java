@@ -85,7 +85,7 @@ final class ChangeRecorder {
         RowMutation mutation =
                 RowMutation.createUpdate(editor.getKey(), record, oldRow.cells(), newRow.cells(), editor);
         recordMutation(mutation, editor.getOldRecord(), segmentChanges);
-        recordExpiry(editor.getKey(), oldRow.getFirstExpirySeconds(), newRow.getFirstExpirySeconds());
+        recordExpiry(editor.getKey(), oldRow.getCleanupSeconds(), newRow.getCleanupSeconds());
     }
 
     private void recordExpiry(byte[] rowKey, long oldSeconds, long newSeconds) {

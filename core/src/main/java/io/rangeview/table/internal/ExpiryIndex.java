@@ -4,12 +4,13 @@ import io.rangeview.codec.ByteWriter;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.CellSection;
 import java.util.Arrays;
 
 /**
- * The rows of one table and range that hold an expiring value, in the order of their first expiry. Each has one entry,
- * whose record is an empty {@link CellSection}.
+ * The rows of one table and range that hold an expiring value or its tombstone, in the order of {@link
+ * BaseRow#getCleanupSeconds}. Each has one entry, whose record is an empty {@link CellSection}.
  *
  * <pre>
  * key   internal table id (4 bytes), first token of the range (8), expiry in Unix seconds (8), row key

@@ -64,6 +64,21 @@ public record BaseRow(
         return expiry == null ? 0 : expiry.getFirstExpirySeconds();
     }
 
+    /**
+     * Returns the time of the row's entry in the expiry index, or 0 if it has none. That is its first expiry, or for a row
+     * that only cell tombstones are left of, as after an expiry, the time to purge it. Scrubs purge deleted rows.
+     */
+    public long getCleanupSeconds() {
+        if (expiry != null || deletion != null || isLive()) {
+            return getFirstExpirySeconds();
+        }
+        long purgeSeconds = 0;
+        for (Cell tombstone : cells) {
+            purgeSeconds = Math.max(purgeSeconds, tombstone.stamp().expiresAtSeconds());
+        }
+        return purgeSeconds;
+    }
+
     /** Returns the ids of the columns, key columns included, whose value differs from that in {@code oldRow}. */
     public BitSet findChangedColumns(BaseRow oldRow) {
         BitSet columnIds = new BitSet();

@@ -41,11 +41,11 @@ final class StoredLedger {
                 List<BaseRow> rows = listRows(machine, table.id(), table.isView());
                 if (rows.stream()
                         .flatMap(row -> row.cells().stream())
-                        .anyMatch(cell -> table.findColumn(cell.columnId()) == null)) {
+                        .anyMatch(cell -> !cell.isTombstone() && table.findColumn(cell.columnId()) == null)) {
                     return machine + " keeps a dropped column in " + table.name();
                 }
                 List<Long> expiries = rows.stream()
-                        .map(BaseRow::getFirstExpirySeconds)
+                        .map(BaseRow::getCleanupSeconds)
                         .filter(seconds -> seconds != 0)
                         .toList();
                 if (expiries.stream().anyMatch(seconds -> seconds <= dueSeconds)) {
@@ -94,7 +94,9 @@ final class StoredLedger {
         List<BaseRow> rows = new ArrayList<>();
         try (StoreIterator iterator = RowStorage.scanRows(StoredRows.getStore(machine, isView), keys)) {
             while (iterator.next()) {
-                rows.add(BaseRow.decodeLiveCells(iterator.getValue()));
+                boolean hasStamps = !isView && !InternalTables.isInternal(tableId);
+                rows.add(
+                        hasStamps ? BaseRow.decode(iterator.getValue()) : BaseRow.decodeLiveCells(iterator.getValue()));
             }
         }
         return rows;

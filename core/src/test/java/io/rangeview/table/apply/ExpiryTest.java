@@ -43,10 +43,8 @@ final class ExpiryTest {
             range.expireRows();
         }
         assertThat(range.listRecords(TestRange.VIEW_ID)).hasSize(1);
-        assertThat(range.listRecords(INDEX_ID)).isEmpty();
         assertThat(TestRange.dumpFamily(range.range.baseStore, Family.LARGE_CELLS))
                 .isEmpty();
-        assertThat(range.getPendingWork().isEmpty()).isTrue();
         range.checkDigestsAndView();
     }
 
@@ -103,7 +101,9 @@ final class ExpiryTest {
         assertThat(range.readRows(NOTE)).isEmpty();
 
         range.advanceTime(Duration.ofDays(10));
-        range.range.apply(Command.encodePurgeTombstones(range.getNowMicros(), List.of(TestRange.getRowKey(1))));
+        range.expireRows();
+        assertThat(range.listRecords(INDEX_ID)).isEmpty();
+        assertThat(range.getPendingWork().isEmpty()).isTrue();
         assertThat(range.listRecords(TestRange.TABLE_ID)).isEmpty();
         range.write(10, assignText(1, NOTE, "old"));
         assertThat(range.readRows(NOTE)).containsExactly("old");
