@@ -3,6 +3,7 @@ package io.rangeview.repair;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
+import io.rangeview.table.apply.Command;
 import io.rangeview.table.apply.RangeSchema;
 import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.internal.InternalTables;
@@ -27,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * and on the leader it proposes the purge of expired tombstones.
  */
 final class BaseScrub {
-    private static final int MAX_PURGED_KEYS_PER_CHUNK = 256;
-
     private final ShardContext context;
     private final ShardRuntime runtime;
     private final BaseReplica replica;
@@ -77,7 +76,7 @@ final class BaseScrub {
             if (row.isLive()) {
                 partitionSizes.addRow(key, key.length + row.getValueBytes());
                 addViewRows(scan.getState().getSchema(), key, row, loader, digests);
-            } else if (expiredKeys.size() < MAX_PURGED_KEYS_PER_CHUNK && hasExpiredTombstone(key, record, nowMicros)) {
+            } else if (expiredKeys.size() < Command.MAX_PURGED_KEYS && hasExpiredTombstone(key, record, nowMicros)) {
                 expiredKeys.add(key);
             }
         };

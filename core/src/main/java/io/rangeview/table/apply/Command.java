@@ -25,6 +25,7 @@ public sealed interface Command {
     int CONTINUE_SWEEP_TAG = 6;
     int FINISH_BATCH_TAG = 7;
     int MAX_HEADER_BYTES = 48;
+    int MAX_PURGED_KEYS = 256;
 
     long leaderTimeMicros();
 
@@ -43,13 +44,16 @@ public sealed interface Command {
     /** The next step of the oldest unfinished range delete. */
     record ContinueDelete(long leaderTimeMicros) implements Command {}
 
-    /** The next step of removing a dropped column from the stored rows. */
+    /** The next step of removing dropped columns and expired tombstones from a table's rows. */
     record ContinueSweep(long leaderTimeMicros) implements Command {}
 
     /** Removes expired values from the first rows of the expiry index. */
     record ExpireRows(long leaderTimeMicros) implements Command {}
 
-    /** Removes the expired tombstones of the records at {@code keys}. */
+    /**
+     * Removes the expired tombstones of the records at {@code keys}. With {@link #MAX_PURGED_KEYS} of them there are
+     * probably more, so it also starts a sweep of the rest of the last key's table.
+     */
     record PurgeTombstones(long leaderTimeMicros, List<byte[]> keys) implements Command {}
 
     /** Encodes a {@link Write} or {@link LogBatch}. */

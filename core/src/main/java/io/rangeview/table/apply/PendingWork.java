@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a {@link RangeState} that obliges the leader to propose further entries: unfinished range deletes, logged
- * batches, sweeps for dropped columns, and expiry.
+ * batches, sweeps, and expiry.
  */
 public final class PendingWork implements Encodable {
     /** The next expiry of a range in which nothing expires. */
@@ -101,6 +101,10 @@ public final class PendingWork implements Encodable {
     @Nullable
     KeyRange findSweep() {
         return sweepsByTableId.isEmpty() ? null : sweepsByTableId.firstEntry().getValue();
+    }
+
+    boolean hasSweep(int tableId) {
+        return sweepsByTableId.containsKey(tableId);
     }
 
     void setSweep(int tableId, @Nullable KeyRange remainingKeys) {

@@ -34,6 +34,14 @@ final class RowCleaner {
     }
 
     void purgeTombstones(List<byte[]> keys) {
+        // A scrub reads an old snapshot, so its last key is gone if an earlier sweep has passed it.
+        if (keys.size() >= Command.MAX_PURGED_KEYS && buffer.getRecord(keys.getLast()) != null) {
+            int tableId = RowKeys.getTableId(keys.getLast());
+            if (state.getSchema().findBaseTable(tableId) != null
+                    && !state.getPendingWork().hasSweep(tableId)) {
+                state.setSweep(tableId, state.getKeyspace().getRowKeys(tableId).withStart(keys.getLast()));
+            }
+        }
         keys.forEach(this::refreshRecord);
     }
 
@@ -48,7 +56,7 @@ final class RowCleaner {
         return nextExpirySeconds;
     }
 
-    /** Rewrites the next rows of a table that has lost a column. */
+    /** Rewrites the next rows of a table that has lost a column or has many expired tombstones. */
     void continueSweep() {
         KeyRange keys = state.getPendingWork().findSweep();
         if (keys == null) {

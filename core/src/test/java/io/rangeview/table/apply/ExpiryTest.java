@@ -110,6 +110,24 @@ final class ExpiryTest {
     }
 
     @Test
+    void fullPurgeStartsASweepOfTheRemainingTombstones() {
+        range.write(IntStream.range(0, Command.MAX_PURGED_KEYS + 100)
+                .mapToObj(TestRange::deleteRow)
+                .toArray(RowOperation[]::new));
+        range.advanceTime(Duration.ofDays(10));
+        byte[] purge = Command.encodePurgeTombstones(
+                range.getNowMicros(),
+                IntStream.range(0, Command.MAX_PURGED_KEYS)
+                        .mapToObj(TestRange::getRowKey)
+                        .toList());
+
+        range.range.apply(purge, Command.encodeContinueSweep(range.getNowMicros()), purge);
+
+        assertThat(range.listRecords(TestRange.TABLE_ID)).isEmpty();
+        assertThat(range.getPendingWork().isEmpty()).isTrue();
+    }
+
+    @Test
     void expiringValueWinsATieAgainstAGreaterPermanentOne() {
         range.write(10, assignText(1, NOTE, "z"));
         range.write(10, withTtl(5, assignText(1, NOTE, "a")));
