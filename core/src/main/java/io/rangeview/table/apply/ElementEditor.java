@@ -115,7 +115,13 @@ final class ElementEditor {
 
     /** Returns one statement's {@code updates} of this column as {@link #applyUpdate} takes them. */
     List<ElementUpdate> resolveUpdates(List<ElementUpdate> updates, Consumer<String> errorHandler) {
-        return isList ? ListUpdateResolver.resolveUpdates(column, oldListValues, updates, errorHandler) : updates;
+        // Resolving takes time in the size of the list, which each append of a large batch must not.
+        boolean isSingleInsertion = updates.size() == 1
+                && (updates.getFirst().kind() == ElementUpdate.Kind.ADD
+                        || updates.getFirst().kind() == ElementUpdate.Kind.PREPEND);
+        return isList && !isSingleInsertion
+                ? ListUpdateResolver.resolveUpdates(column, oldListValues, updates, errorHandler)
+                : updates;
     }
 
     void applyUpdate(ElementUpdate update, WriteOrder order, Stamp valueStamp) {
