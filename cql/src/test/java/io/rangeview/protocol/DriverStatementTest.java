@@ -10,10 +10,12 @@ import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.BatchStatement;
 import com.datastax.oss.driver.api.core.cql.BatchType;
+import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.cql.Statement;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.servererrors.AlreadyExistsException;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
@@ -46,6 +48,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements, results and errors through the stock Java driver. */
 class DriverStatementTest {
@@ -152,16 +156,18 @@ class DriverStatementTest {
         assertThat(serialFlags).containsExactly(false, true, true, true);
     }
 
-    @Test
-    void executesAPreparedStatementOnARestartedNode() {
-        PreparedStatement insert = session.prepare(INSERT);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void executesAPreparedStatementOnARestartedNode(boolean isInBatch) {
+        BoundStatement insert = session.prepare(INSERT).bind();
+        Statement<?> request = isInBatch ? BatchStatement.newInstance(BatchType.LOGGED, insert) : insert;
         Node node = session.getMetadata().findNode(cluster.getAddress(2)).orElseThrow();
         cluster.getServer(2).close();
         waitUntil("the driver disconnects", () -> node.getOpenConnections() == 0);
         cluster.startServer(2);
         waitUntil(
                 "the node applies the write",
-                () -> session.executeAsync(insert.bind().setNode(node))
+                () -> session.executeAsync(request.setNode(node))
                         .handle((_, failure) -> failure == null)
                         .toCompletableFuture()
                         .join());

@@ -163,9 +163,10 @@ final class WriteGenerator {
                 : column.generateValue(choices);
     }
 
-    /** In a conditional batch, Cassandra does not read the lists of the rows that have no condition. */
+    /** In a conditional write, Cassandra does not read the lists of a row that has no condition on its own cells. */
     private List<RandomColumn> pickChangedColumns() {
-        boolean avoidsLists = options.isInConditionalRequest() && !options.isAlone();
+        boolean avoidsLists = options.isInConditionalRequest()
+                && (!options.isAlone() || !table.listColumns(Role.STATIC).isEmpty());
         return Stream.generate(this::pickCellColumns)
                 .filter(columns -> !avoidsLists
                         || columns.stream().noneMatch(column -> column.type().kind() == ValueType.Kind.LIST))
