@@ -22,7 +22,7 @@ record SelectGenerator(RandomTable table, Choices choices, boolean selectsAllCel
             restrictions.addAll(clauses.generateClusteringRange(15));
         }
         if (choices.isChosen(30)) {
-            restrictions.add(generateFilter(clauses, isScan));
+            restrictions.add(generateFilter(clauses));
         }
         if (!selectsAllCells && choices.isChosen(15)) {
             return generateAggregation(restrictions) + limit + " ALLOW FILTERING";
@@ -59,9 +59,11 @@ record SelectGenerator(RandomTable table, Choices choices, boolean selectsAllCel
                 : formatSelect(names + ", " + aggregates, restrictions) + " GROUP BY " + names;
     }
 
-    /** Cassandra can ignore {@code CONTAINS} on a static column in a query for named rows. */
-    private String generateFilter(ClauseGenerator clauses, boolean isScan) {
-        RandomColumn column = choices.pickElement(isScan ? table.listCellColumns() : table.listColumns(Role.REGULAR));
+    /** Avoids {@code CONTAINS} on a static column, for which Cassandra can return the wrong rows. */
+    private String generateFilter(ClauseGenerator clauses) {
+        RandomColumn column = choices.pickElement(table.listCellColumns().stream()
+                .filter(cell -> cell.role() == Role.REGULAR || !cell.type().isCollection())
+                .toList());
         if (column.type().isCollection() && (column.type().isMultiCell() || choices.isChosen(50))) {
             return clauses.generateContains(column);
         }
