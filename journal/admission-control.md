@@ -81,3 +81,34 @@ The first ten-minute runs, before the last changes, had 2,027 and 3,739 writes o
 one replica unreadable for 9 minutes. The repeated ones in [overload.md](../docs/overload.md) had 0 and 59, 946 MiB, and
 at most 8 samples of 5 s on one node. The machine was also less loaded, so the changes may not be the cause.
 `RecentBatches` now shares one limit among a shard's ranges.
+
+## View lag under overload
+
+Clients had measured a p99 view lag of 12 to 34 s. Our guess was that refused probes explained it all, so reads got their own
+limit. That was half right: the p99 stayed at 5 to 8 s, and the proofs showed real lag too. A limit that keeps writes under
+250 ms still lets reads and refusals take the CPU time of the feeds, and nothing reacted before a proof was 3 s old.
+
+A shard that is at its write limit now reports proofs older than 1 s. While two racks report them, such shards lower both
+limits by a tenth per tick. A client that stays under the limit, like a closed loop, is never throttled. Each pair below ran at
+the same time on the same three CPUs, without the optimizing compiler, at a load average of 80 to 130:
+
+| Pair | Throttling | Offered, acknowledged writes/s | Proof age on the middle node: median, maximum | Client's lag p99 | Unknown outcomes |
+| --- | --- | --- | --- | --- | --- |
+| 1 | None | 7,728; 2,495 | 1.4 s, 2.4 s | 6.9 s | 0 |
+| 1 | First variant | 7,284; 3,433 | 0.87 s, 1.4 s | 1.1 s | 0 |
+| 2 | None | 5,797; 2,077 | 1.6 s, 2.8 s | 8.5 s | 1,751 |
+| 2 | Chosen | 6,252; 2,452 | 0.87 s, 1.5 s | 7.5 s | 0 |
+| 3 | None | 7,000; 1,514 | 0.65 s, 2.9 s | 20 s | 16,083 |
+| 3 | Chosen | 7,000; 3,166 | 0.63 s, 1.6 s | 8.0 s | 188 |
+| 4, `full` | None | 5,544; 1,919 | 1.7 s, 3.6 s | 5.3 s | 1,080 |
+| 4, `full` | Chosen | 10,016; 1,210 | 0.72 s, 1.8 s | 16 s | 2,318 |
+
+Pair 4 compares nothing, as each cluster was offered three times its own noisy peak. The first variant also throttled at an
+apply backlog of 300 ms. It failed `OverloadTest`: a hot range on slow disks has that backlog at full rate, and goodput fell
+from 2,351 to 1,818 writes/s (1,711 with a threshold of 450 ms). The chosen one costs that case 13% (2,042). We do not know
+whether the variant or the quieter machine gave pair 1 its low client figure. In the later pairs even refused writes took seconds, so
+the queue was before admission, in the client or the sockets. Lowering the minimum limit whenever a node is saturated was
+rejected: a closed loop would then stay above it, and be refused for good.
+
+The rate after overload, once 27% lower, was not lower than a control's (3,613 against 3,071 writes/s at the same time, with
+equal tables, first variant, 100 s). So the growth of the table is the likely cause; no ten-minute run has confirmed it.
