@@ -2,29 +2,39 @@ package io.rangeview.cli;
 
 import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import io.rangeview.cli.client.ClusterClient;
 import io.rangeview.cli.client.CqlSessions;
 import io.rangeview.cli.console.FailureMessages;
+import io.rangeview.cli.local.LocalNode;
 import io.rangeview.protocol.CqlServer;
 import io.rangeview.server.config.NodeConfiguration;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.ToIntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
 /** The options that locate a cluster and log in to it. */
-final class ConnectionArguments extends LoginArguments {
+class ConnectionArguments extends LoginArguments {
     private static final int MAX_PORT = 65_535;
+    private static final String DEFAULT_HOST = "127.0.0.1";
+    private static final Pattern HOST_AND_PORT = Pattern.compile("([^:]+):(\\d+)");
 
     @Option(
             names = "--host",
             scope = ScopeType.INHERIT,
             paramLabel = "ADDRESS",
-            defaultValue = "127.0.0.1",
-            description = "Any node of the cluster (default: ${DEFAULT-VALUE}).")
+            defaultValue = "${env:RANGEVIEW_HOST}",
+            description = "Any node (or RANGEVIEW_HOST; default: a node of the local cluster in --cluster-directory,"
+                    + " else " + DEFAULT_HOST + ").")
+    @Nullable
     String host;
 
     @Option(
@@ -37,19 +47,28 @@ final class ConnectionArguments extends LoginArguments {
     Integer port;
 
     ClusterClient createClusterClient() throws IOException {
+        InetSocketAddress address = findAddress(LocalNode::readAdminPort, NodeConfiguration.DEFAULT_ADMIN_PORT);
         return new ClusterClient(
-                host,
-                getPort(NodeConfiguration.DEFAULT_ADMIN_PORT),
+                address.getHostString(),
+                address.getPort(),
                 readCredentials(),
                 specification.commandLine().getErr());
     }
 
-    CqlSession openCqlSession(Duration requestTimeout) throws IOException {
+    /** With {@code isTlsDisabled}, the password of {@code --username} is sent unencrypted. */
+    final CqlSession openCqlSession(Duration requestTimeout, boolean isTlsDisabled) throws IOException {
         InetSocketAddress address = resolveCqlAddress();
+        // For this application name the server sends the cause of a refusal in a form that the driver keeps.
+        CqlSessionBuilder builder = CqlSessions.createBuilder(
+                List.of(address),
+                isTlsDisabled ? null : readCredentials(),
+                requestTimeout,
+                CqlServer.SHELL_APPLICATION_NAME);
+        if (isTlsDisabled && userName != null) {
+            builder = builder.withAuthCredentials(userName, readPassword());
+        }
         try {
-            // For this application name the server sends the cause of a refusal in a form that the driver keeps.
-            return CqlSessions.openSession(
-                    List.of(address), readCredentials(), requestTimeout, CqlServer.SHELL_APPLICATION_NAME);
+            return builder.build();
         } catch (AllNodesFailedException failure) {
             String cause = failure.getAllErrors().values().stream()
                     .flatMap(List::stream)
@@ -67,12 +86,28 @@ final class ConnectionArguments extends LoginArguments {
         return FailureMessages.describeFailure(suppressed.length > 0 ? suppressed[0] : failure);
     }
 
-    InetSocketAddress resolveCqlAddress() {
-        var address = new InetSocketAddress(host, getPort(NodeConfiguration.DEFAULT_CQL_PORT));
+    private InetSocketAddress resolveCqlAddress() throws IOException {
+        InetSocketAddress unresolved = findAddress(LocalNode::cqlPort, NodeConfiguration.DEFAULT_CQL_PORT);
+        var address = new InetSocketAddress(unresolved.getHostString(), unresolved.getPort());
         if (address.isUnresolved()) {
-            throw new CommandException("unknown host '" + host + "'");
+            throw new CommandException("unknown host '" + unresolved.getHostString() + "'");
         }
         return address;
+    }
+
+    private InetSocketAddress findAddress(ToIntFunction<LocalNode> readLocalPort, int defaultPort) throws IOException {
+        if (host == null) {
+            Optional<LocalNode> node = findLocalNode();
+            return InetSocketAddress.createUnresolved(
+                    node.map(LocalNode::address).orElse(DEFAULT_HOST),
+                    getPort(node.map(readLocalPort::applyAsInt).orElse(defaultPort)));
+        }
+        Matcher matcher = HOST_AND_PORT.matcher(host);
+        if (matcher.matches()) {
+            throw createUsageError(
+                    "--host takes no port; pass --host " + matcher.group(1) + " --port " + matcher.group(2));
+        }
+        return InetSocketAddress.createUnresolved(host, getPort(defaultPort));
     }
 
     private int getPort(int defaultPort) {

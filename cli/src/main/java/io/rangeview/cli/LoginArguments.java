@@ -2,10 +2,17 @@ package io.rangeview.cli;
 
 import io.rangeview.admin.ClientCredentials;
 import io.rangeview.cli.client.TrustedCertificates;
+import io.rangeview.cli.console.FailureMessages;
+import io.rangeview.cli.local.LocalCluster;
+import io.rangeview.cli.local.LocalNode;
+import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.server.directory.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -25,7 +32,8 @@ class LoginArguments {
             scope = ScopeType.INHERIT,
             paramLabel = "DIR",
             defaultValue = "${env:RANGEVIEW_CLUSTER_DIRECTORY}",
-            description = "Log in as admin with the credentials that init wrote (or RANGEVIEW_CLUSTER_DIRECTORY).")
+            description = "Log in as admin: the directory that init wrote, or that of a local cluster"
+                    + " (or RANGEVIEW_CLUSTER_DIRECTORY).")
     @Nullable
     Path clusterDirectory;
 
@@ -62,16 +70,45 @@ class LoginArguments {
             if (passwordFile != null || (trustedCertificateFile != null && clusterDirectory == null)) {
                 throw createUsageError("--password-file and --trusted-certificate need --username");
             }
-            return clusterDirectory == null ? null : new ClusterDirectory(clusterDirectory).readClientCredentials();
+            return clusterDirectory == null ? null : readAdminCredentials(clusterDirectory);
         }
         if (trustedCertificateFile == null) {
-            throw createUsageError("--username needs --trusted-certificate, because a password is only sent over TLS");
+            throw createUsageError("--username needs --trusted-certificate, because the password is sent over TLS");
         }
         String password = readPassword();
         return new ClientCredentials(TrustedCertificates.createContext(trustedCertificateFile), userName, password);
     }
 
-    private String readPassword() throws IOException {
+    /** Returns a node of the local cluster that {@code --cluster-directory} names, a running one if possible. */
+    final Optional<LocalNode> findLocalNode() throws IOException {
+        if (clusterDirectory == null || !LocalCluster.containsCluster(clusterDirectory)) {
+            return Optional.empty();
+        }
+        List<LocalNode> nodes = LocalCluster.openCluster(clusterDirectory).listNodes();
+        for (LocalNode node : nodes) {
+            if (node.findProcess().isPresent()) {
+                return Optional.of(node);
+            }
+        }
+        return Optional.of(nodes.getFirst());
+    }
+
+    private @Nullable ClientCredentials readAdminCredentials(Path directory) throws IOException {
+        Optional<LocalNode> localNode = findLocalNode();
+        if (localNode.isPresent()) {
+            return localNode.get().readCredentials();
+        }
+        try {
+            return new ClusterDirectory(directory).readClientCredentials();
+        } catch (ConfigurationException failure) {
+            throw new CommandException(
+                    "--cluster-directory needs the directory that 'init' or 'cluster start' wrote: "
+                            + FailureMessages.describeFailure(Objects.requireNonNullElse(failure.getCause(), failure)),
+                    failure);
+        }
+    }
+
+    final String readPassword() throws IOException {
         String password = passwordFile == null
                 ? System.getenv(PASSWORD_VARIABLE)
                 : Files.readString(passwordFile).lines().findFirst().orElse("");

@@ -13,6 +13,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The entry point. A usage error exits 2, and any other failure exits 1 with one line on standard error. */
 @Command(
@@ -93,9 +94,12 @@ public final class RangeviewCommand {
     private static int handleUsageError(ParameterException error, String[] arguments) {
         CommandLine commandLine = error.getCommandLine();
         String commandName = commandLine.getCommandSpec().qualifiedName();
-        commandLine
-                .getErr()
-                .printf("%s: %s (see '%s --help')%n", commandName, FailureMessages.describeFailure(error), commandName);
+        String message = FailureMessages.describeFailure(error);
+        if (error instanceof UnmatchedArgumentException unmatched
+                && !unmatched.getSuggestions().isEmpty()) {
+            message += "; similar: " + String.join(", ", unmatched.getSuggestions());
+        }
+        commandLine.getErr().printf("%s: %s (see '%s --help')%n", commandName, message, commandName);
         return ExitCode.USAGE;
     }
 

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -51,8 +52,11 @@ final class ShellCommand extends BaseCommand {
     @Nullable
     String keyspace;
 
+    @Option(names = "--continue-on-error", description = "Report each statement that fails, and run the rest.")
+    boolean continuesOnError;
+
     @Mixin
-    ConnectionArguments connection;
+    CqlConnectionArguments connection;
 
     @Override
     public Integer call() throws IOException {
@@ -65,9 +69,27 @@ final class ShellCommand extends BaseCommand {
             if (scripts.isEmpty()) {
                 InteractiveConsole.runLoop(shell, Path.of(System.getProperty("user.home"), ".rangeview_history"));
             }
-            scripts.forEach(shell::executeScript);
+            if (continuesOnError) {
+                executeAllStatements(shell, scripts);
+            } else {
+                scripts.forEach(shell::executeScript);
+            }
         }
         return ExitCode.OK;
+    }
+
+    private void executeAllStatements(CqlShell shell, List<String> scripts) {
+        var failureCount = new AtomicInteger();
+        for (String script : scripts) {
+            shell.executeScript(script, failure -> {
+                getErrorOutput().println(failure.getMessage());
+                failureCount.incrementAndGet();
+            });
+        }
+        if (failureCount.get() > 0) {
+            throw new CommandException(
+                    failureCount + (failureCount.get() == 1 ? " statement" : " statements") + " failed");
+        }
     }
 
     /** Returns an empty list if the statements come from a terminal. */

@@ -42,7 +42,7 @@ abstract class TransferCommand extends BaseCommand {
     int retryTimeoutSeconds;
 
     @Mixin
-    ConnectionArguments connection;
+    CqlConnectionArguments connection;
 
     private final long startNanos = System.nanoTime();
 

@@ -58,6 +58,11 @@ class RangeviewCommandTest {
             status --host HOST --port 0                                  | --port must be from 1
             status --host HOST --password secret                         | --password
             status --host HOST --username ada                            | --trusted-certificate
+            status --host HOST --username ada --no-tls                   | --no-tls
+            shell --host HOST --username ada -e HELP                     | or --no-tls
+            shell --host HOST --no-tls -e HELP                           | --no-tls needs --username
+            shell --host HOST:9042 -e HELP                               | --port 9042
+            stauts                                                       | similar: status
             repair --host HOST --ranges 5-2                              | must not be above the last
             repair --host HOST --view unqualified                        | KEYSPACE.NAME
             rebuild --host HOST                                          | --view
@@ -77,6 +82,7 @@ class RangeviewCommandTest {
     @CsvSource(delimiter = '|', textBlock = """
             status --host HOST                         | Connection refused
             status --host HOST --wait-healthy 0        | timed out after 0 s waiting until the cluster is healthy
+            status --host HOST --cluster-directory DIR | wrote: no such file or directory
             repair --host HOST                         | Connection refused
             jobs --host HOST watch                     | Connection refused
             shell --host HOST -e HELP                  | Connection refused

@@ -91,7 +91,47 @@ class TransferIT {
         assertThat(runCommand("shell", "-e", "SELECT * FROM k.all_types")
                         .assertSuccess()
                         .output())
-                .contains("{street:'=1',zip:NULL}", "(6 rows)");
+                .contains("{street: '=1', zip: null}", "(6 rows)");
+    }
+
+    @Test
+    void shellPrintsExpandedRowsAndTellsNullFromEmptyCollections() throws IOException {
+        session.execute("CREATE TABLE k.pairs (id int PRIMARY KEY, pair tuple<list<int>, list<int>>)");
+        session.execute("INSERT INTO k.pairs (id, pair) VALUES (1, (null, []))");
+
+        assertThat(runCommand("shell", "-e", "EXPAND ON; SELECT * FROM k.pairs")
+                        .assertSuccess()
+                        .output())
+                .contains(" row 1 |", " id    | 1\n pair  | (null, [])\n");
+    }
+
+    @Test
+    void shellReportsEveryFailureWithContinueOnError() throws IOException {
+        String script = """
+                CREATE INDEX ON k.all_types (c_date);
+                CREATE TABLE k.hits (page text PRIMARY KEY, total counter);
+                CREATE TABLE k.later (id int PRIMARY KEY);
+                """;
+
+        assertThat(runCommand("shell", "--continue-on-error", "-e", script)
+                        .assertExitCode(1)
+                        .errorOutput())
+                .contains("line 1: unsupported feature: secondary", "line 2: unsupported", "2 statements failed");
+        assertThat(session.execute("SELECT * FROM k.later")).isEmpty();
+    }
+
+    @Test
+    void findsHostAndCredentialsInTheDirectoryOfALocalCluster() throws IOException {
+        String option = "--cluster-directory=" + cluster.getNode(1).directory().getParent();
+
+        executeCommandLine(List.of("status", option)).assertSuccess();
+        executeCommandLine(List.of("shell", option, "-e", "SELECT * FROM system.size_estimates"))
+                .assertSuccess();
+    }
+
+    @Test
+    void explainsThatTheCqlPortIsNotAnAdminPort() throws IOException {
+        runCommand("status", "--port=9042").assertFailure(1, "not an admin port");
     }
 
     @Test
@@ -193,6 +233,10 @@ class TransferIT {
         List<String> allArguments = new ArrayList<>(
                 List.of(arguments).stream().map(Object::toString).toList());
         allArguments.add("--host=" + cluster.getNode(1).address());
+        return executeCommandLine(allArguments);
+    }
+
+    private static CommandResult executeCommandLine(List<String> allArguments) {
         var output = new StringWriter();
         var errorOutput = new StringWriter();
         int exitCode = RangeviewCommand.createCommandLine()

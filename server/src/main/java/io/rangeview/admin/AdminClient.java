@@ -127,6 +127,9 @@ public final class AdminClient {
                 writeBody(connection, Json.encode(body));
             }
             int statusCode = connection.getResponseCode();
+            if (statusCode < 0) {
+                throw new IOException("the response is not HTTP, so this is not an admin port");
+            }
             if (statusCode != HttpURLConnection.HTTP_OK) {
                 throw new AdminException(statusCode, readErrorMessage(connection));
             }

@@ -25,6 +25,15 @@ public final class CqlSessions {
             @Nullable ClientCredentials credentials,
             Duration requestTimeout,
             @Nullable String applicationName) {
+        return createBuilder(contactPoints, credentials, requestTimeout, applicationName)
+                .build();
+    }
+
+    public static CqlSessionBuilder createBuilder(
+            List<InetSocketAddress> contactPoints,
+            @Nullable ClientCredentials credentials,
+            Duration requestTimeout,
+            @Nullable String applicationName) {
         DriverConfigLoader configuration = DriverConfigLoader.programmaticBuilder()
                 .withString(DefaultDriverOption.PROTOCOL_VERSION, "V4")
                 .withString(DefaultDriverOption.LOAD_BALANCING_POLICY_CLASS, "DcInferringLoadBalancingPolicy")
@@ -49,6 +58,6 @@ public final class CqlSessions {
             builder = builder.withSslEngineFactory(new ProgrammaticSslEngineFactory(credentials.sslContext()))
                     .withAuthCredentials(credentials.userName(), credentials.password());
         }
-        return builder.build();
+        return builder;
     }
 }

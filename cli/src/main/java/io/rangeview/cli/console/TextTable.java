@@ -4,6 +4,7 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jline.utils.WCWidth;
 
 /** Prints rows under a header, with each column as wide as its longest value. */
 public final class TextTable {
@@ -64,7 +65,10 @@ public final class TextTable {
         return (" " + String.join(" | ", cells)).stripTrailing();
     }
 
+    /** Returns the number of terminal columns: two for a CJK character or an emoji, none for a combining mark. */
     private static int measureWidth(String value) {
-        return value.codePointCount(0, value.length());
+        return value.codePoints()
+                .map(codePoint -> Math.max(0, WCWidth.wcwidth(codePoint)))
+                .sum();
     }
 }

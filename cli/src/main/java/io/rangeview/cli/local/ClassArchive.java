@@ -49,6 +49,10 @@ public final class ClassArchive {
     static List<String> getJvmOptions(List<String> extraJvmOptions) {
         boolean hasConflict = extraJvmOptions.stream()
                 .anyMatch(option -> CONFLICTING_OPTION_PREFIXES.stream().anyMatch(option::startsWith));
-        return hasConflict || !Files.isReadable(getFile()) ? List.of() : List.of("-XX:SharedArchiveFile=" + getFile());
+        if (hasConflict || !Files.isReadable(getFile())) {
+            return List.of();
+        }
+        // With --enable-native-access, JDK 25 logs three errors about the archive's module graph, and uses its classes.
+        return List.of("-XX:SharedArchiveFile=" + getFile(), "-Xlog:cds=off");
     }
 }

@@ -53,6 +53,10 @@ public record LocalNode(int number, String address, int cqlPort, Path directory)
         return new InetSocketAddress(address, cqlPort);
     }
 
+    public int readAdminPort() {
+        return ConfigurationFile.readConfiguration(getConfigurationFile()).adminPort();
+    }
+
     public AdminClient createAdminClient() {
         NodeConfiguration configuration = ConfigurationFile.readConfiguration(getConfigurationFile());
         return new AdminClient(configuration.address().getHostAddress(), configuration.adminPort(), readCredentials());

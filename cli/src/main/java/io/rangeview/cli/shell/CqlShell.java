@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Executes CQL statements and the shell's own commands, and prints their results. */
 public final class CqlShell {
@@ -20,6 +21,8 @@ public final class CqlShell {
               CONSISTENCY [LEVEL]   show or set the consistency level; SERIAL view reads see every acknowledged write
               DESCRIBE KEYSPACES    list the keyspaces; likewise TABLES and TYPES
               DESCRIBE NAME         print the definition of a keyspace, table or view; SCHEMA prints all
+              EXPAND [ON | OFF]     print each row as a list of columns
+              PAGING [ON | OFF]     at the prompt, pause after every 100 rows
               HELP                  show this text
               EXIT                  leave the shell (also QUIT or Ctrl-D)""";
 
@@ -27,7 +30,7 @@ public final class CqlShell {
 
     private final CqlSession session;
     private final PrintWriter output;
-    private final PrintWriter errorOutput;
+    private final ResultPrinter printer;
     private DefaultConsistencyLevel consistencyLevel = DefaultConsistencyLevel.LOCAL_QUORUM;
     private boolean isExitRequested;
 
@@ -43,11 +46,18 @@ public final class CqlShell {
     public CqlShell(CqlSession session, PrintWriter output, PrintWriter errorOutput) {
         this.session = session;
         this.output = output;
-        this.errorOutput = errorOutput;
+        this.printer = new ResultPrinter(output, errorOutput);
     }
 
     /** Executes the statements of {@code script} in order, and stops at the first that fails. */
     public void executeScript(String script) {
+        executeScript(script, failure -> {
+            throw failure;
+        });
+    }
+
+    /** Executes the statements of {@code script} in order, and passes each failure to {@code failureHandler}. */
+    public void executeScript(String script, Consumer<StatementException> failureHandler) {
         boolean hasSeveralLines = script.strip().contains("\n");
         for (Statement statement : StatementSplitter.splitScript(script)) {
             if (isExitRequested) {
@@ -57,9 +67,16 @@ public final class CqlShell {
                 executeStatement(statement.text());
             } catch (DriverException | IllegalArgumentException failure) {
                 String location = hasSeveralLines ? "statement at line " + statement.lineNumber() + ": " : "";
-                throw new StatementException(location + FailureMessages.describeFailure(failure), failure);
+                failureHandler.accept(
+                        new StatementException(location + FailureMessages.describeFailure(failure), failure));
+            } catch (InterruptedException failure) {
+                throw new StatementException("interrupted; a write or schema change may still be applied", failure);
             }
         }
+    }
+
+    void setPager(ResultPrinter.Pager pager) {
+        printer.setPager(pager);
     }
 
     boolean isExitRequested() {
@@ -82,24 +99,40 @@ public final class CqlShell {
                 metadata.getKeyspaces().values(), session.getKeyspace().orElse(null));
     }
 
-    private void executeStatement(String text) {
+    private void executeStatement(String text) throws InterruptedException {
         String[] words = text.split("\\s+", 2);
         String argument = words.length > 1 ? words[1] : "";
         switch (words[0].toUpperCase(Locale.ROOT)) {
             case "EXIT", "QUIT" -> isExitRequested = true;
             case "HELP" -> output.println(HELP_TEXT);
             case "CONSISTENCY" -> updateConsistencyLevel(argument);
-            case "DESCRIBE", "DESC" -> ResultPrinter.printDescription(session.execute(text), output, errorOutput);
+            case "DESCRIBE", "DESC" -> printer.printDescription(session.executeAsync(text));
+            case "EXPAND" -> printer.setExpanded(updateSwitch("EXPAND", argument, printer.isExpanded()));
+            case "PAGING" -> printer.setPaged(updateSwitch("PAGING", argument, printer.isPaged()));
+            case "CAPTURE", "LOGIN", "SERIAL", "SHOW", "TRACING" ->
+                throw new IllegalArgumentException(words[0] + " is a cqlsh command; HELP lists this shell's commands");
             case "COPY" ->
                 throw new IllegalArgumentException("COPY is a cqlsh command; use rangeview import or export");
             case "SOURCE" ->
                 throw new IllegalArgumentException("SOURCE is a cqlsh command; use rangeview shell -f FILE");
             default -> {
                 SimpleStatement statement = SimpleStatement.newInstance(text).setConsistencyLevel(consistencyLevel);
-                ResultPrinter.printResult(session.execute(statement), output, errorOutput);
+                printer.printResult(session.executeAsync(statement));
             }
         }
         output.flush();
+    }
+
+    /** Prints and returns the new value, which is {@code currentValue} if {@code argument} is empty. */
+    private boolean updateSwitch(String commandName, String argument, boolean currentValue) {
+        boolean value = switch (argument.toUpperCase(Locale.ROOT)) {
+            case "" -> currentValue;
+            case "ON" -> true;
+            case "OFF" -> false;
+            default -> throw new IllegalArgumentException(commandName + " must be ON or OFF, got '" + argument + "'");
+        };
+        output.println(commandName + " is " + (value ? "ON." : "OFF."));
+        return value;
     }
 
     private void updateConsistencyLevel(String name) {

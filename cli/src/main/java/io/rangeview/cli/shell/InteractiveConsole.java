@@ -26,8 +26,9 @@ import org.jline.terminal.TerminalBuilder;
 
 /** Reads statements from the terminal, with line editing, completion and a history file. */
 public final class InteractiveConsole {
-    private static final Pattern SHELL_COMMAND =
-            Pattern.compile("(?:EXIT|QUIT|HELP|CONSISTENCY|DESC|DESCRIBE)\\b", Pattern.CASE_INSENSITIVE);
+    private static final Pattern SHELL_COMMAND = Pattern.compile(
+            "(?:EXIT|QUIT|HELP|CONSISTENCY|DESC|DESCRIBE|EXPAND|PAGING|COPY|SOURCE|CAPTURE|LOGIN|SERIAL|SHOW|TRACING)\\b",
+            Pattern.CASE_INSENSITIVE);
 
     private InteractiveConsole() {}
 
@@ -46,9 +47,13 @@ public final class InteractiveConsole {
                 builder.variable(LineReader.HISTORY_FILE, historyFile);
             }
             LineReader reader = builder.build();
+            Thread shellThread = Thread.currentThread();
+            terminal.handle(Terminal.Signal.INT, _ -> shellThread.interrupt());
+            shell.setPager(createPager(terminal));
             terminal.writer().println("End statements with a semicolon. Tab completes, HELP helps, EXIT leaves.");
             while (!shell.isExitRequested()) {
                 try {
+                    Thread.interrupted(); // Discards a Ctrl-C that arrived after the last response.
                     shell.executeScript(reader.readLine(shell.getPrompt()));
                 } catch (CqlShell.StatementException failure) {
                     terminal.writer()
@@ -61,6 +66,18 @@ public final class InteractiveConsole {
                 }
             }
         }
+    }
+
+    /** Uses a reader of its own, so that the answers stay out of the history. */
+    private static ResultPrinter.Pager createPager(Terminal terminal) {
+        LineReader reader = LineReaderBuilder.builder().terminal(terminal).build();
+        return () -> {
+            try {
+                return reader.readLine("Enter prints more rows, q stops: ").isBlank();
+            } catch (UserInterruptException | EndOfFileException _) {
+                return false;
+            }
+        };
     }
 
     /** Returns whether Enter executes {@code input} instead of starting another line. */

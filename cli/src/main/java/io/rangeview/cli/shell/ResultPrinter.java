@@ -1,7 +1,6 @@
 package io.rangeview.cli.shell;
 
-import com.datastax.oss.driver.api.core.cql.ColumnDefinition;
-import com.datastax.oss.driver.api.core.cql.ResultSet;
+import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.data.ByteUtils;
 import com.datastax.oss.driver.api.core.type.DataType;
@@ -12,57 +11,139 @@ import java.io.PrintWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Prints query results as one table per page, so that memory use does not grow with the result. */
+/**
+ * Prints query results as one table per page, so that memory use does not grow with the result. Interrupting the thread
+ * abandons the result.
+ */
 final class ResultPrinter {
     private static final String DEFINITION_COLUMN = "create_statement";
+    private static final int ROWS_PER_SCREEN = 100;
     private static final ValueFormatter FORMATTER = new ValueFormatter();
 
-    private ResultPrinter() {}
+    private final PrintWriter output;
+    private final PrintWriter errorOutput;
+    private @Nullable Pager pager;
+    private boolean isPaged = true;
+    private boolean isExpanded;
 
-    static void printResult(ResultSet result, PrintWriter output, PrintWriter errorOutput) {
-        List<String> header = new ArrayList<>();
-        for (ColumnDefinition column : result.getColumnDefinitions()) {
-            header.add(column.getName().asInternal());
+    /** Pauses the output. */
+    interface Pager {
+        /** Returns whether to print more rows. */
+        boolean confirmContinuation();
+    }
+
+    ResultPrinter(PrintWriter output, PrintWriter errorOutput) {
+        this.output = output;
+        this.errorOutput = errorOutput;
+    }
+
+    void setPager(Pager pager) {
+        this.pager = pager;
+    }
+
+    boolean isPaged() {
+        return isPaged;
+    }
+
+    void setPaged(boolean isPaged) {
+        this.isPaged = isPaged;
+    }
+
+    boolean isExpanded() {
+        return isExpanded;
+    }
+
+    void setExpanded(boolean isExpanded) {
+        this.isExpanded = isExpanded;
+    }
+
+    void printResult(CompletionStage<AsyncResultSet> request) throws InterruptedException {
+        AsyncResultSet firstPage = awaitPage(request);
+        if (firstPage.getColumnDefinitions().size() > 0) {
+            printRows(firstPage);
         }
-        if (!header.isEmpty()) {
-            printRows(result, header, output);
-        }
-        result.getExecutionInfos().stream()
-                .flatMap(page -> page.getWarnings().stream())
-                .distinct()
-                .forEach(warning -> errorOutput.println("warning: " + warning));
+        firstPage.getExecutionInfo().getWarnings().forEach(warning -> errorOutput.println("warning: " + warning));
         errorOutput.flush();
     }
 
     /** Prints definitions as a script that the shell can execute, and any other result of DESCRIBE as a table. */
-    static void printDescription(ResultSet result, PrintWriter output, PrintWriter errorOutput) {
-        if (result.getColumnDefinitions().contains(DEFINITION_COLUMN)) {
-            result.forEach(row -> output.printf("%s%n%n", row.getString(DEFINITION_COLUMN)));
-        } else {
-            printResult(result, output, errorOutput);
+    void printDescription(CompletionStage<AsyncResultSet> request) throws InterruptedException {
+        AsyncResultSet page = awaitPage(request);
+        if (!page.getColumnDefinitions().contains(DEFINITION_COLUMN)) {
+            printResult(request);
+            return;
+        }
+        while (true) {
+            page.currentPage().forEach(row -> output.printf("%s%n%n", row.getString(DEFINITION_COLUMN)));
+            if (!page.hasMorePages()) {
+                return;
+            }
+            page = awaitPage(page.fetchNextPage());
         }
     }
 
-    private static void printRows(ResultSet result, List<String> header, PrintWriter output) {
+    private void printRows(AsyncResultSet firstPage) throws InterruptedException {
+        List<String> header = new ArrayList<>();
+        firstPage
+                .getColumnDefinitions()
+                .forEach(column -> header.add(
+                        TextTable.escapeControlCharacters(column.getName().asInternal())));
+        Pager activePager = isPaged ? pager : null;
+        AsyncResultSet page = firstPage;
         long rowCount = 0;
-        var table = new TextTable(header);
-        for (Row row : result) {
-            table.addRow(formatRow(row));
-            rowCount++;
-            if (result.getAvailableWithoutFetching() == 0) {
-                table.printTable(output);
-                table = new TextTable(header);
-                if (output.checkError()) {
-                    return; // The reader of a pipe exited, so further pages would be discarded.
-                }
+        while (page.remaining() > 0 || page.hasMorePages()) {
+            if (page.remaining() == 0) {
+                page = awaitPage(page.fetchNextPage());
+                continue;
+            }
+            if (rowCount > 0 && activePager != null && !activePager.confirmContinuation()) {
+                output.printf("(the first %d rows)%n", rowCount);
+                return;
+            }
+            int batchSize = activePager == null ? page.remaining() : Math.min(page.remaining(), ROWS_PER_SCREEN);
+            printBatch(header, Stream.generate(page::one).limit(batchSize).toList(), rowCount);
+            rowCount += batchSize;
+            if (output.checkError()) {
+                return; // The reader of a pipe exited, so further pages would be discarded.
             }
         }
         if (rowCount == 0) {
-            table.printTable(output);
+            new TextTable(header).printTable(output);
         }
         output.printf("%n(%d %s)%n", rowCount, rowCount == 1 ? "row" : "rows");
         output.flush();
+    }
+
+    private void printBatch(List<String> header, List<Row> rows, long earlierRowCount) {
+        if (!isExpanded) {
+            var table = new TextTable(header);
+            rows.forEach(row -> table.addRow(formatRow(row)));
+            table.printTable(output);
+            return;
+        }
+        for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+            var table = new TextTable("row " + (earlierRowCount + rowIndex + 1), "");
+            Object[] values = formatRow(rows.get(rowIndex));
+            for (int index = 0; index < values.length; index++) {
+                table.addRow(header.get(index), values[index]);
+            }
+            output.println();
+            table.printTable(output);
+        }
+    }
+
+    private static AsyncResultSet awaitPage(CompletionStage<AsyncResultSet> request) throws InterruptedException {
+        try {
+            return request.toCompletableFuture().get();
+        } catch (ExecutionException failure) {
+            throw failure.getCause() instanceof RuntimeException cause ? cause : new CompletionException(failure);
+        }
     }
 
     private static Object[] formatRow(Row row) {
@@ -78,7 +159,7 @@ final class ResultPrinter {
         ByteBuffer value = row.getBytesUnsafe(index);
         DataType type = row.getType(index);
         if (value != null && ValueTypes.isComposite(type)) {
-            return row.codecRegistry().codecFor(type).format(row.getObject(index));
+            return LiteralFormatter.formatField(row, index);
         }
         return String.valueOf(FORMATTER.formatText(value == null ? null : ByteUtils.getArray(value), type));
     }

@@ -190,7 +190,7 @@ final class SchemaStatementBuilder {
         if (context != null) {
             for (CqlParser.TableOptionContext option : context.tableOption()) {
                 if (option.COMPACT() != null) {
-                    throw createUnsupported("COMPACT STORAGE");
+                    throw createUnsupported("COMPACT STORAGE; remove the option");
                 }
                 if (option.property() != null) {
                     properties.add(option.property());

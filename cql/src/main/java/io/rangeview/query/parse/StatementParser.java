@@ -71,6 +71,8 @@ public final class StatementParser {
             case CqlParser.IndexPrefixContext _ -> UnsupportedFeatures.INDEXES;
             case CqlParser.FunctionPrefixContext _ -> UnsupportedFeatures.USER_FUNCTIONS;
             case CqlParser.ListPrefixContext _ -> "LIST PERMISSIONS and LIST USERS; use LIST ROLES";
+            case CqlParser.ObjectPrefixContext object
+            when object.USER() != null -> "USER statements; use CREATE, ALTER or DROP ROLE";
             default -> (prefix.getChild(0).getText() + " " + prefix.getChild(1).getText()).toUpperCase(Locale.ROOT);
         };
     }
