@@ -53,17 +53,17 @@ messages: turns or tasks per second fall when pacing starts, and would make it o
 
 ## Not tried
 
-- A cache of base rows would save up to 12% here, where a tenth of the rows takes most writes and fits in memory. It
-  would save nothing at 2 billion rows.
-- One feed position record per view batch, instead of one per feed, would remove a third of the inserts.
+- One feed position record per view batch, instead of one per feed. The write buffer overwrites them in place, which leaves
+  about 1% to gain.
 - Views could hold only a reference to a large cell and fetch it from the base when a read selects it. `full` would then
-  cost about as much as `projected` to write and store, but a page with manifests would need a read from every range.
-- Copying a view replica from a peer needs segment digests without a base scan, to check the copy. Today a scrub computes
-  them, so the copy would save nothing. (A second peer can check it instead: [peer-copy.md](peer-copy.md).)
+  cost about as much as `projected` to write and store, but a page with manifests would need a read from every base range,
+  and the base may by then hold a newer cell than the row refers to.
+- Universal compaction for the change log, which takes a third of the compaction CPU, about 2% of the total.
 
 ## The kept changes at full size
 
 With 1,000,000 rows and three alternating runs, the changes together cut CPU per write at 22,000 writes/s by 17% and left
 the peak unchanged; they came with the chain exchange after each batch, whose own cost was not measured. Write p99 was
 38 ms, where the run with 200,000 rows had shown 16. Tuning on the small table was a mistake: the tail probably comes from
-flushes and compactions, which that table hardly has. That is the next thing to profile.
+flushes and compactions, which that table hardly has. What followed is in [write-buffer.md](write-buffer.md),
+[flush-pacing.md](flush-pacing.md) and [thread-priorities.md](thread-priorities.md).

@@ -1,0 +1,28 @@
+# Pacing flushes and compactions
+
+## Problem
+
+Write p99 was 38 ms at half of the peak with 1,000,000 rows, and 16 ms with 200,000, which hardly flush. We guessed that
+bursts of file writes delayed the log's syncs.
+
+## Measurements
+
+Six nodes on 12 cores and one disk. A separate process timed a 4 KiB write and `fdatasync` every 10 ms. One run each.
+
+| Variant | Profile, writes/s | Sync p99, max | Write p99 |
+| --- | --- | --- | --- |
+| No limit | `projected`, 45,000 | 5.3, 13 ms | 68 ms |
+| Copy and file writes at 3 times the incoming rate | `projected`, 45,000 | 5.4, 14 ms | 68 ms |
+| The same | `full`, 25,000 | 68, 279 ms | 342 ms, and 2,048 refusals |
+| **File writes at twice the incoming rate**, with [thread priorities](thread-priorities.md) | `full`, 21,000 | 6.7, 75 ms | 22 ms; 27 ms at 25,000 |
+
+The guess was wrong for `projected`: syncs were fast, and the tail came from CPU contention. It was right for `full`. The
+disk takes about 750 MB/s, the nodes fill their buffers at the same moment, and six times three times 45 MB/s exceeds it.
+The first controller also took a flush for late when the next buffer was 45% full, which was its normal state, and so doubled
+its rate to no limit at all. `full` was not run without a limit, so the pacer's gain by itself is not known.
+
+## Decision
+
+`FlushPacer` limits RocksDB's file writes to twice the rate of incoming writes and at least 48 MiB/s, raises that while a flush
+or the compactions fall behind, and lifts it while nothing is written. Sleeping between memtable batches was removed again: it
+prolonged the time in which scans merge three layers, and a low priority does the same job.

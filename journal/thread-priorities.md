@@ -1,0 +1,63 @@
+# Thread priorities and task order
+
+## Problem
+
+At 45,000 writes/s the nodes used 80% of their CPUs, and write p99 was 45 to 68 ms against a limit of 20. Reads, which need
+no sync, had a p99 of 25 ms, so requests were waiting for a CPU. The scheduler's statistics agreed. Per node, as a share of one
+core:
+
+| Threads | Running | Waiting for a CPU, before | After, at 40,000 writes/s |
+| --- | --- | --- | --- |
+| Foreground workers | 80% | 120% | 46% |
+| Event loop | 46% | 32% | 10% |
+| Log writer | 6% | 28% | 14% |
+
+The worker pool took a slow queue for blocked threads and doubled them, which made the queue slower. A compaction then took
+an equal share beside the event loop, through which a write passes four times.
+
+## Options
+
+One run of three nodes on six cores at 17,000 writes/s, on an overloaded machine. The variant changed every 3 s in random
+order, which spreads flushes and noise over all of them. Each has 24 seconds, so only large differences mean anything.
+
+| Variant | Write p99 of a second: median | 90th percentile |
+| --- | --- | --- |
+| Equal priorities, up to 16 workers | 30 ms | 44 ms |
+| Storage threads at nice 10 | 23 | 39 |
+| Storage threads under `SCHED_IDLE` | 25 | 30 |
+| Workers at nice 5, storage at 15 | 25 | 39 |
+| Two workers, storage at 10 | 28 | 39 |
+| The same, with 0.3 ms time slices for the loop | 26 | 40 |
+| One worker, storage at 10 | 21 | 27 |
+| **Two workers at nice 5, storage at 15** | **18** | **26** |
+
+A second such run, with the last variant as its base (16, 36 ms), found nothing better: one worker 18, 59; turns of 250 µs 14,
+48; turns of 1 ms 26, 63; syncs every 1 ms 25, 59; parallel apply after 0.5 ms 17, 43; apply tasks of 32 entries 21, 51.
+
+## Decision
+
+- Workers run at nice 4, and flushes, compactions and maintenance at 12. `SCHED_IDLE` and nice 19 would starve them beside any
+  other busy process, and an unprivileged thread cannot return from either.
+- A pool exceeds its CPU count only while its threads block, which it reads from `/proc`.
+- Queued tasks run by deadline (`Urgency`). A client waits only for the leader's apply, a third of all applying. Reads may be
+  overtaken for 15 ms, and followers and view writes for 60 ms.
+
+Six nodes, `projected`, one run each. The host's other tenants move these by a third, and a cheaper apply landed after the
+first row:
+
+| | Writes/s | Write p99 | Peak |
+| --- | --- | --- | --- |
+| Before | 45,000 | 68 ms | 52,000 |
+| Priorities and the limit on workers | 40,000; 46,000 | 30; 51 ms | 49,000 |
+| And huge pages for the heap | 40,000; 46,000 | 23; 39 ms | 60,000 |
+| And ZGC instead of G1 | 40,000; 46,000 | 39; 62 ms | 48,000 |
+
+G1 paused each node for 5 ms on average and at most 14, every 2.4 s. ZGC's barriers cost 9 to 14% of the CPU, which lengthened
+the tail more than its short pauses shortened it. Huge pages, which had shown no gain inside RocksDB, do help the heap.
+
+## Costs
+
+- At peak, view lag p99 rose from about 55 to 230 ms, because followers now take the backlog.
+- Maintenance gets less of a busy node: with these priorities and its [pacer](maintenance-pacing.md), a restore under load fell
+  from 112-121 to 59-77 MB/s on virtual machines.
+- The run that should have measured `Urgency` by itself was spoiled by a contended host.
