@@ -29,6 +29,10 @@ final class AnswerChecker {
         }
     }
 
+    synchronized boolean hasSeenRow(int rowIndex) {
+        return seenRows.get(rowIndex);
+    }
+
     /** Describes the first difference after all rows were checked, or returns null if there is none. */
     synchronized @Nullable String findDifference() {
         if (firstDifference == null && seenRows.cardinality() != expectedRowCount) {

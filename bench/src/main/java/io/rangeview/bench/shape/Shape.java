@@ -19,6 +19,7 @@ public enum Shape {
     HOT_ROW("hot-row", REFERENCE.withRows(1)),
     UNPREPARED("unprepared", REFERENCE, new Traffic.Updates(false), Shape.DEFAULT_IN_FLIGHT_COUNT),
     ONE_IN_FLIGHT("one-in-flight", REFERENCE, new Traffic.Updates(true), 1),
+    ROW_READS("row-reads", REFERENCE, new Traffic.RowReads(), Shape.DEFAULT_IN_FLIGHT_COUNT),
     DRIVER_PAGES("pages-120", REFERENCE, new Traffic.Pages(120), 32),
     DEPOT_PAGES("pages-500", REFERENCE, new Traffic.Pages(500), 32),
     // Last, because its flushes and compactions would count toward the next shape.

@@ -25,6 +25,7 @@ final class ShapeClient {
     private final ShapeSchema schema;
     private final CellRecord record;
     private final Map<ColumnRange, PreparedStatement> updates = new ConcurrentHashMap<>();
+    private final PreparedStatement rowRead;
     private final PreparedStatement pageRead;
     private final LongAdder retryCount = new LongAdder();
 
@@ -34,6 +35,7 @@ final class ShapeClient {
         this.session = session;
         this.schema = schema;
         this.record = record;
+        rowRead = prepareStatement(schema.formatRowRead());
         pageRead = prepareStatement(schema.formatPageRead());
     }
 
@@ -49,6 +51,18 @@ final class ShapeClient {
         values.addAll(record.getKey(write.rowIndex()));
         Statement<?> statement = isPrepared ? bindValues(update, values) : inlineValues(update, values);
         executeStatement("write", statement.setQueryTimestamp(write.timestampMicros()));
+    }
+
+    /** Reads and checks a base row, which must have no write in flight. */
+    void readRow(int rowIndex) {
+        var checker = new AnswerChecker(record, 1);
+        for (Row row : executeStatement("read a row", bindValues(rowRead, record.getKey(rowIndex)))) {
+            checker.checkRow(row::getBytesUnsafe);
+        }
+        String difference = checker.hasSeenRow(rowIndex) ? checker.findDifference() : "the row is absent";
+        if (difference != null) {
+            throw new WorkloadException("the read of row " + rowIndex + " is wrong: " + difference);
+        }
     }
 
     /** Reads and checks a partition of the first view, which must be unchanged since the load. */
@@ -105,8 +119,8 @@ final class ShapeClient {
         });
     }
 
-    private static Statement<?> bindValues(PreparedStatement update, List<ByteBuffer> values) {
-        BoundStatementBuilder builder = update.boundStatementBuilder();
+    private static Statement<?> bindValues(PreparedStatement statement, List<ByteBuffer> values) {
+        BoundStatementBuilder builder = statement.boundStatementBuilder();
         for (int index = 0; index < values.size(); index++) {
             builder = builder.setBytesUnsafe(index, values.get(index));
         }

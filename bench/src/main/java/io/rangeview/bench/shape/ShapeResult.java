@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * One measured interval.
  *
  * @param serverCpuTime null if the server's processes are unknown
+ * @param compilerCpuTime the part of {@code serverCpuTime} that JIT compilers took
  * @param retryCount requests that failed and were repeated
  */
 public record ShapeResult(
@@ -16,11 +17,12 @@ public record ShapeResult(
         Duration elapsedTime,
         LatencySummary latency,
         @Nullable Duration serverCpuTime,
+        Duration compilerCpuTime,
         long retryCount) {
-    private static final String LINE_FORMAT = "%-14s%8s%9s%8s%8s";
+    private static final String LINE_FORMAT = "%-14s%8s%9s%8s%8s%8s";
 
     public static String formatHeader() {
-        return LINE_FORMAT.formatted("shape", "ops/s", "CPU us", "p50 ms", "p99 ms");
+        return LINE_FORMAT.formatted("shape", "ops/s", "CPU us", "p50 ms", "p99 ms", "JIT us");
     }
 
     public String formatLine() {
@@ -32,7 +34,8 @@ public record ShapeResult(
                 formatNumber(operationCount * 1e9 / elapsedTime.toNanos(), 0),
                 hasCpuTime ? formatNumber(cpuMicros, 0) : "-",
                 formatNumber(latency.p50Millis(), 2),
-                formatNumber(latency.p99Millis(), 2));
+                formatNumber(latency.p99Millis(), 2),
+                hasCpuTime ? formatNumber(compilerCpuTime.toNanos() / 1e3 / operationCount, 0) : "-");
         if (hasCpuTime && shape.getTraffic() instanceof Traffic.Pages(int rowCount)) {
             line += "  " + formatNumber(cpuMicros / rowCount, 2) + " us/row";
         }

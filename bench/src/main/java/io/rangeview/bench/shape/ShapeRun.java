@@ -66,6 +66,7 @@ final class ShapeRun {
     ShapeResult measureTraffic(Duration duration, List<ProcessHandle> serverProcesses) {
         clients.forEach(ShapeClient::takeRetryCount);
         var latencyMicros = new Recorder(3);
+        var compilerMeter = new CompilerMeter(serverProcesses);
         var cpuMeter = new CpuMeter(serverProcesses);
         long startNanos = System.nanoTime();
         ParallelTasks.runTasks(
@@ -80,6 +81,7 @@ final class ShapeRun {
                 elapsedTime,
                 LatencySummary.summarizeMicros(latencyMicros.getIntervalHistogram()),
                 cpuTime,
+                compilerMeter.measureCpuTime(),
                 clients.stream().mapToLong(ShapeClient::takeRetryCount).sum());
     }
 
@@ -126,9 +128,8 @@ final class ShapeRun {
         while (startNanos - deadlineNanos < 0) {
             switch (shape.getTraffic()) {
                 case Traffic.Updates(boolean isPrepared) -> sendUpdate(isPrepared);
-                case Traffic.Pages _ ->
-                    getClient(ThreadLocalRandom.current().nextInt(clients.size()))
-                            .readPage(record.drawViewKey());
+                case Traffic.RowReads _ -> getRandomClient().readRow(drawRowIndex());
+                case Traffic.Pages _ -> getRandomClient().readPage(record.drawViewKey());
             }
             long endNanos = System.nanoTime();
             latencyMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(endNanos - startNanos));
@@ -138,14 +139,23 @@ final class ShapeRun {
 
     private void sendUpdate(boolean isPrepared) {
         RandomGenerator random = ThreadLocalRandom.current();
-        int hotRowCount = layout.rowCount() / 10;
-        int rowIndex = hotRowCount > 0 && random.nextInt(5) > 0
-                ? random.nextInt(hotRowCount)
-                : random.nextInt(hotRowCount, layout.rowCount());
+        int rowIndex = drawRowIndex();
         int column = random.nextInt(3) == 0
                 ? random.nextInt(layout.viewCount())
                 : random.nextInt(layout.viewCount(), layout.getColumnCount());
         getClient(rowIndex).sendWrite(record.updateCell(rowIndex, column), isPrepared);
+    }
+
+    private int drawRowIndex() {
+        RandomGenerator random = ThreadLocalRandom.current();
+        int hotRowCount = layout.rowCount() / 10;
+        return hotRowCount > 0 && random.nextInt(5) > 0
+                ? random.nextInt(hotRowCount)
+                : random.nextInt(hotRowCount, layout.rowCount());
+    }
+
+    private ShapeClient getRandomClient() {
+        return getClient(ThreadLocalRandom.current().nextInt(clients.size()));
     }
 
     private ShapeClient getClient(int index) {

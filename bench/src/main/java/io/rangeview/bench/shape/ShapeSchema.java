@@ -33,6 +33,10 @@ record ShapeSchema(String baseName, TableLayout layout) {
                 .formatted(baseName, joinColumnNames(firstColumn, endColumn, " = ?"), joinKeyNames(" = ?", " AND "));
     }
 
+    String formatRowRead() {
+        return formatSelect(BASE_TABLE) + joinKeyNames(" = ?", " AND ");
+    }
+
     /** Selects a partition of the first view. */
     String formatPageRead() {
         return formatSelect(0) + getColumnName(0) + " = ?";
