@@ -42,7 +42,8 @@ load. The heap now gets a quarter of the stores' share. With that:
 | `384m`, two runs | 25 s | 381 and **387**; in the first, **one node ran out of heap** | 0.1 |
 
 That heap dump had no single cause. Of 123 MiB, write buffers held 44, view deltas and catch-up chunks 28, and message
-buffers 17. So `384m` does not survive overload with large rows, and the documentation says so.
+buffers 17. So `384m` does not survive overload with large rows. No script or test needs a node that small, so
+the minimum is `512m`; accounting for each of these owners would have been more code for a size that nobody uses.
 
 ## Start
 

@@ -64,7 +64,7 @@ final class EmbeddedCluster implements AutoCloseable {
         settings.put("rack", "rack" + number % 3);
         settings.put("data_directory", dataDirectory.toString());
         settings.put("seeds", List.of(getAddress(1), getAddress(2)));
-        settings.put("memory", "384m");
+        settings.put("memory", "512m");
         return NodeConfiguration.parseSettings(settings, root);
     }
 

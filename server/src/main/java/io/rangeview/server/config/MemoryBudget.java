@@ -9,7 +9,10 @@ import java.util.List;
  */
 public record MemoryBudget(long totalBytes) {
     private static final long MEBIBYTE = 1 << 20;
-    private static final long MIN_TOTAL_BYTES = 384 * MEBIBYTE;
+
+    /** A node with 384 MiB ran out of heap under overload. See journal/footprint.md. */
+    private static final long MIN_TOTAL_BYTES = 512 * MEBIBYTE;
+
     private static final long FIXED_JVM_BYTES = 128 * MEBIBYTE;
     private static final long MAX_DIRECT_BYTES = 1024 * MEBIBYTE;
 

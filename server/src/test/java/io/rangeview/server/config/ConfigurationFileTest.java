@@ -70,7 +70,7 @@ class ConfigurationFileTest {
             cql_port: 70000                                  | cql_port must be an integer from 1 to 65535
             cql_port: 7000                                   | must differ
             memory: 1024                                     | memory must be a size
-            memory: 100m                                     | memory must be at least 384m
+            memory: 100m                                     | memory must be at least 512m
             node_down_timeout: 300                           | node_down_timeout must be a duration
             request_timeout: 0s                              | request_timeout must be positive
             seeds: 127.0.0.1                                 | seeds must be a list
@@ -89,7 +89,7 @@ class ConfigurationFileTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"384m", "1g", "64g"})
+    @ValueSource(strings = {"512m", "1g", "64g"})
     void leavesRoomForTheJvmInEveryMemoryBudget(String size) {
         MemoryBudget budget = MemoryBudget.parseSize(size);
         assertThat(List.of(budget.getHeapBytes(), budget.getDirectBytes(), budget.getStoreBytes()))
