@@ -23,6 +23,8 @@ final class BufferedStore implements Store, AutoCloseable {
     /** A paced flush normally ends before the next buffer is half full. */
     private static final double GROWING_FILL_FRACTION = 0.6;
 
+    private static final int MAX_TICKS_PER_REFRESH = 10;
+
     /** A number of {@link #write} calls, and the bytes that they added to the buffers. */
     record WriteVolume(long writeCount, long byteCount) {}
 
@@ -54,6 +56,7 @@ final class BufferedStore implements Store, AutoCloseable {
     private long firstWriteNanos;
     private long writeCount;
     private long rotatedBytes;
+    private int ticksUntilRefresh;
 
     /** Takes over {@code database}. The two buffers take up to {@code bufferBytes} of heap each. */
     BufferedStore(RocksStore database, long bufferBytes, String threadName) {
@@ -167,7 +170,7 @@ final class BufferedStore implements Store, AutoCloseable {
 
     /** Updates the statistics, and starts the flush of a buffer that is old or slows readers. */
     void handleTick() {
-        database.refreshStatistics();
+        refreshStatisticsIfDue();
         synchronized (monitor) {
             boolean isOld = !layers.active().isEmpty() && System.nanoTime() - firstWriteNanos >= MAX_BUFFER_AGE_NANOS;
             if ((isOld || layers.active().isFlushRequested()) && layers.isPreviousDurable()) {
@@ -189,6 +192,18 @@ final class BufferedStore implements Store, AutoCloseable {
             Thread.currentThread().interrupt();
         }
         database.close();
+    }
+
+    /** Reading them is a large part of an idle node's work, and only a flush can raise the backlog quickly. */
+    private void refreshStatisticsIfDue() {
+        boolean isDue;
+        synchronized (monitor) {
+            isDue = --ticksUntilRefresh <= 0 || database.getCompactionBacklog() != Backlog.NONE;
+            ticksUntilRefresh = isDue ? MAX_TICKS_PER_REFRESH : ticksUntilRefresh;
+        }
+        if (isDue) {
+            database.refreshStatistics();
+        }
     }
 
     private void rotateBuffersOrWait() {
@@ -235,6 +250,7 @@ final class BufferedStore implements Store, AutoCloseable {
                 synchronized (monitor) {
                     layers = new Layers(layers.active(), buffer, FlushStage.DURABLE);
                     durableBufferNumber++;
+                    ticksUntilRefresh = 0;
                     monitor.notifyAll();
                 }
             }
