@@ -1,5 +1,6 @@
 package io.rangeview.storage;
 
+import io.rangeview.codec.ByteReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -96,6 +97,14 @@ final class BufferIterator implements StoreIterator {
     }
 
     @Override
+    public ByteReader borrowValue() {
+        checkAtRecord();
+        return currentVersion == Arena.NULL_ADDRESS
+                ? olderIterators.getFirst().borrowValue()
+                : versions.borrowValue(currentVersion);
+    }
+
+    @Override
     public void close() {
         if (!isClosed) {
             isClosed = true;
@@ -162,6 +171,7 @@ final class BufferIterator implements StoreIterator {
             }
             page = buffer.readVersions(family, page.remainder(), sequence, pageVersions);
             versionIndex = 0;
+            versions.prefetchVersions(pageVersions, page.count());
         }
     }
 

@@ -1,5 +1,6 @@
 package io.rangeview.storage;
 
+import io.rangeview.codec.ByteReader;
 import java.nio.file.Path;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class RocksCursor implements StoreIterator, RocksHandle {
     private final Slice upperBound;
     private final ReadOptions options;
     private final RocksIterator iterator;
+    private byte @Nullable [] valueBuffer;
     private boolean isAtRecord;
     private boolean isExhausted;
     private boolean isClosed;
@@ -81,6 +83,20 @@ final class RocksCursor implements StoreIterator, RocksHandle {
     public synchronized byte[] getValue() {
         checkAtRecord();
         return iterator.value();
+    }
+
+    /** Reuses one array, because allocating one in JNI costs as much as filling it. */
+    @Override
+    public synchronized ByteReader borrowValue() {
+        checkAtRecord();
+        byte[] buffer = valueBuffer;
+        int length = buffer == null ? 0 : iterator.value(buffer);
+        if (buffer == null || length > buffer.length) {
+            buffer = iterator.value();
+            length = buffer.length;
+            valueBuffer = buffer;
+        }
+        return new ByteReader(buffer, 0, length);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.rangeview.storage;
 
+import io.rangeview.codec.ByteReader;
+
 /** A cursor over a key range that starts before the first record. One thread uses it at a time. */
 public interface StoreIterator extends AutoCloseable {
     /**
@@ -14,6 +16,14 @@ public interface StoreIterator extends AutoCloseable {
 
     /** Returns the current value. The array stays valid after {@link #next}. */
     byte[] getValue();
+
+    /**
+     * Returns a reader of the current value, which avoids allocating a copy. Its array must not be changed, and is valid
+     * only until {@link #next} or {@link #close}.
+     */
+    default ByteReader borrowValue() {
+        return new ByteReader(getValue());
+    }
 
     @Override
     void close();

@@ -1,5 +1,6 @@
 package io.rangeview.storage;
 
+import io.rangeview.codec.ByteReader;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,8 @@ final class Versions {
     private static final int CAPACITY_OFFSET = 24;
     private static final int KEY_OFFSET = 28;
     private static final int DELETION = -1;
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final int MAX_PREFETCH_BYTES = 512;
 
     /** Lets a value that grows a little be overwritten in place. */
     private static final int SPARE_VALUE_BYTES = 24;
@@ -78,10 +81,42 @@ final class Versions {
         return arena.readBytes(getValueAddress(version), arena.readInt(version + VALUE_LENGTH_OFFSET));
     }
 
+    /** As {@link #copyValue}, but reads in place. The caller holds a pin while it uses the reader. */
+    ByteReader borrowValue(long version) {
+        int length = arena.readInt(version + VALUE_LENGTH_OFFSET);
+        return new ByteReader(arena.getChunk(version), (int) getValueAddress(version), length);
+    }
+
+    /**
+     * Loads the first cache lines of {@code count} pinned versions or null addresses at once. Parsing their values would
+     * wait for one line after another.
+     */
+    void prefetchVersions(long[] addresses, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += addresses[index] == Arena.NULL_ADDRESS ? 0 : sumCacheLines(addresses[index]);
+        }
+        // The compiler removes loads whose result has no effect.
+        if (sum == Long.MIN_VALUE) {
+            Thread.onSpinWait();
+        }
+    }
+
     /** Compares the version's key with {@code key}, in unsigned byte order. */
     int compareKey(long version, byte[] key) {
         int keyEnd = (int) getValueAddress(version);
         return Arrays.compareUnsigned(arena.getChunk(version), (int) version + KEY_OFFSET, keyEnd, key, 0, key.length);
+    }
+
+    private int sumCacheLines(long version) {
+        byte[] chunk = arena.getChunk(version);
+        int valueEnd = (int) getValueAddress(version) + arena.readInt(version + VALUE_LENGTH_OFFSET);
+        int endOffset = Math.min(valueEnd, (int) version + MAX_PREFETCH_BYTES);
+        int sum = chunk[endOffset - 1];
+        for (int offset = (int) version + CACHE_LINE_BYTES; offset < endOffset; offset += CACHE_LINE_BYTES) {
+            sum += chunk[offset];
+        }
+        return sum;
     }
 
     private long getValueAddress(long version) {

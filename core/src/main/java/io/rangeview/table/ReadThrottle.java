@@ -1,11 +1,15 @@
 package io.rangeview.table;
 
+import io.rangeview.codec.ByteWriter;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.WorkerPool;
 import io.rangeview.storage.StoreReader;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -27,11 +31,17 @@ public final class ReadThrottle {
     private static final int PEAK_BYTES_PER_RESULT_BYTE = 4;
 
     private static final int ESTIMATE_DECAY_DIVISOR = 16;
+    private static final int MAX_SPARE_BUFFER_COUNT = 4;
+    private static final int MAX_SPARE_BUFFER_BYTES = 384 << 10;
 
     private final ShardRuntime runtime;
     private final long maxBytes;
     private final ArrayDeque<WaitingRead> waitingReads = new ArrayDeque<>();
     private final AtomicLong undeliveredBytes = new AtomicLong();
+
+    /** Workers reuse these, because clearing and growing a new buffer costs more than copying the rows into it. */
+    private final Queue<ByteWriter> spareBuffers = new ArrayBlockingQueue<>(MAX_SPARE_BUFFER_COUNT);
+
     private long estimatedResultBytes;
     private int runningReadCount;
 
@@ -55,7 +65,11 @@ public final class ReadThrottle {
 
         /** Calls {@link RowReader#readRows}, and counts the result until the task's callback runs. */
         public ReadResult readRows(StoreReader snapshot, ReadRequest request, List<String> warnings) {
-            ReadResult result = RowReader.readRows(snapshot, request, warnings);
+            ByteWriter buffer = Objects.requireNonNullElseGet(spareBuffers.poll(), ByteWriter::new);
+            ReadResult result = RowReader.readRows(snapshot, request, warnings, buffer);
+            if (buffer.getArray().length <= MAX_SPARE_BUFFER_BYTES) {
+                spareBuffers.offer(buffer);
+            }
             resultBytes = result.rows().length;
             undeliveredBytes.addAndGet(resultBytes);
             return result;

@@ -52,8 +52,7 @@ public final class RowProjector {
 
     /** Appends the row at the iterator's position to {@code output}, and returns false if it is not a live row. */
     public boolean appendRow(StoreIterator iterator, ByteWriter output) {
-        byte[] record = iterator.getValue();
-        ByteReader reader = new ByteReader(record);
+        ByteReader reader = iterator.borrowValue();
         int header = reader.readVarInt();
         if (header == 0) {
             return false;
@@ -61,10 +60,10 @@ public final class RowProjector {
         if (CellSection.isStatic(header)) {
             return request.includesStaticOnlyRows()
                     && !hasLiveRow(iterator.getKey())
-                    && appendDecodedRow(iterator.getKey(), record, output);
+                    && appendDecodedRow(iterator.getKey(), iterator.getValue(), output);
         }
         if (!selectsOnlyOwnValues || CellSection.skipExpiry(header, reader) <= request.nowSeconds()) {
-            return appendDecodedRow(iterator.getKey(), record, output);
+            return appendDecodedRow(iterator.getKey(), iterator.getValue(), output);
         }
         if (columnIds.length > 0) {
             locateCells(reader, CellSection.getCellCount(header));
@@ -73,7 +72,7 @@ public final class RowProjector {
             if (payloadOffsets[columnId] == ABSENT) {
                 output.writeInt(NULL_LENGTH);
             } else {
-                appendValue(iterator, record, columnId, output);
+                appendValue(iterator, reader.getArray(), columnId, output);
             }
         }
         return true;

@@ -11,8 +11,6 @@ import java.util.List;
 public final class RowReader {
     private static final int MAX_RESULT_BYTES = 1 << 20;
     private static final int MAX_EXAMINED_RECORDS = 50_000;
-    private static final int ESTIMATED_VALUE_BYTES = 24;
-    private static final int MAX_INITIAL_BYTES = 64 << 10;
 
     private RowReader() {}
 
@@ -22,10 +20,14 @@ public final class RowReader {
      * @throws DriftException if a selected large cell is damaged
      */
     public static ReadResult readRows(StoreReader snapshot, ReadRequest request, List<String> warnings) {
+        return readRows(snapshot, request, warnings, new ByteWriter());
+    }
+
+    /** Builds the rows in {@code output}, whose content it replaces. The result does not refer to it. */
+    static ReadResult readRows(StoreReader snapshot, ReadRequest request, List<String> warnings, ByteWriter output) {
+        output.truncate(0);
         KeyRange keys = request.keys();
         RowProjector projector = new RowProjector(snapshot, request);
-        long estimatedBytes = (long) request.rowLimit() * request.selectors().size() * ESTIMATED_VALUE_BYTES;
-        ByteWriter output = new ByteWriter((int) Math.min(estimatedBytes, MAX_INITIAL_BYTES));
         int maxResultBytes = MAX_RESULT_BYTES / request.bucketCount();
         int rowCount = 0;
         int examinedCount = 0;

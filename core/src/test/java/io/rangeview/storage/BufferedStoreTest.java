@@ -3,6 +3,7 @@ package io.rangeview.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangeview.codec.ByteReader;
 import io.rangeview.schema.KeyRange;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -280,6 +281,8 @@ final class BufferedStoreTest {
         List<String> records = new ArrayList<>();
         try (StoreIterator iterator = reader.openIterator(Family.ROWS, start, end, isReversed, false)) {
             while (iterator.next()) {
+                ByteReader borrowedValue = iterator.borrowValue();
+                assertThat(borrowedValue.readRaw(borrowedValue.getRemaining())).isEqualTo(iterator.getValue());
                 records.add(format(iterator.getKey(), iterator.getValue()));
             }
         }

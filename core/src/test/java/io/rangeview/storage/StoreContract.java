@@ -3,6 +3,7 @@ package io.rangeview.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangeview.codec.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -103,6 +104,8 @@ abstract class StoreContract {
         List<String> records = new ArrayList<>();
         try (StoreIterator iterator = reader.openIterator(family, start, end, isReversed, start.length == 1)) {
             while (iterator.next()) {
+                ByteReader borrowedValue = iterator.borrowValue();
+                assertThat(borrowedValue.readRaw(borrowedValue.getRemaining())).isEqualTo(iterator.getValue());
                 records.add(formatRecord(iterator.getKey(), iterator.getValue()));
             }
         }
