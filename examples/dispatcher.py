@@ -3,10 +3,10 @@
 import sys
 
 from cassandra import ConsistencyLevel
-from cassandra.cluster import Cluster
+from cassandra.cluster import Cluster, Session
 
 
-def move_shipments(session, old_driver, new_driver):
+def move_shipments(session: Session, old_driver: str, new_driver: str) -> None:
     select = session.prepare("SELECT id, depot FROM shipments_by_driver WHERE driver = ?")
     reassign = session.prepare("UPDATE shipments SET driver = ? WHERE id = ? IF driver = ?")
 

@@ -3,11 +3,11 @@
 'use strict';
 
 const assert = require('node:assert/strict');
-const { execFileSync } = require('node:child_process');
-const { randomBytes, randomInt } = require('node:crypto');
-const { readFileSync } = require('node:fs');
-const { setTimeout: sleep } = require('node:timers/promises');
-const { Client, types } = require('cassandra-driver');
+const {execFileSync} = require('node:child_process');
+const {randomBytes, randomInt} = require('node:crypto');
+const {readFileSync} = require('node:fs');
+const {setTimeout: sleep} = require('node:timers/promises');
+const {Client, types} = require('cassandra-driver');
 
 const KEYSPACE = 'rangeview_shapes';
 const TABLE = `${KEYSPACE}.node_driver`;
@@ -42,19 +42,22 @@ function drawRowIndex(workerIndex) {
 }
 
 function updateColumns(client, rowIndex, columns) {
-  const row = (expectedRows[rowIndex] ??= {});
+  expectedRows[rowIndex] ??= {};
+  const row = expectedRows[rowIndex];
   const values = columns.map((column) => (row[column] = drawValue(column)));
   const assignments = columns.map((column) => `${column} = ?`).join(', ');
   return client.execute(`UPDATE ${TABLE} SET ${assignments} WHERE id = ?`, [...values, rowIndex]);
 }
 
 function runWorkers(worker) {
-  return Promise.all(Array.from({ length: IN_FLIGHT_COUNT }, (_, workerIndex) => worker(workerIndex)));
+  return Promise.all(Array.from({length: IN_FLIGHT_COUNT}, (_, workerIndex) => worker(workerIndex)));
 }
 
 async function createTables(client) {
   await client.execute(`DROP KEYSPACE IF EXISTS ${KEYSPACE}`);
-  await client.execute(`CREATE KEYSPACE ${KEYSPACE} WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}`);
+  await client.execute(
+    `CREATE KEYSPACE ${KEYSPACE} WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}`,
+  );
   const definitions = COLUMNS.map((column) => `${column} ${VIEW_COLUMNS.includes(column) ? 'int' : 'text'}`);
   await client.execute(`CREATE TABLE ${TABLE} (id bigint PRIMARY KEY, ${definitions.join(', ')})`);
   for (const column of VIEW_COLUMNS) {
@@ -78,12 +81,14 @@ async function sendUpdates(client, durationMillis) {
 
 async function checkTable(client, table) {
   const actualRows = [];
-  for await (const { id, ...columns } of await client.execute(`SELECT * FROM ${table}`)) {
+  for await (const {id, ...columns} of await client.execute(`SELECT * FROM ${table}`)) {
     assert.equal(actualRows[id.toNumber()], undefined, `${table} has row ${id} twice`);
     actualRows[id.toNumber()] = columns;
   }
   assert.equal(actualRows.length, expectedRows.length, `${table} lacks its last row, or has an extra row`);
-  expectedRows.forEach((row, id) => assert.deepEqual(actualRows[id], row, `row ${id} of ${table} differs from the record`));
+  expectedRows.forEach((row, id) => {
+    assert.deepEqual(actualRows[id], row, `row ${id} of ${table} differs from the record`);
+  });
 }
 
 async function checkTables(client) {
@@ -120,15 +125,19 @@ async function measureUpdates(client) {
   const rate = (latencies.length * 1e3) / (performance.now() - startMillis);
   const cpuMicros = (readServerCpuMicros(ticksPerSecond) - startCpuMicros) / latencies.length;
   latencies.sort((left, right) => left - right);
-  const percentiles = [0.5, 0.99].map((share) => latencies[Math.floor(share * latencies.length)].toFixed(2).padStart(8));
-  return ['node-driver'.padEnd(14), rate.toFixed(0).padStart(8), cpuMicros.toFixed(0).padStart(9), ...percentiles].join('');
+  const percentiles = [0.5, 0.99].map((share) =>
+    latencies[Math.floor(share * latencies.length)].toFixed(2).padStart(8),
+  );
+  return ['node-driver'.padEnd(14), rate.toFixed(0).padStart(8), cpuMicros.toFixed(0).padStart(9), ...percentiles].join(
+    '',
+  );
 }
 
 async function runBenchmark() {
   const client = new Client({
     contactPoints: [address],
     localDataCenter: 'datacenter1',
-    queryOptions: { prepare: true, consistency: types.consistencies.localQuorum },
+    queryOptions: {prepare: true, consistency: types.consistencies.localQuorum},
   });
   try {
     await createTables(client);

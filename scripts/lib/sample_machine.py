@@ -21,7 +21,7 @@ MAX_SAMPLES_WITHOUT_NODES = 30
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 
 
-def read_counters(node_directory):
+def read_counters(node_directory: Path) -> dict[str, float]:
     settings = dict(re.findall(r'^(\w+): *"?([^"\n]*)', (node_directory / "rangeview.yaml").read_text(), re.M))
     cluster_directory = node_directory.parent / "cluster"
     login = "admin:" + (cluster_directory / "admin-password").read_text().strip()
@@ -36,7 +36,7 @@ def read_counters(node_directory):
         return json.load(response)["counters"]
 
 
-def sample_nodes(directory, includes_counters):
+def sample_nodes(directory: Path, includes_counters: bool) -> dict[str, dict[str, float]]:
     """Returns each running node's figures by process id."""
     nodes = {}
     for pid_file in sorted(directory.glob("node*/pid")):
@@ -54,7 +54,7 @@ def sample_nodes(directory, includes_counters):
     return nodes
 
 
-def sample_machine(directory, includes_counters):
+def sample_machine(directory: Path, includes_counters: bool) -> dict[str, object]:
     user, nice, system, _, _, interrupt, soft_interrupt = map(int, Path("/proc/stat").read_text().split()[1:8])
     return {
         "unix_seconds": time.time(),
@@ -64,7 +64,7 @@ def sample_machine(directory, includes_counters):
     }
 
 
-def main():
+def main() -> None:
     directory = Path(sys.argv[1])
     sample_count = 0
     empty_sample_count = 0

@@ -1,4 +1,5 @@
 # shellcheck shell=bash
+# shellcheck disable=SC2154
 # Locates the JDK and Maven, and serializes builds. The caller sets project_directory.
 
 readonly REQUIRED_JAVA_VERSION=25

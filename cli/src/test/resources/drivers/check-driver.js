@@ -3,15 +3,15 @@
 'use strict';
 
 const assert = require('node:assert/strict');
-const { readFileSync } = require('node:fs');
-const { createInterface } = require('node:readline');
-const { setTimeout: sleep } = require('node:timers/promises');
-const { Client, auth, errors, types } = require('cassandra-driver');
+const {readFileSync} = require('node:fs');
+const {createInterface} = require('node:readline');
+const {setTimeout: sleep} = require('node:timers/promises');
+const {Client, auth, errors, types} = require('cassandra-driver');
 
 const NODE_COUNT = 3;
 const ROW_COUNT = 25;
 const TIMEOUT_MILLIS = 60_000;
-const PREPARED = { prepare: true };
+const PREPARED = {prepare: true};
 const [address, clusterDirectory] = process.argv.slice(2);
 
 async function createSchema(client) {
@@ -30,7 +30,10 @@ async function createSchema(client) {
 async function checkMetadata(client) {
   assert.equal(client.hosts.length, NODE_COUNT);
   const table = await client.metadata.getTable('market', 'items');
-  assert.deepEqual(table.partitionKeys.map((column) => column.name), ['id']);
+  assert.deepEqual(
+    table.partitionKeys.map((column) => column.name),
+    ['id'],
+  );
   assert.equal(table.isCompact, false);
   const view = await client.metadata.getMaterializedView('market', 'items_by_owner');
   assert.equal(view.tableName, 'items');
@@ -44,16 +47,20 @@ async function checkValues(client) {
   await client.execute(insert, [0, '12.50', types.Duration.fromString('1mo2d3h'), payload], PREPARED);
   await client.execute(insert, [0, null, types.unset, types.unset], PREPARED);
 
-  const row = (await client.execute('SELECT * FROM market.items WHERE id = :id', { id: 0 }, PREPARED)).first();
+  const row = (await client.execute('SELECT * FROM market.items WHERE id = :id', {id: 0}, PREPARED)).first();
   assert.equal(row.price, null);
   assert.equal(row.lifetime.toString(), '1mo2d3h');
   assert.deepEqual(row.payload, payload);
 }
 
 async function readViewIds(client) {
-  const options = { ...PREPARED, fetchSize: 10, consistency: types.consistencies.serial };
+  const options = {...PREPARED, fetchSize: 10, consistency: types.consistencies.serial};
   const ids = [];
-  for await (const row of await client.execute('SELECT id FROM market.items_by_owner WHERE owner = ?', ['ana'], options)) {
+  for await (const row of await client.execute(
+    'SELECT id FROM market.items_by_owner WHERE owner = ?',
+    ['ana'],
+    options,
+  )) {
     ids.push(row.id);
   }
   return ids;
@@ -75,20 +82,23 @@ async function retryUntilSuccess(action) {
 
 async function checkViewPaging(client) {
   await retryUntilSuccess(() => readViewIds(client));
-  const ids = Array.from({ length: ROW_COUNT }, (_, index) => ROW_COUNT - index);
-  await Promise.all(ids.map((id) => client.execute('UPDATE market.items SET owner = ? WHERE id = ?', ['ana', id], PREPARED)));
+  const ids = Array.from({length: ROW_COUNT}, (_, index) => ROW_COUNT - index);
+  await Promise.all(
+    ids.map((id) => client.execute('UPDATE market.items SET owner = ? WHERE id = ?', ['ana', id], PREPARED)),
+  );
   assert.deepEqual(await readViewIds(client), ids);
 }
 
 async function checkErrors(client) {
-  await assert.rejects(client.execute('SELEKT'), { code: types.responseErrorCodes.syntaxError });
-  await assert.rejects(client.execute('SELECT * FROM market.absent'), { code: types.responseErrorCodes.invalid });
+  await assert.rejects(client.execute('SELEKT'), {code: types.responseErrorCodes.syntaxError});
+  await assert.rejects(client.execute('SELECT * FROM market.absent'), {code: types.responseErrorCodes.invalid});
 }
 
 async function checkLogin(client) {
   const refusedClient = createClient('incorrect');
   await assert.rejects(refusedClient.connect(), (error) =>
-    Object.values(error.innerErrors).every((cause) => cause instanceof errors.AuthenticationError));
+    Object.values(error.innerErrors).every((cause) => cause instanceof errors.AuthenticationError),
+  );
   await refusedClient.shutdown();
   await client.connect();
 }
@@ -103,7 +113,7 @@ async function checkWithoutContactPoint(client) {
 }
 
 async function checkRestartedContactPoint(client) {
-  await writeAndReadView(client, ROW_COUNT + 2, { ...PREPARED, host: client.hosts.get(`${address}:9042`) });
+  await writeAndReadView(client, ROW_COUNT + 2, {...PREPARED, host: client.hosts.get(`${address}:9042`)});
 }
 
 function createClient(password) {
@@ -111,7 +121,7 @@ function createClient(password) {
     contactPoints: [address],
     localDataCenter: 'datacenter1',
     authProvider: new auth.PlainTextAuthProvider('admin', password),
-    sslOptions: { ca: readFileSync(`${clusterDirectory}/ca.crt`), rejectUnauthorized: true },
+    sslOptions: {ca: readFileSync(`${clusterDirectory}/ca.crt`), rejectUnauthorized: true},
   });
 }
 
@@ -124,7 +134,7 @@ async function runChecks() {
   };
   const client = createClient(readFileSync(`${clusterDirectory}/admin-password`, 'utf8').trim());
   try {
-    for await (const name of createInterface({ input: process.stdin })) {
+    for await (const name of createInterface({input: process.stdin})) {
       for (const check of checks[name]) {
         await check(client);
       }

@@ -16,18 +16,26 @@ const MIN_LAG_AXIS_MILLIS = 2000;
 
 export function renderCharts(dashboard) {
   renderChart(getElement('throughput-chart'), dashboard, {minLimit: 10, formatValue: formatRate}, [
-    {label: 'writes', colourClass: 'series-0', getValue: sample => sample.writes_per_second},
-    {label: 'reads', colourClass: 'series-1', getValue: sample => sample.reads_per_second},
-    {label: 'refused', colourClass: 'down', getValue: sample => sample.refusals_per_second},
+    {label: 'writes', colourClass: 'series-0', getValue: (sample) => sample.writes_per_second},
+    {label: 'reads', colourClass: 'series-1', getValue: (sample) => sample.reads_per_second},
+    {label: 'refused', colourClass: 'down', getValue: (sample) => sample.refusals_per_second},
   ]);
   renderChart(getElement('latency-chart'), dashboard, {minLimit: 10, formatValue: formatMillis}, [
-    {label: 'writes', colourClass: 'series-0', getValue: sample => sample.write_p99_millis},
-    {label: 'reads', colourClass: 'series-1', getValue: sample => sample.read_p99_millis},
+    {label: 'writes', colourClass: 'series-0', getValue: (sample) => sample.write_p99_millis},
+    {label: 'reads', colourClass: 'series-1', getValue: (sample) => sample.read_p99_millis},
   ]);
   const viewNames = Object.keys(dashboard.history.at(-1)?.lag_millis_by_view ?? {});
   const lagAxis = {minLimit: MIN_LAG_AXIS_MILLIS, formatValue: formatMillis};
-  renderChart(getElement('lag-chart'), dashboard, lagAxis, viewNames.map((name, index) => (
-    {label: name, colourClass: `series-${index}`, getValue: sample => sample.lag_millis_by_view[name] ?? null})));
+  renderChart(
+    getElement('lag-chart'),
+    dashboard,
+    lagAxis,
+    viewNames.map((name, index) => ({
+      label: name,
+      colourClass: `series-${index}`,
+      getValue: (sample) => sample.lag_millis_by_view[name] ?? null,
+    })),
+  );
 }
 
 function renderChart(section, dashboard, {minLimit, formatValue}, seriesList) {
@@ -35,26 +43,31 @@ function renderChart(section, dashboard, {minLimit, formatValue}, seriesList) {
   const width = section.offsetWidth - SECTION_PADDING;
   const historyMillis = nowMillis - (history[0]?.time_millis ?? nowMillis);
   const spanMillis = Math.max(1, Math.ceil(historyMillis / MINUTE_MILLIS)) * MINUTE_MILLIS;
-  const maxValue = roundUpAxisLimit(Math.max(minLimit, ...seriesList.flatMap(series => history.map(series.getValue))));
-  const getX = timeMillis => width - 1 - (width - 1 - PLOT_LEFT) * (nowMillis - timeMillis) / spanMillis;
-  const getY = value => PLOT_BOTTOM - (PLOT_BOTTOM - PLOT_TOP) * value / maxValue;
+  const maxValue = roundUpAxisLimit(
+    Math.max(minLimit, ...seriesList.flatMap((series) => history.map(series.getValue))),
+  );
+  const getX = (timeMillis) => width - 1 - ((width - 1 - PLOT_LEFT) * (nowMillis - timeMillis)) / spanMillis;
+  const getY = (value) => PLOT_BOTTOM - ((PLOT_BOTTOM - PLOT_TOP) * value) / maxValue;
 
   const chart = createSvgElement('svg', {class: 'chart', 'aria-hidden': true});
   for (const value of [0, maxValue / 2, maxValue]) {
     const y = Math.round(getY(value)) + 0.5;
     chart.append(
       createSvgElement('line', {x1: PLOT_LEFT, x2: width, y1: y, y2: y}),
-      createSvgElement('text', {x: PLOT_LEFT - 6, y: y + 3, 'text-anchor': 'end'}, formatValue(value)));
+      createSvgElement('text', {x: PLOT_LEFT - 6, y: y + 3, 'text-anchor': 'end'}, formatValue(value)),
+    );
   }
   chart.append(
     createSvgElement('text', {x: PLOT_LEFT, y: HEIGHT - 2}, `${formatDuration(spanMillis)} ago`),
-    createSvgElement('text', {x: width, y: HEIGHT - 2, 'text-anchor': 'end'}, 'now'));
+    createSvgElement('text', {x: width, y: HEIGHT - 2, 'text-anchor': 'end'}, 'now'),
+  );
   const legend = createElement('div', 'legend');
   for (const series of seriesList) {
     const latestValue = history.length === 0 ? null : series.getValue(history.at(-1));
     chart.append(createSvgElement('path', {class: series.colourClass, d: tracePath(dashboard, series, getX, getY)}));
     legend.append(
-      createLegendEntry(series.colourClass, series.label, latestValue === null ? '–' : formatValue(latestValue)));
+      createLegendEntry(series.colourClass, series.label, latestValue === null ? '–' : formatValue(latestValue)),
+    );
   }
   section.replaceChildren(section.querySelector('h2'), chart, legend);
 }
@@ -77,5 +90,5 @@ function tracePath(dashboard, series, getX, getY) {
 
 function roundUpAxisLimit(value) {
   const magnitude = 10 ** Math.floor(Math.log10(value));
-  return magnitude * [1, 2, 3, 4, 6, 8, 10].find(factor => factor * magnitude >= value);
+  return magnitude * [1, 2, 3, 4, 6, 8, 10].find((factor) => factor * magnitude >= value);
 }

@@ -29,11 +29,22 @@ export function createTable(columns, rows, emptyMessage) {
   if (rows.length === 0) {
     return createElement('span', 'muted', emptyMessage);
   }
-  const createRow = (tagName, getContent) => createElement('tr', '', ...columns.map(
-    column => createCell(tagName, column.className ?? '', getContent(column))));
-  return createElement('table', '',
-    createElement('thead', '', createRow('th', column => column.title)),
-    createElement('tbody', '', ...rows.map(row => createRow('td', column => column.getContent(row)))));
+  const createRow = (tagName, getContent) =>
+    createElement(
+      'tr',
+      '',
+      ...columns.map((column) => createCell(tagName, column.className ?? '', getContent(column))),
+    );
+  return createElement(
+    'table',
+    '',
+    createElement(
+      'thead',
+      '',
+      createRow('th', (column) => column.title),
+    ),
+    createElement('tbody', '', ...rows.map((row) => createRow('td', (column) => column.getContent(row)))),
+  );
 }
 
 /** Replaces the children of `container`, and moves the focus to the new element with the same `data-key`. */
@@ -42,7 +53,7 @@ export function replaceContent(container, ...children) {
   container.replaceChildren(...children);
   if (focusedKey !== undefined) {
     const keyedElements = [...container.querySelectorAll('[data-key]')];
-    keyedElements.find(element => element.dataset.key === focusedKey)?.focus({preventScroll: true});
+    keyedElements.find((element) => element.dataset.key === focusedKey)?.focus({preventScroll: true});
   }
 }
 

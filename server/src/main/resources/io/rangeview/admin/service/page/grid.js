@@ -16,7 +16,7 @@ export class GridPanel {
   #pointer;
 
   constructor() {
-    this.#canvas.addEventListener('pointermove', event => this.#setPointer({x: event.offsetX, y: event.offsetY}));
+    this.#canvas.addEventListener('pointermove', (event) => this.#setPointer({x: event.offsetX, y: event.offsetY}));
     this.#canvas.addEventListener('pointerleave', () => this.#setPointer(undefined));
   }
 
@@ -43,12 +43,13 @@ export class GridPanel {
     if (this.#grid === undefined) {
       return [];
     }
-    const counts = STATES.map(state => sumCounts(this.#grid.counts_by_state[state] ?? []));
+    const counts = STATES.map((state) => sumCounts(this.#grid.counts_by_state[state] ?? []));
     const totalCount = sumCounts(this.#grid.range_counts) * sumCounts(this.#grid.replica_counts);
     return [
       createLegendEntry('fresh', 'fresh', formatCount(totalCount - sumCounts(counts))),
       ...STATES.map((state, index) =>
-        createLegendEntry(getColourName(state), formatConstant(state), formatCount(counts[index]))),
+        createLegendEntry(getColourName(state), formatConstant(state), formatCount(counts[index])),
+      ),
     ];
   }
 
@@ -59,10 +60,11 @@ export class GridPanel {
     canvas.height = Math.round(canvas.clientHeight * devicePixelRatio);
     const context = canvas.getContext('2d');
     const style = getComputedStyle(canvas);
-    const colours = new Map(['FRESH', ...STATES].map(
-      state => [state, style.getPropertyValue(`--${getColourName(state)}`)]));
+    const colours = new Map(
+      ['FRESH', ...STATES].map((state) => [state, style.getPropertyValue(`--${getColourName(state)}`)]),
+    );
     const gap = Math.round((size > 32 ? 1 : 2) * devicePixelRatio);
-    const getEdge = (index, length) => Math.round(index * (length + gap) / size);
+    const getEdge = (index, length) => Math.round((index * (length + gap)) / size);
     for (let row = 0; row < size; row++) {
       const top = getEdge(size - 1 - row, canvas.height);
       const height = getEdge(size - row, canvas.height) - top - gap;
@@ -87,11 +89,12 @@ export class GridPanel {
       getElement('grid-detail').textContent = grid === undefined ? 'The cluster has no view.' : HINT;
       return;
     }
-    const getIndex = fraction => Math.max(0, Math.min(grid.size - 1, Math.floor(fraction * grid.size)));
+    const getIndex = (fraction) => Math.max(0, Math.min(grid.size - 1, Math.floor(fraction * grid.size)));
     const column = getIndex(this.#pointer.x / this.#canvas.clientWidth);
     const row = getIndex(1 - this.#pointer.y / this.#canvas.clientHeight);
-    const counts = computeBands(grid, row, column)
-      .map(band => `${formatCount(band.count)} ${formatConstant(band.state)}`);
+    const counts = computeBands(grid, row, column).map(
+      (band) => `${formatCount(band.count)} ${formatConstant(band.state)}`,
+    );
     getElement('grid-detail').textContent =
       `Base ${formatRanges(grid, column)}, view ${formatRanges(grid, row)}: ${counts.join(', ')}`;
   }
@@ -100,11 +103,11 @@ export class GridPanel {
 /** Returns the states that occur in a cell, fresh last. */
 function computeBands(grid, row, column) {
   const totalCount = grid.range_counts[column] * grid.replica_counts[row];
-  const bands = STATES.map(state => ({state, count: grid.counts_by_state[state]?.[row * grid.size + column] ?? 0}));
-  bands.push({state: 'FRESH', count: totalCount - sumCounts(bands.map(band => band.count))});
+  const bands = STATES.map((state) => ({state, count: grid.counts_by_state[state]?.[row * grid.size + column] ?? 0}));
+  bands.push({state: 'FRESH', count: totalCount - sumCounts(bands.map((band) => band.count))});
   return bands
-    .filter(band => band.count > 0)
-    .map(band => ({...band, fraction: Math.max(MIN_BAND_FRACTION, band.count / totalCount)}));
+    .filter((band) => band.count > 0)
+    .map((band) => ({...band, fraction: Math.max(MIN_BAND_FRACTION, band.count / totalCount)}));
 }
 
 function formatRanges(grid, index) {

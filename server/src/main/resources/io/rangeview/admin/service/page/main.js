@@ -23,7 +23,7 @@ class StatusPage {
         await this.#refreshDashboard();
       }
       const intervalMillis = this.#dashboard?.refresh_interval_millis ?? DEFAULT_POLL_INTERVAL_MILLIS;
-      await new Promise(resolve => setTimeout(resolve, intervalMillis));
+      await new Promise((resolve) => setTimeout(resolve, intervalMillis));
     }
   }
 
@@ -50,7 +50,7 @@ class StatusPage {
     }
     const viewName = this.#findDisplayedView()?.name;
     renderSummary(dashboard);
-    renderViews(dashboard, viewName, name => this.#selectView(name));
+    renderViews(dashboard, viewName, (name) => this.#selectView(name));
     renderJobs(dashboard);
     renderPartitions(dashboard);
     this.#nodePanel.renderNodes(dashboard);
@@ -66,9 +66,11 @@ class StatusPage {
   /** Without a selection, it prefers a view that needs attention. */
   #findDisplayedView() {
     const views = this.#dashboard.views;
-    return views.find(view => view.name === this.#selectedViewName)
-      ?? views.find(view => view.state !== 'READY')
-      ?? views[0];
+    return (
+      views.find((view) => view.name === this.#selectedViewName) ??
+      views.find((view) => view.state !== 'READY') ??
+      views[0]
+    );
   }
 }
 
@@ -92,7 +94,7 @@ function setHealth(label, colourClass) {
 }
 
 function renderSummary(dashboard) {
-  const liveCount = dashboard.nodes.filter(node => node.summary.live).length;
+  const liveCount = dashboard.nodes.filter((node) => node.summary.live).length;
   document.title = `${dashboard.cluster_name} · Rangeview`;
   getElement('cluster-name').textContent = dashboard.cluster_name;
   getElement('cluster-summary').textContent = [
@@ -100,7 +102,7 @@ function renderSummary(dashboard) {
     formatQuantity(dashboard.range_count, 'range'),
     `updated ${new Date(dashboard.time_millis).toLocaleTimeString()}`,
   ].join(' · ');
-  getElement('problems').replaceChildren(...dashboard.problems.map(problem => createElement('li', '', problem)));
+  getElement('problems').replaceChildren(...dashboard.problems.map((problem) => createElement('li', '', problem)));
   getElement('problems').hidden = dashboard.problems.length === 0;
 }
 

@@ -10,18 +10,25 @@ export class NodePanel {
   #selectedAddress;
 
   renderNodes(dashboard) {
-    const nodes = dashboard.nodes.map(node => ({...node.summary, rate: node.requests_per_second}));
-    nodes.sort((first, second) =>
-      NAME_ORDER.compare(first.rack, second.rack) || NAME_ORDER.compare(first.address, second.address));
+    const nodes = dashboard.nodes.map((node) => ({...node.summary, rate: node.requests_per_second}));
+    nodes.sort(
+      (first, second) =>
+        NAME_ORDER.compare(first.rack, second.rack) || NAME_ORDER.compare(first.address, second.address),
+    );
     const isCompact = nodes.length > MAX_CARD_COUNT;
-    const racks = [...Map.groupBy(nodes, node => node.rack)].map(([rack, members]) => createElement('div', '',
-      createElement('h3', '', `${rack} · ${members.filter(node => node.live).length} of ${members.length} up`),
-      isCompact
-        ? createElement('div', 'tiles', ...members.map(node => this.#createTile(node)))
-        : createElement('div', '', ...members.map(createCard))));
+    const racks = [...Map.groupBy(nodes, (node) => node.rack)].map(([rack, members]) =>
+      createElement(
+        'div',
+        '',
+        createElement('h3', '', `${rack} · ${members.filter((node) => node.live).length} of ${members.length} up`),
+        isCompact
+          ? createElement('div', 'tiles', ...members.map((node) => this.#createTile(node)))
+          : createElement('div', '', ...members.map(createCard)),
+      ),
+    );
     replaceContent(getElement('racks'), ...racks);
     getElement('node-detail').hidden = !isCompact;
-    this.#selectNode(nodes.find(node => node.address === this.#selectedAddress));
+    this.#selectNode(nodes.find((node) => node.address === this.#selectedAddress));
   }
 
   #createTile(node) {
@@ -35,16 +42,20 @@ export class NodePanel {
 
   #selectNode(node) {
     this.#selectedAddress = node?.address;
-    getElement('node-detail').textContent = node === undefined
-      ? 'Point at a node for its load and disk space.'
-      : [node.address, describeState(node), ...listDetails(node)].join(' · ');
+    getElement('node-detail').textContent =
+      node === undefined
+        ? 'Point at a node for its load and disk space.'
+        : [node.address, describeState(node), ...listDetails(node)].join(' · ');
   }
 }
 
 function createCard(node) {
-  return createElement('div', `node ${getColourClass(node)}`,
+  return createElement(
+    'div',
+    `node ${getColourClass(node)}`,
     createElement('div', '', createElement('b', '', node.address), createElement('span', '', describeState(node))),
-    ...listDetails(node).map(detail => createElement('div', 'muted', detail)));
+    ...listDetails(node).map((detail) => createElement('div', 'muted', detail)),
+  );
 }
 
 function describeState(node) {

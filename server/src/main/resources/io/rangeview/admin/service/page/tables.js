@@ -2,7 +2,13 @@
 
 import {createElement, createTable, getElement, replaceContent} from './dom.js';
 import {
-  formatBytes, formatConstant, formatCount, formatDuration, formatMillis, formatQuantity, formatRate,
+  formatBytes,
+  formatConstant,
+  formatCount,
+  formatDuration,
+  formatMillis,
+  formatQuantity,
+  formatRate,
 } from './format.js';
 
 const COLOUR_CLASSES_BY_STATE = {
@@ -17,54 +23,82 @@ const COLOUR_CLASSES_BY_STATE = {
 };
 
 export function renderViews(dashboard, selectedName, selectView) {
-  const createButton = view => {
+  const createButton = (view) => {
     const button = createElement('button', '', view.name);
     button.dataset.key = view.name;
     button.ariaPressed = view.name === selectedName;
     button.addEventListener('click', () => selectView(view.name));
     return button;
   };
-  replaceContent(getElement('views'), createTable([
-    {title: 'View', className: 'name', getContent: createButton},
-    {title: 'State', getContent: view => createBadge(view.state)},
-    {
-      title: 'Fresh replicas',
-      className: 'number',
-      getContent: view => `${formatCount(view.fresh_replica_count)} of ${formatCount(view.replica_count)}`,
-    },
-    {
-      title: 'Lag bound',
-      className: 'number',
-      getContent: view => view.complete_replica_count === 0 ? '–' : formatMillis(view.max_lag_millis),
-    },
-  ], dashboard.views, 'No views.'));
+  replaceContent(
+    getElement('views'),
+    createTable(
+      [
+        {title: 'View', className: 'name', getContent: createButton},
+        {title: 'State', getContent: (view) => createBadge(view.state)},
+        {
+          title: 'Fresh replicas',
+          className: 'number',
+          getContent: (view) => `${formatCount(view.fresh_replica_count)} of ${formatCount(view.replica_count)}`,
+        },
+        {
+          title: 'Lag bound',
+          className: 'number',
+          getContent: (view) => (view.complete_replica_count === 0 ? '–' : formatMillis(view.max_lag_millis)),
+        },
+      ],
+      dashboard.views,
+      'No views.',
+    ),
+  );
 }
 
 export function renderJobs(dashboard) {
-  replaceContent(getElement('jobs'), createTable([
-    {title: 'Job', getContent: ({status}) => `${formatConstant(status.kind)} ${status.id}`},
-    {title: 'View', className: 'name', getContent: ({status}) => createElement('bdi', '', status.view ?? 'all')},
-    {title: 'State', getContent: ({status}) => createBadge(status.state)},
-    {title: 'Progress', getContent: createProgress},
-    {title: 'Time', className: 'number', getContent: describeTime},
-  ], dashboard.jobs, 'No jobs.'));
+  replaceContent(
+    getElement('jobs'),
+    createTable(
+      [
+        {title: 'Job', getContent: ({status}) => `${formatConstant(status.kind)} ${status.id}`},
+        {title: 'View', className: 'name', getContent: ({status}) => createElement('bdi', '', status.view ?? 'all')},
+        {title: 'State', getContent: ({status}) => createBadge(status.state)},
+        {title: 'Progress', getContent: createProgress},
+        {title: 'Time', className: 'number', getContent: describeTime},
+      ],
+      dashboard.jobs,
+      'No jobs.',
+    ),
+  );
 }
 
 export function renderPartitions({partitions}) {
   const partitionColumns = [
-    {title: 'Partition', className: 'name', getContent: partition => createElement('code', '', partition.key)},
-    {title: 'Table or view', className: 'name', getContent: partition => createElement('bdi', '', partition.table)},
+    {title: 'Partition', className: 'name', getContent: (partition) => createElement('code', '', partition.key)},
+    {title: 'Table or view', className: 'name', getContent: (partition) => createElement('bdi', '', partition.table)},
   ];
-  replaceContent(getElement('busiest'), createTable([
-    ...partitionColumns,
-    {title: 'Access', getContent: partition => formatConstant(partition.access)},
-    {title: 'Per second', className: 'number', getContent: partition => formatRate(partition.rate_per_second)},
-  ], partitions.busiest, 'No partition stands out.'));
-  replaceContent(getElement('largest'), createTable([
-    ...partitionColumns,
-    {title: 'Rows', className: 'number', getContent: partition => formatCount(partition.row_count)},
-    {title: 'Size', className: 'number', getContent: partition => formatBytes(partition.byte_count)},
-  ], partitions.largest, 'Not measured yet. "rangeview repair --dry-run" measures them.'));
+  replaceContent(
+    getElement('busiest'),
+    createTable(
+      [
+        ...partitionColumns,
+        {title: 'Access', getContent: (partition) => formatConstant(partition.access)},
+        {title: 'Per second', className: 'number', getContent: (partition) => formatRate(partition.rate_per_second)},
+      ],
+      partitions.busiest,
+      'No partition stands out.',
+    ),
+  );
+  replaceContent(
+    getElement('largest'),
+    createTable(
+      [
+        ...partitionColumns,
+        {title: 'Rows', className: 'number', getContent: (partition) => formatCount(partition.row_count)},
+        {title: 'Size', className: 'number', getContent: (partition) => formatBytes(partition.byte_count)},
+      ],
+      partitions.largest,
+      'Not measured yet. "rangeview repair --dry-run" measures them.',
+    ),
+  );
 }
 
 function createBadge(state) {
