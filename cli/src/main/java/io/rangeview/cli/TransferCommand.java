@@ -31,6 +31,11 @@ abstract class TransferCommand extends BaseCommand {
     @Nullable
     FileFormat format;
 
+    @Option(
+            names = "--keep-ttl",
+            description = "The file also holds when each value expires. Pass it to export and import.")
+    boolean keepsTtl;
+
     @Option(names = "--resume", description = "Continue an interrupted run from its checkpoint.")
     boolean isResumed;
 
@@ -55,7 +60,9 @@ abstract class TransferCommand extends BaseCommand {
         checkOptions();
         try (CqlSession session = connection.openCqlSession(REQUEST_TIMEOUT)) {
             TableLayout table = TableLayout.loadLayout(session, tableName.keyspace(), tableName.name());
-            return transferRows(new RetryingSession(session, Duration.ofSeconds(retryTimeoutSeconds)), table);
+            return transferRows(
+                    new RetryingSession(session, Duration.ofSeconds(retryTimeoutSeconds)),
+                    keepsTtl ? table.withExpiryColumns() : table);
         }
     }
 

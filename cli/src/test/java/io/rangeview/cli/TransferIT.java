@@ -86,6 +86,61 @@ class TransferIT {
         assertThat(directory.toFile().list()).containsExactly(fileName);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"csv", "jsonl"})
+    void keepsTheTtlOfEachValue(String format) throws IOException {
+        String table = "k.expiring_" + format;
+        session.execute("CREATE TABLE " + table + " (id int, position int, shared int STATIC, brief int, lasting int,"
+                + " tags set<int>, PRIMARY KEY (id, position)) WITH default_time_to_live = 90000");
+        runCommand("shell", "-e", """
+                INSERT INTO T (id, position, lasting) VALUES (1, 1, 1) USING TTL 0;
+                UPDATE T USING TTL 10000 SET brief = 1, tags = {1} WHERE id = 1 AND position = 1;
+                UPDATE T USING TTL 20000 SET tags = tags + {2} WHERE id = 1 AND position = 1;
+                UPDATE T USING TTL 30000 SET shared = 1 WHERE id = 1;
+                UPDATE T USING TTL 40000 SET shared = 2 WHERE id = 2;
+                INSERT INTO T (id, position) VALUES (3, 1);
+                """.replace(" T ", " " + table + " ")).assertSuccess();
+        List<String> expectedRows = readEncodedRows("SELECT * FROM " + table);
+        Path file = directory.resolve("rows." + format);
+
+        runCommand("export", "--table", table, "--keep-ttl", file).assertSuccess();
+        session.execute("TRUNCATE " + table);
+        assertThat(runCommand("import", "--table", table, file)
+                        .assertExitCode(1)
+                        .errorOutput())
+                .contains("needs --keep-ttl");
+        runCommand("import", "--table", table, "--keep-ttl", file).assertSuccess();
+
+        assertThat(readEncodedRows("SELECT * FROM " + table)).isEqualTo(expectedRows);
+        Row row = session.execute(
+                        "SELECT ttl(brief), ttl(lasting), ttl(shared), ttl(tags) FROM " + table + " WHERE id = 1")
+                .all()
+                .getFirst();
+        assertThat(row.getInt(0)).isBetween(9000, 10_001);
+        assertThat(row.isNull(1)).isTrue();
+        assertThat(row.getInt(2)).isBetween(29_000, 30_001);
+        assertThat(row.getList(3, Integer.class)).hasSize(2).allMatch(ttl -> ttl > 19_000 && ttl <= 20_001);
+    }
+
+    @Test
+    void omitsExpiredValuesAndUsesTheDefaultTtlForAnAbsentExpiry() throws IOException {
+        session.execute("CREATE TABLE k.expired (id int PRIMARY KEY, a int, b int) WITH default_time_to_live = 90000");
+        Path file = Files.writeString(directory.resolve("rows.jsonl"), """
+                {"id": 1, "a": 1, "expiry(a)": 1000, "b": null}
+                {"id": 2, "a": 1, "expiry(a)": 1000, "b": 2}
+                """);
+
+        runCommand("import", "--table=k.expired", "--keep-ttl", file).assertSuccess();
+
+        assertThat(session.execute("SELECT id, a, ttl(b) FROM k.expired"))
+                .singleElement()
+                .satisfies(row -> {
+                    assertThat(row.getInt(0)).isEqualTo(2);
+                    assertThat(row.isNull(1)).isTrue();
+                    assertThat(row.getInt(2)).isBetween(89_000, 90_000);
+                });
+    }
+
     @Test
     void shellPrintsEveryType() throws IOException {
         assertThat(runCommand("shell", "-e", "SELECT * FROM k.all_types")

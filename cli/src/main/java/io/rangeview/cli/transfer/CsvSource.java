@@ -75,7 +75,7 @@ final class CsvSource implements RowSource {
             Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
             throw new TransferException(
                     "the record after line " + lastLineNumber + " is not valid CSV (a quote in a quoted field must be"
-                            + " doubled): " + cause.getMessage(),
+                            + " doubled, not escaped with a backslash as by cqlsh's COPY TO): " + cause.getMessage(),
                     failure);
         } catch (UncheckedIOException failure) {
             throw new TransferException(

@@ -12,6 +12,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,16 +53,15 @@ public final class Exporter {
     public Exporter(
             RetryingSession session, TableLayout table, List<String> columnNames, FileFormat format, PrintWriter log) {
         this.session = session;
-        this.columns = columnNames.isEmpty()
-                ? table.columns()
-                : columnNames.stream().map(name -> findColumn(table, name)).toList();
+        this.columns = columnNames.isEmpty() ? table.columns() : findColumns(table, columnNames);
         this.encoder = new RowEncoder(format, columns);
         List<TableColumn> partitionKey = table.columns().stream()
                 .filter(column -> column.kind() == ColumnKind.PARTITION_KEY)
                 .toList();
         String token = "token(" + TableLayout.joinNames(partitionKey) + ")";
-        this.query = "SELECT " + TableLayout.joinNames(columns) + " FROM " + table.name() + " WHERE " + token
-                + " > ? AND " + token + " <= ?";
+        String selectors = columns.stream().map(Exporter::formatSelector).collect(Collectors.joining(", "));
+        this.query =
+                "SELECT " + selectors + " FROM " + table.name() + " WHERE " + token + " > ? AND " + token + " <= ?";
         this.identity = format + " " + table.id() + " " + query;
         this.log = log;
     }
@@ -144,10 +146,13 @@ public final class Exporter {
 
     private Page encodePage(int splitIndex, AsyncResultSet result) throws IOException {
         List<List<byte @Nullable []>> rows = new ArrayList<>(result.remaining());
+        long nowSeconds = Instant.now().getEpochSecond();
         for (Row row : result.currentPage()) {
             List<byte @Nullable []> values = new ArrayList<>(columns.size());
             for (int index = 0; index < columns.size(); index++) {
-                values.add(copyBytes(row.getBytesUnsafe(index)));
+                byte[] value = copyBytes(row.getBytesUnsafe(index));
+                boolean isExpiry = columns.get(index).kind() == ColumnKind.EXPIRY;
+                values.add(isExpiry ? ExpiryColumns.convertTtl(value, row.getType(index), nowSeconds) : value);
             }
             rows.add(values);
         }
@@ -162,6 +167,22 @@ public final class Exporter {
 
     private static byte @Nullable [] copyBytes(@Nullable ByteBuffer buffer) {
         return buffer == null ? null : ByteUtils.getArray(buffer);
+    }
+
+    private static String formatSelector(TableColumn column) {
+        return column.kind() == ColumnKind.EXPIRY
+                ? ExpiryColumns.formatTtlSelector(column)
+                : column.name().asCql(true);
+    }
+
+    /** Appends the expiry columns of the named columns, if {@code table} has them. */
+    private static List<TableColumn> findColumns(TableLayout table, List<String> names) {
+        List<TableColumn> namedColumns =
+                names.stream().map(name -> findColumn(table, name)).toList();
+        Stream<TableColumn> expiryColumns = namedColumns.stream()
+                .map(ExpiryColumns::createExpiryColumn)
+                .filter(column -> table.columns().contains(column) && !namedColumns.contains(column));
+        return Stream.concat(namedColumns.stream(), expiryColumns).toList();
     }
 
     private static TableColumn findColumn(TableLayout table, String name) {

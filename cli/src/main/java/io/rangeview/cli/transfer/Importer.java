@@ -169,7 +169,8 @@ public final class Importer {
     }
 
     private String describeImportedRows() {
-        return position.importedRowCount() + " earlier rows are imported";
+        return position.importedRowCount()
+                + (position.importedRowCount() == 1 ? " earlier row is" : " earlier rows are") + " imported";
     }
 
     private void reportProgress() {

@@ -8,6 +8,7 @@ import com.datastax.oss.driver.api.core.metadata.schema.RelationMetadata;
 import com.datastax.oss.driver.api.core.metadata.schema.ViewMetadata;
 import com.datastax.oss.driver.api.core.type.DataType;
 import io.rangeview.cli.value.NameMatcher;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -22,7 +23,9 @@ public record TableLayout(String name, String id, List<TableColumn> columns, boo
         PARTITION_KEY,
         CLUSTERING,
         STATIC,
-        REGULAR
+        REGULAR,
+        /** Only in files; see {@link ExpiryColumns}. */
+        EXPIRY
     }
 
     record TableColumn(CqlIdentifier name, DataType type, ColumnKind kind) {
@@ -51,12 +54,33 @@ public record TableLayout(String name, String id, List<TableColumn> columns, boo
                 table instanceof ViewMetadata);
     }
 
+    /** Returns the layout of a file that also holds when each value expires. */
+    public TableLayout withExpiryColumns() {
+        List<TableColumn> allColumns = new ArrayList<>(columns);
+        for (TableColumn column : columns) {
+            if (!column.isKey()) {
+                allColumns.add(ExpiryColumns.createExpiryColumn(column));
+            }
+        }
+        if (allColumns.stream().map(TableColumn::name).distinct().count() < allColumns.size()) {
+            throw new TransferException(
+                    "--keep-ttl cannot be used, because " + name + " has a column named expiry(...)");
+        }
+        return new TableLayout(name, id, List.copyOf(allColumns), isView);
+    }
+
+    boolean hasExpiryColumns() {
+        return columns.getLast().kind() == ColumnKind.EXPIRY;
+    }
+
     NameMatcher createMatcher() {
         return new NameMatcher(columns.stream().map(TableColumn::name).toList());
     }
 
     String describeUnknownColumn(String columnName) {
-        return name + " has no column '" + columnName + "' (it has " + joinNames(columns) + ")";
+        boolean needsOption = ExpiryColumns.isExpiryName(columnName) && !hasExpiryColumns();
+        return name + " has no column '" + columnName + "' ("
+                + (needsOption ? "it needs --keep-ttl" : "it has " + joinNames(columns)) + ")";
     }
 
     static String joinNames(List<TableColumn> columns) {
