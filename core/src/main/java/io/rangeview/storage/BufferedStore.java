@@ -94,9 +94,10 @@ final class BufferedStore implements Store, AutoCloseable {
             if (lookup == null) {
                 lookup = currentLayers.previous().findKey(family, key, WriteBuffer.LATEST);
             }
-            // After a rotation, a buffer might have been recycled during the search.
+            byte[] value = lookup == null ? database.get(family, key) : lookup.value();
+            // After a rotation, a buffer might have been recycled, or partly copied to RocksDB, during the search.
             if (layers.active() == currentLayers.active()) {
-                return lookup == null ? database.get(family, key) : lookup.value();
+                return value;
             }
         }
     }
