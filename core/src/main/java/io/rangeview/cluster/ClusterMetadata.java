@@ -2,6 +2,7 @@ package io.rangeview.cluster;
 
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.Schema;
+import io.rangeview.transport.Transport;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,11 @@ public record ClusterMetadata(
 
     public int countActiveMembers() {
         return (int) members.stream().filter(Member::isActive).count();
+    }
+
+    /** Returns whether the cluster is so large that {@link Transport#sendDeferrable} delays messages. */
+    public boolean defersMessages() {
+        return members.size() - 1 > Transport.MAX_PEER_COUNT_WITHOUT_DEFERRAL;
     }
 
     /** Returns the fewest active members that can hold the current replicas. */

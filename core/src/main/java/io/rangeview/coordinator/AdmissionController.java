@@ -48,6 +48,9 @@ public final class AdmissionController {
     /** With no lag at all, a proof gets up to 750 ms old before the next arrives. */
     private static final long MIN_LATE_PROOF_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Where probes and proofs are deferred and batched, that is up to 1.5 s. */
+    private static final long MIN_LATE_DEFERRED_PROOF_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
+
     private static final long MIN_OLD_PROOF_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long MAX_OLD_PROOF_NANOS = TimeUnit.SECONDS.toNanos(60);
     private static final int SATURATION_MEMORY_TICKS = 20;
@@ -150,7 +153,9 @@ public final class AdmissionController {
             return LoadReport.REPLAYING;
         }
         long proofAgeNanos = remainingSaturatedTickCount > 0 ? views.computeOldestProofAgeNanos() : 0;
-        boolean hasLateProofs = proofAgeNanos >= MIN_LATE_PROOF_NANOS && proofAgeNanos < MAX_OLD_PROOF_NANOS;
+        long minLateNanos =
+                context.getMetadata().defersMessages() ? MIN_LATE_DEFERRED_PROOF_NANOS : MIN_LATE_PROOF_NANOS;
+        boolean hasLateProofs = proofAgeNanos >= minLateNanos && proofAgeNanos < MAX_OLD_PROOF_NANOS;
         long proofBacklogMillis = hasLateProofs && proofAgeNanos >= MIN_OLD_PROOF_NANOS ? REFUSAL_BACKLOG_MILLIS : 0;
         return new LoadReport(Math.max(measureBacklogMillis(), proofBacklogMillis), false, hasLateProofs);
     }

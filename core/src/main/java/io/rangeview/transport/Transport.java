@@ -16,6 +16,9 @@ public interface Transport {
     /** The largest encoded message. */
     int MAX_MESSAGE_BYTES = 64 << 20;
 
+    /** With at most this many peers, {@link #sendDeferrable} defers nothing. */
+    int MAX_PEER_COUNT_WITHOUT_DEFERRAL = 12;
+
     /** Receives the messages of one channel. */
     @FunctionalInterface
     interface MessageHandler {

@@ -23,7 +23,6 @@ public final class NettyTransport implements Transport {
 
     private static final long MIN_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MAX_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
-    private static final int MAX_PEER_COUNT_WITHOUT_DEFERRAL = 12;
 
     private final long nodeId;
     private final InetSocketAddress localAddress;

@@ -18,9 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
 
 /**
  * Serves the feeds of one shard that are catching up, one chunk at a time each, the least behind first. A feed costs less
@@ -29,6 +27,9 @@ import java.util.function.ToLongFunction;
 final class CatchUpScheduler {
     /** A chunk takes several turns of the loop, so under load fewer chunks could not keep up with the writes. */
     private static final int MAX_RUNNING_CHUNKS = 4;
+
+    /** A smaller chunk needs too little memory to count as running while it waits for the other voters. */
+    private static final long SMALL_CHUNK_BYTES = 32 << 10;
 
     private final ShardContext context;
     private final FeedSource host;
@@ -93,21 +94,33 @@ final class CatchUpScheduler {
                 feed.getPosition().cursor(),
                 context.getFaults().getChunkSize(CatchUpReader.MAX_CHANGED_ROWS));
         runningChunkCount++;
-        ToLongFunction<Optional<CatchUpReader.Chunk>> indexExtractor =
-                chunk -> chunk.map(found -> found.position().highWaterMark()).orElse(0L);
-        replica.readVerifiedSnapshot(
-                context.getRuntime().foregroundWorkers(), reader::readChunk, indexExtractor, chunk -> {
-                    if (chunk == null || replica.isDropped(feed.getViewId())) {
-                        rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE);
-                    } else if (chunk.isEmpty()) {
-                        rejectFeed(feed, SubscriberMessage.RejectionCause.CHANGE_LOG_TRIMMED);
-                    } else {
-                        sendFrames(
-                                feed,
-                                chunk.get().position(),
-                                new ArrayDeque<>(chunk.get().mutations()));
-                    }
-                });
+        replica.readSnapshot(context.getRuntime().foregroundWorkers(), reader::readChunk, chunk -> {
+            if (chunk == null) {
+                rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE);
+            } else if (chunk.isEmpty()) {
+                rejectFeed(feed, SubscriberMessage.RejectionCause.CHANGE_LOG_TRIMMED);
+            } else {
+                sendOnceVerified(feed, chunk.get());
+            }
+        });
+    }
+
+    private void sendOnceVerified(OutgoingFeed feed, CatchUpReader.Chunk chunk) {
+        BaseReplica replica = feed.getSource().getReplica();
+        boolean isSmall =
+                chunk.mutations().stream().mapToLong(RowMutation::getByteCount).sum() < SMALL_CHUNK_BYTES;
+        Runnable completion = isSmall ? () -> {} : this::finishChunk;
+        if (isSmall) {
+            finishChunk();
+        }
+        replica.getVerifier().awaitVerified(chunk.position().highWaterMark(), isVerified -> {
+            if (isVerified && !replica.isDropped(feed.getViewId())) {
+                sendFrames(feed, chunk.position(), new ArrayDeque<>(chunk.mutations()), completion);
+            } else {
+                host.rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE);
+                completion.run();
+            }
+        });
     }
 
     private void rejectFeed(OutgoingFeed feed, SubscriberMessage.RejectionCause cause) {
@@ -119,11 +132,13 @@ final class CatchUpScheduler {
      * Sends a chunk that ends at {@code end}. Its first frame raises the high-water mark, and only its last moves the
      * cursor. So a frame that the transport dropped would make the next subscription repeat the whole chunk.
      */
-    private void sendFrames(OutgoingFeed feed, FeedPosition end, ArrayDeque<RowMutation> unsentMutations) {
+    private void sendFrames(
+            OutgoingFeed feed, FeedPosition end, ArrayDeque<RowMutation> unsentMutations, Runnable completion) {
         while (feed.getStage() != OutgoingFeed.Stage.CLOSED) {
             if (!feed.hasCredit() || context.isSendQueueLong(feed.getSubscriberId())) {
                 EventLoop loop = context.getRuntime().loop();
-                loop.schedule(ShardContext.SEND_RETRY_DELAY_NANOS, () -> sendFrames(feed, end, unsentMutations));
+                loop.schedule(
+                        ShardContext.SEND_RETRY_DELAY_NANOS, () -> sendFrames(feed, end, unsentMutations, completion));
                 return;
             }
             List<RowMutation> mutations = takeFrameMutations(unsentMutations);
@@ -136,7 +151,7 @@ final class CatchUpScheduler {
             FeedPosition partial = new FeedPosition(end.state(), cursor, end.highWaterMark(), end.chain(), null);
             feed.sendPacedFrame(SubscriberMessage.FrameKind.CATCH_UP, partial, mutations);
         }
-        finishChunk();
+        completion.run();
     }
 
     private static List<RowMutation> takeFrameMutations(ArrayDeque<RowMutation> unsentMutations) {

@@ -9,6 +9,7 @@ import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.ReplicaObserver;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.transport.Channel;
+import io.rangeview.transport.Transport;
 import io.rangeview.view.feed.SourceMessage;
 import io.rangeview.view.feed.SubscriberMessage;
 import java.util.LinkedHashMap;
@@ -132,6 +133,11 @@ public final class FeedSource implements ReplicaObserver {
                 sendProofs(false);
             });
         }
+    }
+
+    /** In a large cluster, thousands of feeds become live within seconds, and must share read index rounds. */
+    void requestFirstProof(OutgoingFeed feed) {
+        requestProof(feed, feedsBySubscriberId.size() <= Transport.MAX_PEER_COUNT_WITHOUT_DEFERRAL);
     }
 
     private void sendProofs(boolean isUrgent) {

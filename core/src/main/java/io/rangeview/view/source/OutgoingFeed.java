@@ -131,11 +131,11 @@ final class OutgoingFeed {
     void sendPacedFrame(SubscriberMessage.FrameKind kind, FeedPosition newPosition, List<RowMutation> mutations) {
         unacknowledgedFrames.addLast(frameCount);
         lastPacedFrameNanos = context.getNowNanos();
-        sendFrame(kind, newPosition, mutations, null, true);
+        sendFrame(kind, newPosition, mutations, null, !newPosition.isExact());
     }
 
     void sendKeepAlive() {
-        sendFrame(SubscriberMessage.FrameKind.KEEP_ALIVE, position, List.of(), null, frameCount == 0);
+        sendFrame(SubscriberMessage.FrameKind.KEEP_ALIVE, position, List.of(), null, false);
     }
 
     /** Returns whether this is the first call with {@code releasedIndex}, which must not decrease. */

@@ -210,7 +210,7 @@ final class RangeSource {
     private void startLiveFrames(OutgoingFeed feed) {
         feed.setStage(OutgoingFeed.Stage.LIVE);
         sendDeltas(feed, recentBatches.listBatchesAfter(feed.getPosition().cursor()));
-        host.requestProof(feed, true);
+        host.requestFirstProof(feed);
     }
 
     private void startCatchUp(OutgoingFeed feed) {

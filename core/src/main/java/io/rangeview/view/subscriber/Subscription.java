@@ -63,10 +63,10 @@ final class Subscription {
         sourceId = ShardRuntime.NO_NODE;
     }
 
-    /** Counts a frame. Live frames without a proof are no progress, because a source that is cut off still sends them. */
-    void recordFrame(SubscriberMessage.Frame frame, long nowNanos) {
+    /** Counts a frame. Live frames without a timely proof are no progress, because a source that is cut off still sends them. */
+    void recordFrame(SubscriberMessage.Frame frame, boolean hasTimelyProof, long nowNanos) {
         frameCount++;
-        if (frame.kind() == SubscriberMessage.FrameKind.LIVE && frame.proof() == null) {
+        if (frame.kind() == SubscriberMessage.FrameKind.LIVE && !hasTimelyProof) {
             return;
         }
         lastProgressNanos = nowNanos;
@@ -90,8 +90,9 @@ final class Subscription {
         return trimmedSourceIds.containsAll(sourceIds);
     }
 
-    boolean hasTimedOut(long nowNanos) {
-        long timeoutNanos = frameCount == 0 ? FIRST_FRAME_TIMEOUT_NANOS : PROGRESS_TIMEOUT_NANOS;
+    /** In a large cluster the request and the first frame may both be deferred, so that frame gets no shorter timeout. */
+    boolean hasTimedOut(long nowNanos, boolean isClusterLarge) {
+        long timeoutNanos = frameCount == 0 && !isClusterLarge ? FIRST_FRAME_TIMEOUT_NANOS : PROGRESS_TIMEOUT_NANOS;
         return nowNanos - lastProgressNanos >= timeoutNanos * Math.min(failureCount + 1, MAX_TIMEOUT_FACTOR);
     }
 

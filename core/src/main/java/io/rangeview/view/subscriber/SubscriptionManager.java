@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps each segment group of one shard subscribed to one source, applies the frames that arrive, and sends probes. A
@@ -26,7 +27,10 @@ import org.agrona.collections.Long2ObjectHashMap;
 final class SubscriptionManager {
     private static final long MIN_URGENT_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
     private static final long URGENT_PROOF_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
-    private static final int MAX_UNPROVEN_SUBSCRIPTIONS = 128;
+    private static final int MAX_UNPROVEN_SUBSCRIPTIONS = 512;
+
+    /** A proof this much older than one from another node is no progress, so a source that lags is left. */
+    private static final long MAX_PROOF_LATENESS_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final ShardContext context;
     private final FeedRegistry registry;
@@ -39,6 +43,7 @@ final class SubscriptionManager {
     private final SubscriptionWindow window = new SubscriptionWindow(MAX_UNPROVEN_SUBSCRIPTIONS);
     private final CoalescedTask admission;
     private long nextUrgentProbeNanos;
+    private long newestRemoteProofNanos;
 
     SubscriptionManager(
             ShardContext context,
@@ -52,6 +57,7 @@ final class SubscriptionManager {
         this.writer = writer;
         this.maxQueuedBytes = maxQueuedBytes;
         this.admission = new CoalescedTask(context.getRuntime().loop(), this::admitWaitingGroups);
+        this.newestRemoteProofNanos = context.getNowNanos();
         this.nextUrgentProbeNanos = context.getNowNanos();
         context.getTransport().setHandler(Channel.FEED_SUBSCRIBER, this::handleMessage);
         context.getTransport().addPeerListener(this::handleReachabilityChange);
@@ -106,7 +112,8 @@ final class SubscriptionManager {
         Subscription subscription = group.getSubscription();
         if (!subscription.isActive() || !segments.needsSource(group)) {
             renewSubscription(group);
-        } else if (subscription.hasTimedOut(context.getNowNanos())) {
+        } else if (subscription.hasTimedOut(
+                context.getNowNanos(), context.getMetadata().defersMessages())) {
             handleFailure(group);
         } else if (subscription.startPairingIfDue(canReturnToPair(group), context.getNowNanos())) {
             renewSubscription(group);
@@ -150,13 +157,7 @@ final class SubscriptionManager {
 
     private void sendProbes(int urgentViewId) {
         SourceMessage.Probe probe = new SourceMessage.Probe(readStamp(), urgentViewId);
-        for (long sourceId : subscriptionCountsBySourceId.keySet()) {
-            if (urgentViewId == 0) {
-                context.getTransport().sendDeferrable(sourceId, Channel.FEED_SOURCE, probe);
-            } else {
-                send(sourceId, probe);
-            }
-        }
+        subscriptionCountsBySourceId.keySet().forEach(sourceId -> send(sourceId, probe, urgentViewId != 0));
     }
 
     private void handleMessage(long senderId, ByteReader reader) {
@@ -191,19 +192,32 @@ final class SubscriptionManager {
             endSubscription(group);
             return;
         }
-        subscription.recordFrame(frame, context.getNowNanos());
+        subscription.recordFrame(frame, recordProof(frame.proof(), subscription.getSourceId()), context.getNowNanos());
         if (frame.proof() != null) {
             releaseWindowSlot(group);
         }
-        if (frame.kind() != SubscriberMessage.FrameKind.LIVE) {
+        if (isBulk) {
             long sourceId = subscription.getSourceId();
             SourceMessage acknowledgement =
                     new SourceMessage.Acknowledgement(subscription.getId(), subscription.getFrameCount());
-            segments.acknowledgeFrame(frame, () -> send(sourceId, acknowledgement));
+            // After the last frame of a copy or catch-up, the source does not wait for credit.
+            boolean isAwaited = !frame.position().isExact();
+            segments.acknowledgeFrame(frame, () -> send(sourceId, acknowledgement, isAwaited));
         }
         if (frame.kind() != SubscriberMessage.FrameKind.KEEP_ALIVE) {
             segments.applyFrame(group, frame);
         }
+    }
+
+    /** Returns whether the frame has a proof that is not late. Lateness is relative, because this node may be the slow one. */
+    private boolean recordProof(@Nullable ProbeStamp proof, long sourceId) {
+        if (proof == null) {
+            return false;
+        }
+        if (sourceId != context.getNodeId() && proof.monotonicNanos() - newestRemoteProofNanos > 0) {
+            newestRemoteProofNanos = proof.monotonicNanos();
+        }
+        return newestRemoteProofNanos - proof.monotonicNanos() < MAX_PROOF_LATENESS_NANOS;
     }
 
     private void handleRejection(SegmentGroup group, SubscriberMessage.RejectionCause cause) {
@@ -262,6 +276,14 @@ final class SubscriptionManager {
     }
 
     private void send(long sourceId, SourceMessage message) {
-        context.getTransport().send(sourceId, Channel.FEED_SOURCE, message);
+        send(sourceId, message, false);
+    }
+
+    private void send(long sourceId, SourceMessage message, boolean isUrgent) {
+        if (isUrgent) {
+            context.getTransport().send(sourceId, Channel.FEED_SOURCE, message);
+        } else {
+            context.getTransport().sendDeferrable(sourceId, Channel.FEED_SOURCE, message);
+        }
     }
 }

@@ -3,9 +3,31 @@ package io.rangeview.view.subscriber;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.view.feed.FeedPosition;
+import io.rangeview.view.feed.ProbeStamp;
+import io.rangeview.view.feed.SubscriberMessage;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SubscriptionTest {
+    @Test
+    void timesOutWhileOnlyLateProofsArrive() {
+        var frame = new SubscriberMessage.Frame(
+                1,
+                0,
+                SubscriberMessage.FrameKind.LIVE,
+                5,
+                FeedPosition.createExact(5, 0),
+                List.of(),
+                new ProbeStamp(0, 0));
+        Subscription subscription = new Subscription();
+        subscription.start(1, 2, 0);
+        subscription.recordFrame(frame, true, SECONDS.toNanos(1));
+        subscription.recordFrame(frame, false, SECONDS.toNanos(2));
+        assertThat(subscription.hasTimedOut(SECONDS.toNanos(2), false)).isFalse();
+        assertThat(subscription.hasTimedOut(SECONDS.toNanos(3), false)).isTrue();
+    }
+
     @Test
     void returnsToThePairedSourceOnlyAfterItHasBeenReadyForTheWholeDelay() {
         Subscription subscription = new Subscription();
