@@ -29,6 +29,12 @@ final class SubscriptionManager {
     private static final long URGENT_PROOF_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
     private static final int MAX_UNPROVEN_SUBSCRIPTIONS = 512;
 
+    /**
+     * About what one slow machine feeds. When many more subscriptions time out, the cause is overload, and moving them all
+     * would sustain it.
+     */
+    private static final int MAX_MOVES_PER_PASS = 256;
+
     /** A proof this much older than one from another node is no progress, so a source that lags is left. */
     private static final long MAX_PROOF_LATENESS_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -107,16 +113,15 @@ final class SubscriptionManager {
         }
     }
 
-    /** Subscribes a group that has no source, and moves one whose source is silent or not its pair. */
-    void maintainSubscription(SegmentGroup group) {
-        Subscription subscription = group.getSubscription();
-        if (!subscription.isActive() || !segments.needsSource(group)) {
-            renewSubscription(group);
-        } else if (subscription.hasTimedOut(
-                context.getNowNanos(), context.getMetadata().defersMessages())) {
-            handleFailure(group);
-        } else if (subscription.startPairingIfDue(canReturnToPair(group), context.getNowNanos())) {
-            renewSubscription(group);
+    /** Subscribes the groups that have no source, and moves some of those whose source is silent or not their pair. */
+    void maintainSubscriptions(List<SegmentGroup> groups) {
+        int moveCount = 0;
+        for (SegmentGroup group : groups) {
+            if (!group.getSubscription().isActive() || !segments.needsSource(group)) {
+                renewSubscription(group);
+            } else if (moveCount < MAX_MOVES_PER_PASS && moveIfDue(group)) {
+                moveCount++;
+            }
         }
     }
 
@@ -139,6 +144,20 @@ final class SubscriptionManager {
     /** Returns whether a read has asked for proofs so recently that it may still be waiting. */
     boolean isReadWaitingForProofs() {
         return context.getNowNanos() - nextUrgentProbeNanos < URGENT_PROOF_TIMEOUT_NANOS;
+    }
+
+    private boolean moveIfDue(SegmentGroup group) {
+        Subscription subscription = group.getSubscription();
+        if (subscription.hasTimedOut(
+                context.getNowNanos(), context.getMetadata().defersMessages())) {
+            handleFailure(group);
+            return true;
+        }
+        if (subscription.startPairingIfDue(canReturnToPair(group), context.getNowNanos())) {
+            renewSubscription(group);
+            return true;
+        }
+        return false;
     }
 
     private void releaseWindowSlot(SegmentGroup group) {

@@ -103,7 +103,7 @@ public final class ViewHost {
                 registry.removeView(view.getViewId());
             }
         }
-        registry.listGroups().forEach(subscriptions::maintainSubscription);
+        subscriptions.maintainSubscriptions(registry.listGroups());
     }
 
     public TargetSegments getTargetSegments() {
@@ -224,7 +224,7 @@ public final class ViewHost {
         remainingTicksUntilMaintenance =
                 Math.min(MAX_TICKS_PER_MAINTENANCE, Math.ceilDiv(groups.size(), MAINTAINED_GROUPS_PER_TICK));
         if (!groups.isEmpty()) {
-            groups.forEach(subscriptions::maintainSubscription);
+            subscriptions.maintainSubscriptions(groups);
             checkpointer.flushIfDue(groups);
         }
     }
