@@ -83,7 +83,10 @@ public final class ViewReader {
         }
         serialReads.addLast(read);
         hasSerialReads = true;
-        control.requestProofs(read.request().tableId());
+        // Periodic probes normally keep a longer limit. If they fail to, more probes only add to the overload.
+        if (read.request().isSerial() || read.maxProofAgeNanos() < PREFERRED_PROOF_AGE_NANOS) {
+            control.requestProofs(read.request().tableId());
+        }
     }
 
     private void resumeSerialReads() {

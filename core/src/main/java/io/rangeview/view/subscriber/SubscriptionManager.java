@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SubscriptionManager {
     private static final long MIN_URGENT_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+    private static final long URGENT_PROBE_INTERVAL_NANOS_PER_SOURCE = TimeUnit.MICROSECONDS.toNanos(500);
     private static final long URGENT_PROOF_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
     private static final int MAX_UNPROVEN_SUBSCRIPTIONS = 512;
 
@@ -133,7 +134,10 @@ final class SubscriptionManager {
     void requestProofs(int viewId) {
         if (urgentViewIds.isEmpty()) {
             context.getRuntime().loop().schedule(Math.max(1, nextUrgentProbeNanos - context.getNowNanos()), () -> {
-                nextUrgentProbeNanos = context.getNowNanos() + MIN_URGENT_PROBE_INTERVAL_NANOS;
+                nextUrgentProbeNanos = context.getNowNanos()
+                        + Math.max(
+                                MIN_URGENT_PROBE_INTERVAL_NANOS,
+                                subscriptionCountsBySourceId.size() * URGENT_PROBE_INTERVAL_NANOS_PER_SOURCE);
                 urgentViewIds.forEach(this::sendProbes);
                 urgentViewIds.clear();
             });
