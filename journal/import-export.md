@@ -53,3 +53,12 @@ The worst gap was the fixed cost: four rows took seconds.
 
 The first three rows are exports and the last is imports. Using only the C1 compiler gave 3.2 to 3.5 s in place of 6.1,
 but was not kept, because large files need C2.
+
+## Moving TTLs, and cqlsh's files
+
+| Option | Outcome |
+| --- | --- |
+| Remaining seconds in the file | Rejected: every value would live longer by the time between export and import |
+| One expiry for each row | Rejected: a static value or a later `UPDATE` has another TTL than its row |
+| One expiry for each column, and one `INSERT` for each TTL | Kept, as `--keep-ttl`. Checked from Cassandra 5.0.9 with scalar, static and collection columns |
+| Reading the backslash escapes of cqlsh's `COPY TO` | Not built, because no cqlsh was available to check it against. The reason to use `COPY TO` was that `export` could not log in without TLS, and `--no-tls` removes it |

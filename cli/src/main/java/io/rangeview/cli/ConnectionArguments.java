@@ -3,6 +3,8 @@ package io.rangeview.cli;
 import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.CqlSessionBuilder;
+import com.datastax.oss.driver.api.core.connection.ClosedConnectionException;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.rangeview.cli.client.ClusterClient;
 import io.rangeview.cli.client.CqlSessions;
 import io.rangeview.cli.console.FailureMessages;
@@ -13,10 +15,12 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
@@ -82,6 +86,14 @@ class ConnectionArguments extends LoginArguments {
 
     /** The driver attaches the socket's own error as a suppressed exception. */
     private static String describeConnectionFailure(Throwable failure) {
+        if (Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+                .anyMatch(NotSslRecordException.class::isInstance)) {
+            return "the node does not use TLS; connect without credentials";
+        }
+        if (failure.getCause() instanceof ClosedConnectionException) {
+            return "the node closed the connection; it may require TLS and a login (--cluster-directory, or --username"
+                    + " with --trusted-certificate)";
+        }
         Throwable[] suppressed = failure.getSuppressed();
         return FailureMessages.describeFailure(suppressed.length > 0 ? suppressed[0] : failure);
     }

@@ -96,6 +96,7 @@ class CommandLineIT {
             Launcher.runCommand("status", host, "--wait-healthy=120", "--cluster-directory", clusterDirectory)
                     .assertSuccess();
             Launcher.runCommand("status", host).assertExitCode(1);
+            Launcher.runCommand("shell", host, "-e", "HELP").assertFailure(1, "may require TLS and a login");
 
             String certificate = "--trusted-certificate=" + clusterDirectory.resolve("ca.crt");
             ProcessBuilder shell =

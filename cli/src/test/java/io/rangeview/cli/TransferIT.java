@@ -185,6 +185,12 @@ class TransferIT {
     }
 
     @Test
+    void explainsThatTheNodeDoesNotUseTls() throws IOException {
+        runCommand("shell", "--cluster-directory", cluster.getClusterDirectory(), "-e", "HELP")
+                .assertFailure(1, "does not use TLS");
+    }
+
+    @Test
     void explainsThatTheCqlPortIsNotAnAdminPort() throws IOException {
         runCommand("status", "--port=9042").assertFailure(1, "not an admin port");
     }

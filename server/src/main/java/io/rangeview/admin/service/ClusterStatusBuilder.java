@@ -205,7 +205,7 @@ final class ClusterStatusBuilder {
         long activeCount = metadata.members().stream().filter(Member::isActive).count();
         long expectedReplicaCount = Math.min(RangePlacement.REPLICA_COUNT, activeCount);
         addRangeProblem(
-                "lack a serving replica",
+                "have a replica that is missing or not serving",
                 ranges.stream()
                         .filter(range -> range.readyReplicaCount()
                                 < Math.max(

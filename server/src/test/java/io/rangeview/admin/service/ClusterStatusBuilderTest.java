@@ -39,7 +39,7 @@ class ClusterStatusBuilderTest {
     @Test
     void isUnhealthyWhileAReplicaDoesNotServe() {
         node.setStatus(2, false, 1, List.of(0, 1));
-        assertProblem("1 of 2 ranges lack a serving replica: 1");
+        assertProblem("1 of 2 ranges have a replica that is missing or not serving: 1");
     }
 
     @Test
@@ -51,7 +51,7 @@ class ClusterStatusBuilderTest {
     @Test
     void isUnhealthyWhileRangesHaveFewerReplicasThanTheNodesAllow() {
         node.replicas = List.of(1L, 2L);
-        assertProblem("2 of 2 ranges lack a serving replica: 0, 1");
+        assertProblem("2 of 2 ranges have a replica that is missing or not serving: 0, 1");
         node.members.removeLast();
         assertThat(buildStatus().healthy()).isTrue();
     }
