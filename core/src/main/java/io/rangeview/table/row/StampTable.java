@@ -4,6 +4,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,14 +16,21 @@ final class StampTable {
     /** Bounds the search for an equal stamp, so that a collection with many stamps is encoded in linear time. */
     private static final int MAX_SEARCHED_STAMPS = 32;
 
+    private static final int MAX_UNFILTERED_STAMPS = 12;
+    private static final int FILTER_BIT_COUNT = 1024;
+
     private final List<Stamp> stamps = new ArrayList<>();
+
+    /** In a record with many stamps, the low bits of their times. Most are unique, and this saves their search. */
+    private @Nullable BitSet timeFilter;
 
     void writeStamp(@Nullable Stamp stamp, ByteWriter writer) {
         if (stamp == null) {
             writer.writeByte(0);
             return;
         }
-        int lowestIndex = Math.max(0, stamps.size() - MAX_SEARCHED_STAMPS);
+        boolean isNew = timeFilter != null && !timeFilter.get(getFilterIndex(stamp));
+        int lowestIndex = isNew ? stamps.size() : Math.max(0, stamps.size() - MAX_SEARCHED_STAMPS);
         for (int index = stamps.size() - 1; index >= lowestIndex; index--) {
             if (stamps.get(index).micros() == stamp.micros()
                     && stamps.get(index).equals(stamp)) {
@@ -30,7 +38,7 @@ final class StampTable {
                 return;
             }
         }
-        stamps.add(stamp);
+        addStamp(stamp);
         stamp.writeTo(writer.writeVarLong(stamps.size()));
     }
 
@@ -51,5 +59,21 @@ final class StampTable {
             throw new DecodingException("a tombstone has no stamp");
         }
         return stamp;
+    }
+
+    private void addStamp(Stamp stamp) {
+        stamps.add(stamp);
+        if (timeFilter != null) {
+            timeFilter.set(getFilterIndex(stamp));
+        } else if (stamps.size() > MAX_UNFILTERED_STAMPS) {
+            timeFilter = new BitSet(FILTER_BIT_COUNT);
+            for (Stamp knownStamp : stamps) {
+                timeFilter.set(getFilterIndex(knownStamp));
+            }
+        }
+    }
+
+    private static int getFilterIndex(Stamp stamp) {
+        return (int) stamp.micros() & (FILTER_BIT_COUNT - 1);
     }
 }
