@@ -82,3 +82,15 @@ near 42 MiB, for about 0.04% of a core. The total has no margin, and still rose 
 **The 1% is missed.** The shard thread takes 1.2% in about 70 wake-ups a second, and the stores' 200 ms tick 0.15%. Its
 profile, taken while one peer was restarting, is flat: the largest repeating task has 5% of the thread. We had hoped for one expensive timer. What remains is
 to stop the Raft ticks and heartbeats of quiet ranges, which changes failure detection and was not tried.
+
+Two later attempts, on three nodes 30 to 70 s after a load, whose compilers were still active:
+
+| Change | Shard thread | Its wake-ups a second | Store tick |
+| --- | --- | --- | --- |
+| None, on nodes that had run for longer | 1.01 to 1.24% | 62 to 65 | 0.14 to 0.15% |
+| Store statistics every 2 s unless a flush ends or a backlog exists (kept) | 1.29 to 1.59% | 61 to 64 | 0.10 to 0.12% |
+| Also heartbeats every 450 ms instead of 150 | 1.33 to 1.69% | 41 to 43 | 0.12 to 0.14% |
+
+A third fewer wake-ups gained nothing measurable, and one lost heartbeat would then start an election. Of the rest, 20 are
+the Raft tick, in which election timeouts are counted, and most others serve the freshness proofs, which an idle view needs
+too. So no simple change reaches 1%. Timers aligned across nodes might share warm caches, but would make split votes likelier.
