@@ -43,6 +43,22 @@ A follower whose log lags is covered by the same signal: it cannot give a proof.
 backlog was rejected, because two nodes that catch up after a restart would then refuse all writes. Under overload, the
 nodes' applied indexes, summed over all ranges, never differed by more than about two seconds of writes.
 
+## Large arrays and G1's regions
+
+After the write buffers moved to the heap, `OverloadIT`'s 1 MiB rows ended all three `512m` nodes, in two of two runs. Each
+heap dump had only about 108 MiB of large arrays in a heap of 214 MiB: 54 to 64 in unfinished pages and 30 in write buffers.
+Every limit had held. But G1 gives an array of more than half a region whole regions, so each of these arrays, just over
+1 MiB, occupied 2 MiB.
+
+| Change | Runs without an exit | Largest heap after a full collection |
+| --- | --- | --- |
+| Buffers count an oversized array twice, and results get 1/8 of the heap instead of 1/4 | 3 of 3 | 195 MiB; requests and log entries were doubled too |
+| The same with regions of 4 MiB | 3 of 3 | 119 MiB |
+
+Heaps of up to 2 GiB now have regions of 4 MiB. Arrays of over 2 MiB can still double, so the buffers keep their
+accounting. Results get 1/6, because 1/8 of the default heap is less than the largest unpaged result. The effect of the
+region size on pauses and throughput was not measured.
+
 ## Wrong guesses
 
 - The first ten-minute runs used `--constant-rows`. A refused insert or delete retires its row in the client, so the

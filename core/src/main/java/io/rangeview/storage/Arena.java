@@ -22,6 +22,7 @@ final class Arena {
     private volatile byte[][] chunks = NO_CHUNKS;
     private int freeOffset;
     private long fullChunkBytes;
+    private long paddingBytes;
 
     Arena(ChunkPool pool) {
         this.pool = pool;
@@ -34,6 +35,7 @@ final class Arena {
             fullChunkBytes += lastChunk.length;
             byte[][] newChunks = Arrays.copyOf(chunks, chunks.length + 1);
             newChunks[chunks.length] = pool.takeChunk(length);
+            paddingBytes += pool.estimatePaddingBytes(length);
             chunks = newChunks;
             freeOffset = 0;
         }
@@ -78,7 +80,7 @@ final class Arena {
 
     /** Returns the heap size of the chunks, without the free end of the last one. */
     long getByteCount() {
-        return fullChunkBytes + freeOffset;
+        return fullChunkBytes + paddingBytes + freeOffset;
     }
 
     /** Returns the chunks to the pool. Nobody may use an address afterwards. */

@@ -31,6 +31,14 @@ final class ChunkPool {
                 : freeChunks.removeLast();
     }
 
+    /**
+     * Returns the most heap that the result of {@link #takeChunk} occupies beyond its length. G1 rounds a large array up
+     * to whole regions, which can double it, and only the pooled size fits them.
+     */
+    int estimatePaddingBytes(int minBytes) {
+        return minBytes > chunkBytes ? minBytes : 0;
+    }
+
     synchronized void returnChunk(byte[] chunk) {
         if (chunk.length == chunkBytes && freeChunks.size() < maxFreeCount) {
             freeChunks.addLast(chunk);

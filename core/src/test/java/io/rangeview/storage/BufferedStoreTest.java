@@ -173,6 +173,16 @@ final class BufferedStoreTest {
     }
 
     @Test
+    void largeValueCountsWithTheHeapRegionsThatItOccupies() {
+        WriteBuffer buffer = new WriteBuffer(new ChunkPool(16 << 20));
+        WriteSet writes = new WriteSet();
+        writes.put(Family.LARGE_CELLS, new byte[] {1}, new byte[1 << 20]);
+        buffer.write(writes);
+
+        assertThat(buffer.getByteCount()).isGreaterThanOrEqualTo(2 << 20);
+    }
+
+    @Test
     void concurrentReadersSeeWholeWriteSetsInOrder() throws ExecutionException, InterruptedException {
         int keyCount = 100;
         int lastRound = 3000;

@@ -45,7 +45,8 @@ public final class QueryProcessor {
     /** More than one, because the table may be truncated again while the metadata is refreshed. */
     private static final int MAX_REFRESH_COUNT = 3;
 
-    private static final int RESULT_HEAP_DIVISOR = 4;
+    /** G1 rounds a large array up to whole regions, so results can occupy twice this share. */
+    private static final int RESULT_HEAP_DIVISOR = 6;
 
     private final Database database;
     private final ResultMemory resultMemory;

@@ -27,6 +27,12 @@ public record MemoryBudget(long totalBytes) {
 
     private static final long MAX_STORE_HEAP_BYTES = 512 * MEBIBYTE;
 
+    /**
+     * Up to this size G1 would choose regions of 1 MiB, and a full read result, which is just over 1 MiB, would occupy
+     * two. See journal/admission-control.md.
+     */
+    private static final long MAX_SMALL_HEAP_BYTES = 2048 * MEBIBYTE;
+
     /** Each arena keeps its own peak of freed memory, so only a large node can afford several. */
     private static final long BYTES_PER_MALLOC_ARENA = 2048 * MEBIBYTE;
 
@@ -98,6 +104,9 @@ public record MemoryBudget(long totalBytes) {
                 "-XX:+PerfDisableSharedMem",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
+        if (getMaxHeapBytes() <= MAX_SMALL_HEAP_BYTES) {
+            options.add("-XX:G1HeapRegionSize=4m");
+        }
         if (usesHugePages()) {
             options.add("-XX:+UseTransparentHugePages");
         }
