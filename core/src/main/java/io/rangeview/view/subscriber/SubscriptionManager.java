@@ -219,12 +219,13 @@ final class SubscriptionManager {
         if (frame.proof() != null) {
             releaseWindowSlot(group);
         }
-        if (isBulk) {
+        // The acknowledgement of a keep-alive replaces a lost one, without which the source would never regain credit.
+        if (frame.kind() != SubscriberMessage.FrameKind.LIVE) {
             long sourceId = subscription.getSourceId();
             SourceMessage acknowledgement =
                     new SourceMessage.Acknowledgement(subscription.getId(), subscription.getFrameCount());
             // After the last frame of a copy or catch-up, the source does not wait for credit.
-            boolean isAwaited = !frame.position().isExact();
+            boolean isAwaited = isBulk && !frame.position().isExact();
             segments.acknowledgeFrame(frame, () -> send(sourceId, acknowledgement, isAwaited));
         }
         if (frame.kind() != SubscriberMessage.FrameKind.KEEP_ALIVE) {
