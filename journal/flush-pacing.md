@@ -26,3 +26,9 @@ its rate to no limit at all. `full` was not run without a limit, so the pacer's 
 `FlushPacer` limits RocksDB's file writes to twice the rate of incoming writes and at least 48 MiB/s, raises that while a flush
 or the compactions fall behind, and lifts it while nothing is written. Sleeping between memtable batches was removed again: it
 prolonged the time in which scans merge three layers, and a low priority does the same job.
+
+## What remains
+
+Three later runs of `full` at 21,000 writes/s had a write p99 of 12, 259 and 261 ms. Each slow run had one stall of 300 to 400 ms,
+while read p99 stayed at 6 ms. So the log's sync is the suspect, perhaps after the pacer has raised its rate for a backlog. Syncs
+were not timed in those runs.
