@@ -1,6 +1,24 @@
 package io.rangeview.bench;
 
-import io.rangeview.bench.BenchmarkReport.Measurement;
+import io.rangeview.bench.checker.FinalCheckResult;
+import io.rangeview.bench.history.ClientShare;
+import io.rangeview.bench.history.ShipmentModel;
+import io.rangeview.bench.history.ShipmentView;
+import io.rangeview.bench.history.WriteRecord;
+import io.rangeview.bench.report.BenchmarkReport;
+import io.rangeview.bench.report.BenchmarkReport.Measurement;
+import io.rangeview.bench.report.CpuMeter;
+import io.rangeview.bench.report.CpuUsage;
+import io.rangeview.bench.report.Rate;
+import io.rangeview.bench.report.ReportFormatter;
+import io.rangeview.bench.report.ReportMerger;
+import io.rangeview.bench.report.Statistics;
+import io.rangeview.bench.report.StatisticsWindow;
+import io.rangeview.bench.report.TimelineFile;
+import io.rangeview.bench.workload.NiloWorkload;
+import io.rangeview.bench.workload.RecordFile;
+import io.rangeview.bench.workload.Retries;
+import io.rangeview.bench.workload.TrafficOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,5 +1,9 @@
 package io.rangeview.bench;
 
+import io.rangeview.bench.history.WorkloadOptions;
+import io.rangeview.bench.report.Rate;
+import io.rangeview.bench.workload.ConnectionOptions;
+import io.rangeview.bench.workload.RunOptions;
 import java.time.Duration;
 import java.util.List;
 

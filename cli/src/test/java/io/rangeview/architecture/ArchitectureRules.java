@@ -32,9 +32,12 @@ record ArchitectureRules(String rootPackage) {
             List.of("query"),
             List.of("node"),
             List.of("coordinator"),
+            List.of("job"),
+            List.of("rebuild", "restore"),
             List.of("repair"),
             List.of("view"),
             List.of("table"),
+            List.of("request", "metrics", "flow"),
             List.of("cluster"),
             List.of("replication"),
             List.of("raft", "transport", "storage"),
@@ -42,8 +45,21 @@ record ArchitectureRules(String rootPackage) {
             List.of("runtime", "codec"));
 
     /** The packages that the seeded simulation runs unchanged. */
-    private static final List<String> PROTOCOL_PACKAGES =
-            List.of("node", "coordinator", "repair", "view", "table", "cluster", "replication", "raft");
+    private static final List<String> PROTOCOL_PACKAGES = List.of(
+            "node",
+            "coordinator",
+            "job",
+            "rebuild",
+            "restore",
+            "repair",
+            "view",
+            "table",
+            "request",
+            "metrics",
+            "flow",
+            "cluster",
+            "replication",
+            "raft");
 
     private static final Pattern NONDETERMINISTIC_CALL = Pattern.compile(String.join(
             "|",

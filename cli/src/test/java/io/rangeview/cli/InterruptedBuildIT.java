@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.admin.ClusterStatus.NodeSummary;
 import io.rangeview.admin.JobStatus;
-import io.rangeview.bench.ShipmentView;
+import io.rangeview.bench.history.ShipmentView;
 import io.rangeview.cli.fixture.CheckedTraffic;
 import io.rangeview.cli.fixture.ProcessCluster;
 import io.rangeview.cli.local.LocalNode;
-import io.rangeview.table.Counters.Counter;
+import io.rangeview.metrics.Counters.Counter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -11,7 +11,7 @@ import io.rangeview.cli.fixture.ParcelTable;
 import io.rangeview.cli.fixture.ParcelTable.Parcel;
 import io.rangeview.cli.fixture.ProcessCluster;
 import io.rangeview.cli.local.LocalNode;
-import io.rangeview.table.Counters.Counter;
+import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.ClusterStatus.NodeSummary;
-import io.rangeview.bench.ShipmentView;
+import io.rangeview.bench.history.ShipmentView;
 import io.rangeview.cli.fixture.CheckedTraffic;
 import io.rangeview.cli.fixture.Launcher;
 import io.rangeview.cli.fixture.ParcelTable;

@@ -3,10 +3,10 @@ package io.rangeview.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.admin.JobRequest;
-import io.rangeview.bench.ShipmentView;
+import io.rangeview.bench.history.ShipmentView;
 import io.rangeview.cli.fixture.CheckedTraffic;
 import io.rangeview.cli.fixture.ProcessCluster;
-import io.rangeview.table.Counters.Counter;
+import io.rangeview.metrics.Counters.Counter;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

@@ -1,5 +1,9 @@
 package io.rangeview.cluster;
 
+import io.rangeview.cluster.job.Job;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobTotals;
+import io.rangeview.cluster.role.Role;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.Schema;
 import io.rangeview.transport.Transport;

@@ -1,5 +1,11 @@
 package io.rangeview.cluster;
 
+import io.rangeview.cluster.job.JobProgress;
+import io.rangeview.cluster.job.JobSpecification;
+import io.rangeview.cluster.job.JobState;
+import io.rangeview.cluster.role.Grant;
+import io.rangeview.cluster.role.PasswordHash;
+import io.rangeview.cluster.role.Role;
 import io.rangeview.schema.Schema;
 
 /** A change of the {@link ClusterMetadata}. Commands are stored as JSON, so record and component names are a format. */

@@ -2,11 +2,11 @@ package io.rangeview.coordinator;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.request.ReadRequest;
+import io.rangeview.request.ReadResult;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.ViewBuckets;
-import io.rangeview.table.ReadRequest;
-import io.rangeview.table.ReadResult;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;

@@ -1,10 +1,11 @@
 package io.rangeview.coordinator;
 
+import io.rangeview.coordinator.admission.ConcurrencyLimiter;
+import io.rangeview.request.ReadResult;
+import io.rangeview.request.RequestException;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
-import io.rangeview.table.ReadResult;
-import io.rangeview.table.RequestException;
 import org.jspecify.annotations.Nullable;
 
 /** One request of a coordinator to one range, across its attempts. */

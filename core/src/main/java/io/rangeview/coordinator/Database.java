@@ -3,11 +3,11 @@ package io.rangeview.coordinator;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.request.ConditionResult;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.ReadRequest;
+import io.rangeview.request.ReadResult;
 import io.rangeview.schema.Schema;
-import io.rangeview.table.ConditionResult;
-import io.rangeview.table.PartitionWrite;
-import io.rangeview.table.ReadRequest;
-import io.rangeview.table.ReadResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -18,7 +18,7 @@ import java.util.function.UnaryOperator;
  * The cluster as the query layer sees it from one node. Thread-safe and non-blocking.
  *
  * <p>Every future completes within the request timeout, usually on an event loop, so its dependants must not block. It
- * fails with a {@link io.rangeview.table.RequestException}.
+ * fails with a {@link io.rangeview.request.RequestException}.
  */
 public interface Database {
     /** Returns this node's copy of the metadata, which includes the schema. */

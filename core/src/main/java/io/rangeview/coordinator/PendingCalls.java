@@ -1,8 +1,8 @@
 package io.rangeview.coordinator;
 
+import io.rangeview.metrics.Counters;
+import io.rangeview.request.RequestException;
 import io.rangeview.schema.Table;
-import io.rangeview.table.Counters;
-import io.rangeview.table.RequestException;
 import io.rangeview.table.replica.ShardContext;
 import java.util.LinkedHashMap;
 import java.util.List;

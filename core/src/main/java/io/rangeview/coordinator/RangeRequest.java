@@ -4,8 +4,8 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
-import io.rangeview.table.EncodedWrite;
-import io.rangeview.table.ReadRequest;
+import io.rangeview.request.EncodedWrite;
+import io.rangeview.request.ReadRequest;
 import io.rangeview.table.changelog.WriteId;
 
 /** What a coordinator asks of one replica of a range. */

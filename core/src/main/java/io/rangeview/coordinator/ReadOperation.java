@@ -1,7 +1,7 @@
 package io.rangeview.coordinator;
 
-import io.rangeview.table.ReadResult;
-import io.rangeview.table.RequestException;
+import io.rangeview.request.ReadResult;
+import io.rangeview.request.RequestException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;

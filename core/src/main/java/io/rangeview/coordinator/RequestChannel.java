@@ -1,10 +1,10 @@
 package io.rangeview.coordinator;
 
 import io.rangeview.codec.ByteReader;
+import io.rangeview.request.Reply;
+import io.rangeview.request.RequestException;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardRuntime;
-import io.rangeview.table.Reply;
-import io.rangeview.table.RequestException;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.transport.Channel;
 

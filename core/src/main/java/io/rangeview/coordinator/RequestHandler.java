@@ -1,10 +1,10 @@
 package io.rangeview.coordinator;
 
+import io.rangeview.request.ReadRequest;
+import io.rangeview.request.Reply;
+import io.rangeview.request.RequestException;
 import io.rangeview.runtime.ShardRuntime;
-import io.rangeview.table.ReadRequest;
-import io.rangeview.table.ReadThrottle;
-import io.rangeview.table.Reply;
-import io.rangeview.table.RequestException;
+import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.ReplicaHost;
 import io.rangeview.table.replica.ShardContext;

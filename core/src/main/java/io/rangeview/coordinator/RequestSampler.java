@@ -2,15 +2,15 @@ package io.rangeview.coordinator;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
+import io.rangeview.metrics.Access;
+import io.rangeview.metrics.PartitionId;
+import io.rangeview.metrics.PartitionSampler;
+import io.rangeview.metrics.ShardStatistics;
+import io.rangeview.request.EncodedWrite;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.WriteKind;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
-import io.rangeview.table.EncodedWrite;
-import io.rangeview.table.PartitionWrite;
-import io.rangeview.table.WriteKind;
-import io.rangeview.table.statistics.Access;
-import io.rangeview.table.statistics.PartitionId;
-import io.rangeview.table.statistics.PartitionSampler;
-import io.rangeview.table.statistics.ShardStatistics;
 import org.jspecify.annotations.Nullable;
 
 /** Samples the partitions of the requests that reach one shard's replicas. */

@@ -2,15 +2,15 @@ package io.rangeview.coordinator;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
+import io.rangeview.request.EncodedWrite;
+import io.rangeview.request.LoggedBatch;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.ReadRequest;
+import io.rangeview.request.WriteKind;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
-import io.rangeview.table.EncodedWrite;
-import io.rangeview.table.LoggedBatch;
-import io.rangeview.table.PartitionWrite;
-import io.rangeview.table.ReadRequest;
-import io.rangeview.table.WriteKind;
 
 /**
  * Checks a request from another node against the schema. The query layer checks a client's input, so a failure here means

@@ -2,9 +2,9 @@ package io.rangeview.coordinator;
 
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataService;
+import io.rangeview.request.RequestException;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
-import io.rangeview.table.RequestException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;

@@ -1,11 +1,13 @@
 package io.rangeview.coordinator;
 
 import io.rangeview.cluster.RangePlacement;
+import io.rangeview.coordinator.admission.AdmissionController;
+import io.rangeview.coordinator.admission.ConcurrencyLimiter;
+import io.rangeview.metrics.Counters;
+import io.rangeview.request.Reply;
+import io.rangeview.request.RequestException;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardRuntime;
-import io.rangeview.table.Counters;
-import io.rangeview.table.Reply;
-import io.rangeview.table.RequestException;
 import io.rangeview.table.replica.PartSender;
 import io.rangeview.table.replica.ReplicaHost;
 import io.rangeview.table.replica.ShardContext;

@@ -1,7 +1,7 @@
 package io.rangeview.coordinator;
 
-import io.rangeview.table.EncodedWrite;
-import io.rangeview.table.ReadResult;
+import io.rangeview.request.EncodedWrite;
+import io.rangeview.request.ReadResult;
 import io.rangeview.table.changelog.WriteId;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

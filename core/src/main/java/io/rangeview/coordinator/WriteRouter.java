@@ -2,15 +2,15 @@ package io.rangeview.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.request.ConditionResult;
+import io.rangeview.request.Conditions;
+import io.rangeview.request.EncodedWrite;
+import io.rangeview.request.LoggedBatch;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.ReadResult;
+import io.rangeview.request.RequestException;
+import io.rangeview.request.WriteKind;
 import io.rangeview.schema.RangeLayout;
-import io.rangeview.table.ConditionResult;
-import io.rangeview.table.Conditions;
-import io.rangeview.table.EncodedWrite;
-import io.rangeview.table.LoggedBatch;
-import io.rangeview.table.PartitionWrite;
-import io.rangeview.table.ReadResult;
-import io.rangeview.table.RequestException;
-import io.rangeview.table.WriteKind;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.replica.PartSender;
 import java.util.List;

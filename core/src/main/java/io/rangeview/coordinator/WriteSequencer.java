@@ -1,7 +1,7 @@
 package io.rangeview.coordinator;
 
-import io.rangeview.table.ReadResult;
-import io.rangeview.table.RequestException;
+import io.rangeview.request.ReadResult;
+import io.rangeview.request.RequestException;
 import io.rangeview.table.changelog.WriteId;
 import java.util.ArrayDeque;
 import org.agrona.collections.Int2ObjectHashMap;

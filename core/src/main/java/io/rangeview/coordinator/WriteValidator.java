@@ -3,6 +3,10 @@ package io.rangeview.coordinator;
 import static io.rangeview.coordinator.RequestValidator.createFailure;
 import static io.rangeview.coordinator.RequestValidator.require;
 
+import io.rangeview.request.Condition;
+import io.rangeview.request.ElementUpdate;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RowOperation;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
@@ -11,10 +15,6 @@ import io.rangeview.schema.InvalidValueException;
 import io.rangeview.schema.Operator;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
-import io.rangeview.table.Condition;
-import io.rangeview.table.ElementUpdate;
-import io.rangeview.table.PartitionWrite;
-import io.rangeview.table.RowOperation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.rangeview.node;
 
 import io.rangeview.codec.Encodable;
-import io.rangeview.table.Counters;
+import io.rangeview.metrics.Counters;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;

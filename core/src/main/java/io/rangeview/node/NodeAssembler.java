@@ -3,13 +3,14 @@ package io.rangeview.node;
 import io.rangeview.cluster.metadata.ReplicatedMetadataService;
 import io.rangeview.coordinator.ClusterDatabase;
 import io.rangeview.coordinator.Database;
+import io.rangeview.job.JobRunner;
+import io.rangeview.metrics.Counters;
 import io.rangeview.repair.JobEnvironment;
-import io.rangeview.repair.JobRunner;
 import io.rangeview.repair.RepairShard;
 import io.rangeview.replication.RaftHost;
+import io.rangeview.restore.RestoreShard;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.RangeLayout;
-import io.rangeview.table.Counters;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.transport.Transport;
@@ -87,11 +88,13 @@ final class NodeAssembler implements ViewReplicaControl {
                 shards.stream().map(Shard::getRepairShard).toList();
         JobRunner jobRunner = new JobRunner(new JobEnvironment(context, repairShards, gate, environment.viewStore()));
         shards.getFirst().addMetadataListener(jobRunner::handleMetadataChange);
+        List<RestoreShard> restoreShards =
+                shards.stream().map(Shard::getRestoreShard).toList();
         for (Shard shard : shards) {
             var shardEnvironment = new JobEnvironment(shard.getContext(), repairShards, gate, environment.viewStore());
             shard.getLoop()
-                    .execute(() ->
-                            shard.addMetadataListener(shard.getRepairShard().startPeerCopies(shardEnvironment)));
+                    .execute(() -> shard.addMetadataListener(shard.getRestoreShard()
+                            .startPeerCopies(shardEnvironment, shard.getViews().getTargetSegments(), restoreShards)));
         }
         Database database = new ClusterDatabase(
                 context, shards.stream().map(Shard::getCoordinator).toList());

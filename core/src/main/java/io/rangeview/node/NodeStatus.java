@@ -1,8 +1,8 @@
 package io.rangeview.node;
 
-import io.rangeview.table.Counters;
-import io.rangeview.table.statistics.Access;
-import io.rangeview.table.statistics.LatencyHistogram;
+import io.rangeview.metrics.Access;
+import io.rangeview.metrics.Counters;
+import io.rangeview.metrics.LatencyHistogram;
 import io.rangeview.view.subscriber.SegmentCensus;
 import java.util.List;
 import java.util.Locale;

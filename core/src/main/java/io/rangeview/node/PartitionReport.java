@@ -1,7 +1,7 @@
 package io.rangeview.node;
 
-import io.rangeview.table.statistics.Access;
-import io.rangeview.table.statistics.PartitionSizeCollector;
+import io.rangeview.metrics.Access;
+import io.rangeview.metrics.PartitionSizeCollector;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

@@ -4,11 +4,12 @@ import io.rangeview.cluster.LeaveCause;
 import io.rangeview.cluster.LocalReplica;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.ReplicaReconciler;
-import io.rangeview.coordinator.AdmissionController;
 import io.rangeview.coordinator.ShardCoordinator;
+import io.rangeview.coordinator.admission.AdmissionController;
 import io.rangeview.repair.RepairShard;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.replication.RaftHost;
+import io.rangeview.restore.RestoreShard;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.table.replica.BaseReplica;
@@ -40,6 +41,7 @@ final class Shard {
     private final ViewHost views;
     private final ShardCoordinator coordinator;
     private final RepairShard repairShard;
+    private final RestoreShard restoreShard = new RestoreShard();
     private final List<Runnable> metadataListeners = new ArrayList<>();
 
     /** What all shards of a node share besides its environment. */
@@ -122,6 +124,10 @@ final class Shard {
         return repairShard;
     }
 
+    RestoreShard getRestoreShard() {
+        return restoreShard;
+    }
+
     private @Nullable BaseReplica findReplica(int range) {
         return replicas.findReplica(range);
     }
@@ -142,7 +148,7 @@ final class Shard {
                 BaseReplica replica = member.getReplica();
                 return replica != null
                         && getRaftGroup().getCommitIndex() - replica.getAppliedIndex() <= MAX_PROMOTION_LAG_ENTRIES
-                        && repairShard.areViewsReadyForPromotion(range);
+                        && restoreShard.areViewsReadyForPromotion(range);
             }
 
             @Override

@@ -1,5 +1,6 @@
 package io.rangeview.repair;
 
+import io.rangeview.metrics.PartitionSizeCollector;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
@@ -9,14 +10,13 @@ import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.CheckedRead;
-import io.rangeview.table.replica.RangeScan;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.PartitionHeader;
 import io.rangeview.table.row.ValueLoader;
 import io.rangeview.table.row.ViewFunction;
 import io.rangeview.table.row.ViewRow;
-import io.rangeview.table.statistics.PartitionSizeCollector;
+import io.rangeview.table.snapshot.RangeScan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -6,7 +6,7 @@ import io.rangeview.codec.Encodable;
 import org.jspecify.annotations.Nullable;
 
 /** The DIGEST channel, on which a view replica asks a base replica what one segment should hash to. */
-sealed interface DigestMessage extends Encodable {
+public sealed interface DigestMessage extends Encodable {
     /**
      * Asks for the segment's digest as of {@code index}. {@code options} apply if the source must scrub first.
      *

@@ -1,7 +1,7 @@
 package io.rangeview.repair;
 
-import io.rangeview.cluster.JobSpecification;
 import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.schema.Table;
 import io.rangeview.storage.Store;
@@ -22,22 +22,22 @@ import java.util.function.IntPredicate;
 public record JobEnvironment(ShardContext context, List<RepairShard> shards, ViewGate gate, Store viewStore) {
     /** An asynchronous call on a shard's loop. */
     @FunctionalInterface
-    interface ShardCall<T> {
+    public interface ShardCall<T> {
         void run(RepairShard shard, Consumer<T> callback);
     }
 
-    EventLoop getLoop() {
+    public EventLoop getLoop() {
         return context.getRuntime().loop();
     }
 
     /** Runs {@code call} on the shard that owns {@code baseRange}, and then {@code callback}. */
-    <T> void callShard(int baseRange, ShardCall<T> call, Consumer<T> callback) {
+    public <T> void callShard(int baseRange, ShardCall<T> call, Consumer<T> callback) {
         RepairShard shard = shards.get(baseRange % shards.size());
         shard.getLoop().execute(() -> call.run(shard, result -> getLoop().execute(() -> callback.accept(result))));
     }
 
     /** Runs {@code call} on every shard, and then {@code callback} with all results. */
-    <T> void callAllShards(ShardCall<T> call, Consumer<List<T>> callback) {
+    public <T> void callAllShards(ShardCall<T> call, Consumer<List<T>> callback) {
         List<T> results = new ArrayList<>();
         for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
             callShard(shardIndex, call, result -> {
@@ -49,7 +49,7 @@ public record JobEnvironment(ShardContext context, List<RepairShard> shards, Vie
         }
     }
 
-    void requestDigest(DigestMessage.Request request, Consumer<Optional<Long>> callback) {
+    public void requestDigest(DigestMessage.Request request, Consumer<Optional<Long>> callback) {
         callShard(
                 request.baseRange(),
                 (shard, done) -> shard.requestDigest(request, digest -> done.accept(Optional.ofNullable(digest))),
@@ -63,7 +63,7 @@ public record JobEnvironment(ShardContext context, List<RepairShard> shards, Vie
     }
 
     /** Returns the ranges in which this node's slot matches {@code slotFilter}. */
-    BitSet findHeldRanges(IntPredicate slotFilter) {
+    public BitSet findHeldRanges(IntPredicate slotFilter) {
         List<RangePlacement> placements = context.getMetadata().ranges();
         BitSet ranges = new BitSet();
         for (int range = 0; range < placements.size(); range++) {
@@ -74,7 +74,7 @@ public record JobEnvironment(ShardContext context, List<RepairShard> shards, Vie
     }
 
     /** Returns the ids of the existing views that {@code specification} covers. */
-    List<Integer> listViewIds(JobSpecification specification) {
+    public List<Integer> listViewIds(JobSpecification specification) {
         return context.getMetadata().schema().getViews().stream()
                 .map(Table::id)
                 .filter(specification::containsView)

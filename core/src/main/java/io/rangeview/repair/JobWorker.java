@@ -1,10 +1,10 @@
 package io.rangeview.repair;
 
-import io.rangeview.cluster.JobProgress;
+import io.rangeview.cluster.job.JobProgress;
 import java.util.function.Consumer;
 
 /** This node's part of one phase of one job. */
-interface JobWorker {
+public interface JobWorker {
     /** Starts whatever work is due, and passes the progress that is safe to report to {@code callback}, once. */
     void advance(Consumer<JobProgress> callback);
 

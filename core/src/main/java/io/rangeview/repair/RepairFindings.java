@@ -1,9 +1,9 @@
 package io.rangeview.repair;
 
-import io.rangeview.cluster.Job;
-import io.rangeview.cluster.JobProgress;
 import io.rangeview.cluster.MetadataCommand;
-import io.rangeview.table.Counters;
+import io.rangeview.cluster.job.Job;
+import io.rangeview.cluster.job.JobProgress;
+import io.rangeview.metrics.Counters;
 import io.rangeview.table.replica.ShardContext;
 import java.util.List;
 import java.util.Set;

@@ -9,7 +9,6 @@ import io.rangeview.table.replica.ReplicaHost;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.transport.Channel;
 import io.rangeview.view.subscriber.ViewHost;
-import io.rangeview.view.subscriber.ViewRangeId;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -17,7 +16,7 @@ import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The part of repairs and jobs that runs on one shard: base scrubs, digest requests, peer copies, and access to its segments. */
+/** The part of repairs and jobs that runs on one shard: base scrubs, digest requests and access to its segments. */
 public final class RepairShard {
     private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -26,8 +25,6 @@ public final class RepairShard {
     private final ViewHost views;
     private final Map<BaseReplica, DigestSource> sources = new HashMap<>();
     private final Long2ObjectHashMap<Consumer<@Nullable Long>> callbacksByRequestId = new Long2ObjectHashMap<>();
-    private @Nullable PeerCopyHost peerCopies;
-    private @Nullable PromotionMonitor promotionMonitor;
 
     public RepairShard(ShardContext context, ReplicaHost replicas, ViewHost views) {
         this.context = context;
@@ -36,35 +33,12 @@ public final class RepairShard {
         context.getTransport().setHandler(Channel.DIGEST, this::handleMessage);
     }
 
-    /** Starts the work that involves the node's other shards, and returns its listener for metadata changes. */
-    public Runnable startPeerCopies(JobEnvironment environment) {
-        PeerCopyHost host = new PeerCopyHost(environment, views.getTargetSegments());
-        PromotionMonitor monitor = new PromotionMonitor(environment);
-        peerCopies = host;
-        promotionMonitor = monitor;
-        return () -> {
-            host.scheduleTick();
-            monitor.handleMetadataChange();
-        };
-    }
-
-    /** Returns whether this node's views allow it to become a replica of {@code range}, whose move has it as the target. */
-    public boolean areViewsReadyForPromotion(int range) {
-        return promotionMonitor != null && promotionMonitor.areViewsReady(range);
-    }
-
-    void requestPeerCopy(ViewRangeId id) {
-        if (peerCopies != null) {
-            peerCopies.requestCopy(id);
-        }
-    }
-
     /** Returns the shard's loop. Any thread may call this; the other methods run on that loop. */
     EventLoop getLoop() {
         return context.getRuntime().loop();
     }
 
-    ViewHost getViews() {
+    public ViewHost getViews() {
         return views;
     }
 

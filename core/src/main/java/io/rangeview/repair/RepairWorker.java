@@ -1,9 +1,9 @@
 package io.rangeview.repair;
 
-import io.rangeview.cluster.Job;
-import io.rangeview.cluster.JobProgress;
-import io.rangeview.cluster.JobSpecification;
-import io.rangeview.table.Counters;
+import io.rangeview.cluster.job.Job;
+import io.rangeview.cluster.job.JobProgress;
+import io.rangeview.cluster.job.JobSpecification;
+import io.rangeview.metrics.Counters;
 import io.rangeview.view.subscriber.ViewRangeId;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Runs this node's units of one repair phase, a few at a time: base replicas in phase 0, view replicas in phase 1. The
  * finished units go into the job's progress, from which a restarted node continues.
  */
-final class RepairWorker implements JobWorker {
+public final class RepairWorker implements JobWorker {
     private static final int BASE_PHASE = 0;
     private static final int MAX_RUNNING_UNITS = 3;
     private static final long CHECKPOINT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -44,7 +44,7 @@ final class RepairWorker implements JobWorker {
     /** The end of the first failed attempt since the last progress, so that the duration of a scan is not a stall. */
     private @Nullable Long stallStartNanos;
 
-    RepairWorker(JobEnvironment environment, Job job) {
+    public RepairWorker(JobEnvironment environment, Job job) {
         this.environment = environment;
         this.job = job;
         this.options = new ScrubOptions(job.specification().isDryRun(), job.isAutomatic());

@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
  * @param isDryRun whether drift is only reported
  * @param isRateLimited whether it pauses between chunks, to about 100 MB/s
  */
-record ScrubOptions(boolean isDryRun, boolean isRateLimited) {
-    static final int CHUNK_BYTES = 4 << 20;
+public record ScrubOptions(boolean isDryRun, boolean isRateLimited) {
+    public static final int CHUNK_BYTES = 4 << 20;
     private static final long CHUNK_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
     void scheduleNextChunk(ShardContext context, Runnable readChunk) {

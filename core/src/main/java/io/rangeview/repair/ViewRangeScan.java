@@ -1,6 +1,7 @@
 package io.rangeview.repair;
 
 import io.rangeview.codec.DecodingException;
+import io.rangeview.metrics.PartitionSizeCollector;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.storage.Family;
@@ -10,7 +11,6 @@ import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.DriftException;
 import io.rangeview.table.row.RowScanner;
 import io.rangeview.table.row.ViewRow;
-import io.rangeview.table.statistics.PartitionSizeCollector;
 import io.rangeview.view.subscriber.IncomingFeed;
 import io.rangeview.view.subscriber.ViewRangeId;
 import java.util.BitSet;

@@ -1,10 +1,10 @@
 package io.rangeview.repair;
 
-import io.rangeview.cluster.JobSpecification;
+import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.runtime.WorkerPool;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.Table;
-import io.rangeview.view.feed.FeedPosition;
+import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.subscriber.IncomingFeed;
 import io.rangeview.view.subscriber.ViewRangeId;
 import java.util.ArrayList;

@@ -4,6 +4,7 @@ import io.rangeview.raft.Entry;
 import io.rangeview.raft.HardState;
 import io.rangeview.raft.LogPosition;
 import io.rangeview.raft.RecoveredState;
+import io.rangeview.replication.audit.NodeValueKeys;
 import io.rangeview.storage.log.RaftLog;
 import io.rangeview.storage.log.StoredGroup;
 import io.rangeview.storage.log.StoredHardState;

@@ -1,6 +1,7 @@
 package io.rangeview.replication;
 
 import io.rangeview.raft.RaftOptions;
+import io.rangeview.replication.audit.DiskAudit;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Transport;
 import java.util.function.IntConsumer;

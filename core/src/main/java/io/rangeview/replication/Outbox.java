@@ -3,6 +3,7 @@ package io.rangeview.replication;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.Message;
+import io.rangeview.replication.audit.DiskAudit;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package io.rangeview.replication;
 
 import io.rangeview.raft.Membership;
 import io.rangeview.raft.RaftNode;
+import io.rangeview.replication.audit.DiskAudit;
 import io.rangeview.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

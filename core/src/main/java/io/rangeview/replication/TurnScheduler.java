@@ -1,6 +1,7 @@
 package io.rangeview.replication;
 
 import io.rangeview.raft.SyncPoint;
+import io.rangeview.replication.audit.DiskAudit;
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.storage.log.RaftLog;

@@ -1,7 +1,7 @@
 package io.rangeview.storage;
 
 /** How far flushes or compactions lag behind the writes of a store, in ascending order. */
-enum Backlog {
+public enum Backlog {
     NONE,
     /** They should run faster. */
     GROWING,
@@ -11,7 +11,7 @@ enum Backlog {
     private static final double NEAR_STALL_FRACTION = 0.85;
 
     /** Classifies a backlog that blocks writes at a {@code stallFraction} of 1, and is normal below {@code growingFraction}. */
-    static Backlog classify(double stallFraction, double growingFraction) {
+    public static Backlog classify(double stallFraction, double growingFraction) {
         if (stallFraction >= NEAR_STALL_FRACTION) {
             return NEAR_STALL;
         }

@@ -3,26 +3,26 @@ package io.rangeview.storage;
 import java.util.Arrays;
 
 /** The arguments of {@link StoreReader#openIterator}. */
-record Scan(byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
-    static byte[] getSuccessor(byte[] key) {
+public record Scan(byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
+    public static byte[] getSuccessor(byte[] key) {
         return Arrays.copyOf(key, key.length + 1);
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return Arrays.compareUnsigned(start, end) >= 0;
     }
 
-    Scan withBounds(byte[] newStart, byte[] newEnd) {
+    public Scan withBounds(byte[] newStart, byte[] newEnd) {
         return new Scan(newStart, newEnd, isReversed, isBulkScan);
     }
 
     /** Returns the part of this scan that follows {@code key}. */
-    Scan continueAfter(byte[] key) {
+    public Scan continueAfter(byte[] key) {
         return isReversed ? withBounds(start, key) : withBounds(getSuccessor(key), end);
     }
 
     /** Returns the part of this scan that precedes {@code key}. */
-    Scan stopBefore(byte[] key) {
+    public Scan stopBefore(byte[] key) {
         return isReversed ? withBounds(getSuccessor(key), end) : withBounds(start, key);
     }
 }

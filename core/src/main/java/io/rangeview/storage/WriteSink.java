@@ -1,7 +1,7 @@
 package io.rangeview.storage;
 
 /** A receiver of writes, which take effect in the order of the calls. */
-interface WriteSink {
+public interface WriteSink {
     void put(Family family, byte[] key, byte[] value);
 
     void delete(Family family, byte[] key);

@@ -7,6 +7,7 @@ import io.rangeview.cluster.MetadataCommand.DropRole;
 import io.rangeview.cluster.MetadataCommand.OverrideRange;
 import io.rangeview.cluster.MetadataCommand.ReportSegmentDrift;
 import io.rangeview.cluster.MetadataCommand.UpdateSchema;
+import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.metadata.MetadataFixture;
 import io.rangeview.cluster.metadata.MetadataRecovery;
 import io.rangeview.schema.Schema;

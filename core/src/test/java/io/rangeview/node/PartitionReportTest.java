@@ -3,9 +3,9 @@ package io.rangeview.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.rangeview.metrics.Access;
 import io.rangeview.node.PartitionReport.Busy;
 import io.rangeview.node.PartitionReport.Large;
-import io.rangeview.table.statistics.Access;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -1,5 +1,9 @@
 package io.rangeview.replication;
 
+import io.rangeview.replication.audit.DiskVersion;
+import io.rangeview.replication.audit.NodeValueKeys;
+import io.rangeview.replication.audit.StartHistory;
+import io.rangeview.replication.audit.WitnessSet;
 import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.storage.log.RaftLog;

@@ -11,6 +11,7 @@ import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
 import io.rangeview.raft.LogPosition;
 import io.rangeview.raft.Message;
+import io.rangeview.replication.audit.BatchHeader;
 import io.rangeview.simulation.ByteMutator;
 import java.util.List;
 import java.util.SplittableRandom;

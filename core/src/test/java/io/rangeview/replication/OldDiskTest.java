@@ -3,6 +3,7 @@ package io.rangeview.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.raft.AppliedPosition;
+import io.rangeview.replication.audit.StartHistory;
 import io.rangeview.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;

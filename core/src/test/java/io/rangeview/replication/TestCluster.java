@@ -14,17 +14,17 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /** Raft hosts on simulated machines, with the real log and wire format. All durations are virtual. */
-final class TestCluster {
+public final class TestCluster {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-    final Simulator simulator;
-    final SimulatedNetwork network;
+    public final Simulator simulator;
+    public final SimulatedNetwork network;
     final int shardCount;
-    final List<TestNode> nodes = new ArrayList<>();
+    public final List<TestNode> nodes = new ArrayList<>();
 
     private final Map<Integer, GroupHistory> histories = new TreeMap<>();
 
-    TestCluster(long seed, int nodeCount, int shardCount) {
+    public TestCluster(long seed, int nodeCount, int shardCount) {
         this.shardCount = shardCount;
         simulator = new Simulator(seed);
         network = new SimulatedNetwork(simulator);
@@ -35,7 +35,7 @@ final class TestCluster {
     }
 
     /** Returns a cluster whose nodes all vote in group 0, which has committed an entry. The first node leads. */
-    static TestCluster createWithOneGroup(long seed, int nodeCount) {
+    public static TestCluster createWithOneGroup(long seed, int nodeCount) {
         TestCluster cluster = new TestCluster(seed, nodeCount, 1);
         cluster.foundGroup(0, cluster.nodes);
         cluster.commitCommands(0, 1);
@@ -48,7 +48,7 @@ final class TestCluster {
         return new AppliedPosition(0, 0, Membership.ofVoters(0, voters));
     }
 
-    void foundGroup(int groupId, List<TestNode> founders) {
+    public void foundGroup(int groupId, List<TestNode> founders) {
         founders.forEach(node -> node.openGroup(groupId, 0, createFoundingPosition(founders)));
     }
 
@@ -89,7 +89,7 @@ final class TestCluster {
     }
 
     /** Proposes a random command at the leader, and returns its index, or -1. */
-    long proposeCommand(int groupId, int byteCount) {
+    public long proposeCommand(int groupId, int byteCount) {
         TestReplica leader = findLeader(groupId);
         byte[] command = new byte[byteCount];
         simulator.getRandom().nextBytes(command);
@@ -97,7 +97,7 @@ final class TestCluster {
     }
 
     /** Commits at least {@code count} commands of 200 bytes, one after another. */
-    void commitCommands(int groupId, int count) {
+    public void commitCommands(int groupId, int count) {
         for (int committedCount = 0; committedCount < count; committedCount++) {
             long deadlineNanos = simulator.getNowNanos() + TIMEOUT.toNanos();
             while (!tryCommit(groupId, Duration.ofMillis(500))) {
@@ -109,13 +109,13 @@ final class TestCluster {
     }
 
     /** Proposes one command once there is a leader, and returns whether its index is applied within the timeout. */
-    boolean tryCommit(int groupId, Duration timeout) {
+    public boolean tryCommit(int groupId, Duration timeout) {
         simulator.runUntil(() -> findLeader(groupId) != null, timeout);
         long index = proposeCommand(groupId, 200);
         return simulator.runUntil(() -> index > 0 && getHistory(groupId).getLastIndex() >= index, timeout);
     }
 
-    void waitUntilApplied(int groupId) {
+    public void waitUntilApplied(int groupId) {
         long index = getHistory(groupId).getLastIndex();
         waitUntil(
                 "all replicas of group " + groupId + " have applied index " + index,
@@ -128,16 +128,16 @@ final class TestCluster {
                 () -> listReplicas(groupId).stream().allMatch(replica -> replica.group.isVerified()));
     }
 
-    void waitUntil(String description, BooleanSupplier condition) {
+    public void waitUntil(String description, BooleanSupplier condition) {
         simulator.waitUntil(description, TIMEOUT, condition);
     }
 
-    void runForMillis(long durationMillis) {
+    public void runForMillis(long durationMillis) {
         simulator.runFor(Duration.ofMillis(durationMillis));
     }
 
     /** Returns the virtual time that {@code action} takes. */
-    Duration measureDuration(Runnable action) {
+    public Duration measureDuration(Runnable action) {
         long startNanos = simulator.getNowNanos();
         action.run();
         return Duration.ofNanos(simulator.getNowNanos() - startNanos);

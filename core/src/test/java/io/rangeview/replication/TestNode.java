@@ -13,8 +13,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** One simulated machine with a {@link RaftHost} per shard. It stops when a host reports an old disk. */
-final class TestNode {
-    record Backup(SimulatedDisk disk, Map<Integer, AppliedPosition> durablePositions) {}
+public final class TestNode {
+    public record Backup(SimulatedDisk disk, Map<Integer, AppliedPosition> durablePositions) {}
 
     final InetSocketAddress address;
     final Map<Integer, TestReplica> replicas = new TreeMap<>();
@@ -32,11 +32,11 @@ final class TestNode {
         disk = new SimulatedDisk(cluster.simulator);
     }
 
-    long getId() {
+    public long getId() {
         return disk.getNodeId();
     }
 
-    boolean isAlive() {
+    public boolean isAlive() {
         return process != null && process.isAlive();
     }
 
@@ -44,12 +44,12 @@ final class TestNode {
         return hosts.get(Math.max(groupId, 0) % hosts.size());
     }
 
-    TestReplica getReplica(int groupId) {
+    public TestReplica getReplica(int groupId) {
         return replicas.get(groupId);
     }
 
     /** Starts the hosts, and opens every group that this node has held before. */
-    void start() {
+    public void start() {
         process = new SimulatedProcess(cluster.network, address, disk, cluster.shardCount);
         hosts.clear();
         replicas.clear();
@@ -74,12 +74,12 @@ final class TestNode {
         durablePositions.remove(groupId);
     }
 
-    Backup createBackup() {
+    public Backup createBackup() {
         return new Backup(disk.copy(), new TreeMap<>(durablePositions));
     }
 
     /** Replaces the disk of a stopped node. */
-    void restoreBackup(Backup backup) {
+    public void restoreBackup(Backup backup) {
         disk = backup.disk().copy();
         durablePositions = new TreeMap<>(backup.durablePositions());
     }

@@ -8,11 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A state machine whose only state is its position. It checks entries and reads against the group's history. */
-final class TestReplica implements StateMachine {
+public final class TestReplica implements StateMachine {
     private static final long SNAPSHOT_PULL_NANOS = 400_000_000;
     private static final int MAX_FETCH_BYTES = 4096;
 
-    final RaftGroup group;
+    public final RaftGroup group;
     final List<Long> readResults = new ArrayList<>();
     AppliedPosition applied;
     int startedReadCount;

@@ -11,12 +11,12 @@ final class SimulatedStoreTest extends StoreContract {
     }
 
     @Override
-    Store getStore() {
+    protected Store getStore() {
         return store;
     }
 
     @Override
-    Store recoverFromCrash() {
+    protected Store recoverFromCrash() {
         store.crash();
         return store;
     }

@@ -16,17 +16,17 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** The behaviour that the simulated store and the RocksDB store share. */
-abstract class StoreContract {
-    static final byte[] MIN_KEY = {};
-    static final byte[] MAX_KEY = {-1, -1, -1, -1, -1};
+public abstract class StoreContract {
+    protected static final byte[] MIN_KEY = {};
+    protected static final byte[] MAX_KEY = {-1, -1, -1, -1, -1};
 
     private static final byte[] KEY = {1};
     private static final byte[] KEY_BYTES = {0, 1, 0x7F, (byte) 0x80, (byte) 0xFF};
 
-    abstract Store getStore();
+    protected abstract Store getStore();
 
     /** Returns the store that a restart after a crash now would find. */
-    abstract Store recoverFromCrash() throws Exception;
+    protected abstract Store recoverFromCrash() throws Exception;
 
     @Test
     void matchesSortedMapUnderRandomWritesAndFlushes() {
@@ -94,13 +94,14 @@ abstract class StoreContract {
         }
     }
 
-    static void put(Store store, Family family, byte[] key, byte[] value) {
+    protected static void put(Store store, Family family, byte[] key, byte[] value) {
         WriteSet writes = new WriteSet();
         writes.put(family, key, value);
         store.write(writes);
     }
 
-    static List<String> scan(StoreReader reader, Family family, byte[] start, byte[] end, boolean isReversed) {
+    protected static List<String> scan(
+            StoreReader reader, Family family, byte[] start, byte[] end, boolean isReversed) {
         List<String> records = new ArrayList<>();
         try (StoreIterator iterator = reader.openIterator(family, start, end, isReversed, start.length == 1)) {
             while (iterator.next()) {

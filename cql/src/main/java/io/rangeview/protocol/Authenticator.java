@@ -1,8 +1,8 @@
 package io.rangeview.protocol;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.rangeview.cluster.PasswordHash;
-import io.rangeview.cluster.Role;
+import io.rangeview.cluster.role.PasswordHash;
+import io.rangeview.cluster.role.Role;
 import io.rangeview.coordinator.Database;
 import io.rangeview.query.system.MetadataRefresh;
 import java.nio.charset.StandardCharsets;

@@ -15,6 +15,8 @@ import com.datastax.oss.protocol.internal.response.Supported;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.EventExecutor;
+import io.rangeview.protocol.codec.FrameCompression;
+import io.rangeview.protocol.codec.FrameHeader;
 import io.rangeview.query.api.ClientState;
 import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryResult;

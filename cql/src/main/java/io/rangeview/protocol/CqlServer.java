@@ -10,6 +10,7 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.coordinator.Database;
+import io.rangeview.protocol.codec.FrameCompression;
 import io.rangeview.query.QueryProcessor;
 import io.rangeview.query.system.SystemTables;
 import java.io.IOException;

@@ -11,6 +11,8 @@ import com.datastax.oss.protocol.internal.request.Register;
 import com.datastax.oss.protocol.internal.request.Startup;
 import io.netty.buffer.ByteBuf;
 import io.rangeview.codec.DecodingException;
+import io.rangeview.protocol.codec.ByteBufCodec;
+import io.rangeview.protocol.codec.FrameHeader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -3,6 +3,8 @@ package io.rangeview.protocol;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.response.result.SchemaChange;
 import com.datastax.oss.protocol.internal.response.result.SetKeyspace;
+import io.rangeview.protocol.codec.FrameCompression;
+import io.rangeview.protocol.codec.ResultMetadata;
 import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryResult;
 import java.util.List;

@@ -1,6 +1,7 @@
 package io.rangeview.protocol;
 
 import io.rangeview.coordinator.Database;
+import io.rangeview.protocol.codec.FrameCompression;
 
 /** What all connections of one server share. Every component is thread-safe. */
 record ServerContext(

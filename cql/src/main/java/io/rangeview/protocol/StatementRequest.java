@@ -6,6 +6,7 @@ import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
 import com.datastax.oss.protocol.internal.ProtocolConstants.QueryFlag;
 import io.netty.buffer.ByteBuf;
 import io.rangeview.codec.DecodingException;
+import io.rangeview.protocol.codec.ByteBufCodec;
 import io.rangeview.query.api.QueryOptions;
 import java.util.ArrayList;
 import java.util.List;

@@ -12,7 +12,7 @@ import com.datastax.oss.protocol.internal.ProtocolConstants.EventType;
 import com.datastax.oss.protocol.internal.request.Register;
 import com.datastax.oss.protocol.internal.response.event.SchemaChangeEvent;
 import io.rangeview.codec.ByteWriter;
-import io.rangeview.table.ReadResult;
+import io.rangeview.request.ReadResult;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

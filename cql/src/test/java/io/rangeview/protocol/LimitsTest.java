@@ -16,7 +16,7 @@ import com.datastax.oss.protocol.internal.response.Supported;
 import com.datastax.oss.protocol.internal.response.error.Unavailable;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.rangeview.codec.ByteWriter;
-import io.rangeview.table.ReadResult;
+import io.rangeview.request.ReadResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -11,6 +11,8 @@ import com.datastax.oss.protocol.internal.response.Ready;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.rangeview.protocol.codec.ByteBufCodec;
+import io.rangeview.protocol.codec.FrameHeader;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;

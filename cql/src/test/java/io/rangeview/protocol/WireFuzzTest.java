@@ -21,6 +21,8 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.protocol.codec.FrameHeader;
+import io.rangeview.protocol.codec.FrameSplitter;
 import io.rangeview.schema.Values;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -11,7 +11,7 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryException.Kind;
 import io.rangeview.query.api.QueryOptions;
-import io.rangeview.table.RequestException;
+import io.rangeview.request.RequestException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.cluster.MetadataCommand;
-import io.rangeview.cluster.PasswordHash;
-import io.rangeview.cluster.Role;
+import io.rangeview.cluster.role.PasswordHash;
+import io.rangeview.cluster.role.Role;
 import io.rangeview.query.api.ClientState;
 import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryException;

@@ -11,7 +11,7 @@ import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.DataDirectory;
 import io.rangeview.server.directory.NodeIdentity;
 import io.rangeview.storage.ChecksummedFile;
-import io.rangeview.storage.RocksStores;
+import io.rangeview.storage.buffer.RocksStores;
 import io.rangeview.transport.Transport;
 import java.util.List;
 

@@ -2,7 +2,7 @@ package io.rangeview.server;
 
 import io.rangeview.server.config.MemoryBudget;
 import io.rangeview.server.directory.DataDirectory;
-import io.rangeview.storage.RocksStores;
+import io.rangeview.storage.buffer.RocksStores;
 import io.rangeview.storage.log.RaftLogOptions;
 import io.rangeview.storage.log.SegmentedRaftLog;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,6 @@
 package io.rangeview.bench.shape;
 
-import io.rangeview.bench.ZipfDistribution;
+import io.rangeview.bench.history.ZipfDistribution;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

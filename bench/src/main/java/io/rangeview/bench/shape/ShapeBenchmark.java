@@ -1,10 +1,10 @@
 package io.rangeview.bench.shape;
 
 import com.datastax.oss.driver.api.core.CqlSession;
-import io.rangeview.bench.ConnectionOptions;
-import io.rangeview.bench.CpuMeter;
-import io.rangeview.bench.DriverSessions;
-import io.rangeview.bench.SchemaChanges;
+import io.rangeview.bench.report.CpuMeter;
+import io.rangeview.bench.workload.ConnectionOptions;
+import io.rangeview.bench.workload.DriverSessions;
+import io.rangeview.bench.workload.SchemaChanges;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +33,7 @@ public final class ShapeBenchmark implements AutoCloseable {
     /**
      * Creates and loads the shape's tables, runs its traffic, and compares the tables with the record.
      *
-     * @throws io.rangeview.bench.WorkloadException on a wrong answer, and then leaves the tables in place
+     * @throws io.rangeview.bench.history.WorkloadException on a wrong answer, and then leaves the tables in place
      */
     public ShapeResult measureShape(Shape shape, Duration warmUpTime, Duration measuredTime) {
         CqlSession session = sessions.getFirst();

@@ -1,6 +1,6 @@
 package io.rangeview.bench.shape;
 
-import io.rangeview.bench.LatencySummary;
+import io.rangeview.bench.report.LatencySummary;
 import java.time.Duration;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;

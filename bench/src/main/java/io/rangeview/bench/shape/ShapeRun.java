@@ -1,11 +1,11 @@
 package io.rangeview.bench.shape;
 
 import com.datastax.oss.driver.api.core.CqlSession;
-import io.rangeview.bench.CpuMeter;
-import io.rangeview.bench.LatencySummary;
-import io.rangeview.bench.ParallelTasks;
-import io.rangeview.bench.Retries;
-import io.rangeview.bench.WorkloadException;
+import io.rangeview.bench.history.WorkloadException;
+import io.rangeview.bench.report.CpuMeter;
+import io.rangeview.bench.report.LatencySummary;
+import io.rangeview.bench.workload.ParallelTasks;
+import io.rangeview.bench.workload.Retries;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;

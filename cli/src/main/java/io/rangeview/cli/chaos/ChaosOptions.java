@@ -1,6 +1,6 @@
 package io.rangeview.cli.chaos;
 
-import io.rangeview.bench.Profile;
+import io.rangeview.bench.history.Profile;
 import java.util.List;
 import java.util.Locale;
 import java.util.SortedMap;

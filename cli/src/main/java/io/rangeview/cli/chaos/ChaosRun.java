@@ -1,14 +1,14 @@
 package io.rangeview.cli.chaos;
 
-import io.rangeview.bench.ConnectionOptions;
-import io.rangeview.bench.NiloWorkload;
-import io.rangeview.bench.ShipmentView;
-import io.rangeview.bench.Statistics;
-import io.rangeview.bench.StatisticsWindow;
-import io.rangeview.bench.TrafficOptions;
-import io.rangeview.bench.Workload;
-import io.rangeview.bench.WorkloadException;
-import io.rangeview.bench.WorkloadOptions;
+import io.rangeview.bench.history.ShipmentView;
+import io.rangeview.bench.history.WorkloadException;
+import io.rangeview.bench.history.WorkloadOptions;
+import io.rangeview.bench.report.Statistics;
+import io.rangeview.bench.report.StatisticsWindow;
+import io.rangeview.bench.workload.ConnectionOptions;
+import io.rangeview.bench.workload.NiloWorkload;
+import io.rangeview.bench.workload.TrafficOptions;
+import io.rangeview.bench.workload.Workload;
 import io.rangeview.cli.console.FailureMessages;
 import io.rangeview.cli.console.Poller;
 import io.rangeview.cli.local.AddressPrefix;

@@ -1,8 +1,8 @@
 package io.rangeview.cli.chaos;
 
 import io.rangeview.admin.AdminClient;
-import io.rangeview.bench.ShipmentView;
-import io.rangeview.bench.Workload;
+import io.rangeview.bench.history.ShipmentView;
+import io.rangeview.bench.workload.Workload;
 import io.rangeview.cli.local.Directories;
 import io.rangeview.cli.local.LocalNode;
 import io.rangeview.cli.local.Processes;

@@ -1,8 +1,8 @@
 package io.rangeview.cli.chaos;
 
-import io.rangeview.bench.HistoryListener;
-import io.rangeview.bench.HistoryReplay;
-import io.rangeview.bench.ViolationKind;
+import io.rangeview.bench.checker.ViolationKind;
+import io.rangeview.bench.workload.HistoryListener;
+import io.rangeview.bench.workload.HistoryReplay;
 import io.rangeview.cli.console.TextTable;
 import java.io.IOException;
 import java.io.PrintWriter;

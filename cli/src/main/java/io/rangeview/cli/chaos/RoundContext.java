@@ -1,6 +1,6 @@
 package io.rangeview.cli.chaos;
 
-import io.rangeview.bench.Workload;
+import io.rangeview.bench.workload.Workload;
 import io.rangeview.cli.local.LocalNode;
 import java.io.IOException;
 import java.util.ArrayList;

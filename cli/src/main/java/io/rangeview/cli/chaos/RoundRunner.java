@@ -1,9 +1,9 @@
 package io.rangeview.cli.chaos;
 
 import io.rangeview.admin.JobStatus;
-import io.rangeview.bench.Statistics;
-import io.rangeview.bench.StatisticsWindow;
-import io.rangeview.bench.Workload;
+import io.rangeview.bench.report.Statistics;
+import io.rangeview.bench.report.StatisticsWindow;
+import io.rangeview.bench.workload.Workload;
 import io.rangeview.cli.client.JobReports;
 import io.rangeview.cli.console.Quantities;
 import io.rangeview.cli.local.Directories;

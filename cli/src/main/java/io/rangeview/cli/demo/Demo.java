@@ -1,9 +1,9 @@
 package io.rangeview.cli.demo;
 
-import io.rangeview.bench.ConnectionOptions;
-import io.rangeview.bench.NiloWorkload;
-import io.rangeview.bench.Workload;
-import io.rangeview.bench.WorkloadOptions;
+import io.rangeview.bench.history.WorkloadOptions;
+import io.rangeview.bench.workload.ConnectionOptions;
+import io.rangeview.bench.workload.NiloWorkload;
+import io.rangeview.bench.workload.Workload;
 import io.rangeview.cli.console.FailureMessages;
 import io.rangeview.cli.local.CpuList;
 import io.rangeview.cli.local.LaunchOptions;

@@ -1,6 +1,6 @@
 package io.rangeview.cli.demo;
 
-import io.rangeview.bench.Statistics;
+import io.rangeview.bench.report.Statistics;
 import io.rangeview.cli.console.Quantities;
 import io.rangeview.cli.console.TextTable;
 import java.io.PrintWriter;

@@ -2,7 +2,7 @@ package io.rangeview.cli.drill;
 
 import static io.rangeview.cli.drill.DrillReport.formatMillis;
 
-import io.rangeview.bench.Statistics;
+import io.rangeview.bench.report.Statistics;
 import io.rangeview.cli.chaos.ChaosCluster;
 import io.rangeview.cli.console.TextTable;
 import io.rangeview.cli.local.LocalNode;

@@ -7,7 +7,7 @@ import io.rangeview.repair.DriftKind;
 import io.rangeview.schema.Table;
 import io.rangeview.server.directory.DataDirectory;
 import io.rangeview.storage.ChecksummedFile;
-import io.rangeview.storage.RocksStores;
+import io.rangeview.storage.buffer.RocksStores;
 import java.nio.file.Files;
 import java.nio.file.Path;
 

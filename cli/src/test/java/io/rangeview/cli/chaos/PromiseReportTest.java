@@ -3,9 +3,9 @@ package io.rangeview.cli.chaos;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.rangeview.bench.HistoryListener.Read;
-import io.rangeview.bench.ViolationKind;
-import io.rangeview.bench.Violations;
+import io.rangeview.bench.checker.ViolationKind;
+import io.rangeview.bench.checker.Violations;
+import io.rangeview.bench.workload.HistoryListener.Read;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.util.List;

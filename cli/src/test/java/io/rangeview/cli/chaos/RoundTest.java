@@ -2,7 +2,7 @@ package io.rangeview.cli.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangeview.bench.Profile;
+import io.rangeview.bench.history.Profile;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;

@@ -1,11 +1,11 @@
 package io.rangeview.cluster.metadata;
 
-import io.rangeview.cluster.Job;
-import io.rangeview.cluster.JobKind;
-import io.rangeview.cluster.JobProgress;
-import io.rangeview.cluster.JobSpecification;
-import io.rangeview.cluster.JobState;
-import io.rangeview.cluster.JobTotals;
+import io.rangeview.cluster.job.Job;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobProgress;
+import io.rangeview.cluster.job.JobSpecification;
+import io.rangeview.cluster.job.JobState;
+import io.rangeview.cluster.job.JobTotals;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.rangeview.cluster.metadata;
 
 import io.rangeview.cluster.ClusterMetadata;
-import io.rangeview.cluster.Job;
-import io.rangeview.cluster.JobTotals;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.RemovedNode;
-import io.rangeview.cluster.Role;
+import io.rangeview.cluster.job.Job;
+import io.rangeview.cluster.job.JobTotals;
+import io.rangeview.cluster.role.Role;
 import io.rangeview.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,11 +6,11 @@ import io.rangeview.cluster.InternalCommand.CancelMove;
 import io.rangeview.cluster.InternalCommand.ReorderSlots;
 import io.rangeview.cluster.InternalCommand.SetPreferredLeader;
 import io.rangeview.cluster.InternalCommand.StartMove;
-import io.rangeview.cluster.JobKind;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.MetadataCommand.OverrideRange;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaMove;
+import io.rangeview.cluster.job.JobKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package io.rangeview.cluster.metadata;
 
 import io.rangeview.cluster.CommandResult;
-import io.rangeview.cluster.Grant;
 import io.rangeview.cluster.MetadataCommand.AlterRole;
 import io.rangeview.cluster.MetadataCommand.GrantPermission;
 import io.rangeview.cluster.MetadataCommand.RevokePermission;
-import io.rangeview.cluster.Role;
+import io.rangeview.cluster.role.Grant;
+import io.rangeview.cluster.role.Role;
 import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
 import java.util.List;

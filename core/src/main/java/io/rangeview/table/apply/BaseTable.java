@@ -1,8 +1,8 @@
 package io.rangeview.table.apply;
 
+import io.rangeview.request.RequestException;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.Table;
-import io.rangeview.table.RequestException;
 import io.rangeview.table.row.ViewFunction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -3,6 +3,7 @@ package io.rangeview.table.apply;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.DecodingException;
+import io.rangeview.metrics.Counters;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
@@ -10,7 +11,6 @@ import io.rangeview.schema.Schema;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.table.Counters;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.EntryChanges;

@@ -4,11 +4,11 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Json;
+import io.rangeview.request.EncodedWrite;
+import io.rangeview.request.LoggedBatch;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.WriteKind;
 import io.rangeview.schema.Schema;
-import io.rangeview.table.EncodedWrite;
-import io.rangeview.table.LoggedBatch;
-import io.rangeview.table.PartitionWrite;
-import io.rangeview.table.WriteKind;
 import io.rangeview.table.changelog.WriteId;
 import java.util.List;
 

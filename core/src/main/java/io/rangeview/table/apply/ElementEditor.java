@@ -2,14 +2,14 @@ package io.rangeview.table.apply;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.request.ElementUpdate;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.CompositeType;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Values;
-import io.rangeview.table.ElementUpdate;
-import io.rangeview.table.ListUpdateResolver;
+import io.rangeview.table.read.ListUpdateResolver;
 import io.rangeview.table.row.DriftException;
 import io.rangeview.table.row.ElementLayout;
 import io.rangeview.table.row.ElementStamps;

@@ -1,10 +1,10 @@
 package io.rangeview.table.apply;
 
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
-import io.rangeview.table.PartitionWrite;
-import io.rangeview.table.RowOperation;
-import io.rangeview.table.WriteTimestamp;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.PartitionHeader;
 import io.rangeview.table.row.Stamp;

@@ -1,10 +1,10 @@
 package io.rangeview.table.apply;
 
+import io.rangeview.request.ElementUpdate;
+import io.rangeview.request.RequestException;
+import io.rangeview.request.RowOperation;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.InvalidValueException;
-import io.rangeview.table.ElementUpdate;
-import io.rangeview.table.RequestException;
-import io.rangeview.table.RowOperation;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.DriftException;

@@ -3,7 +3,7 @@ package io.rangeview.table.apply;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
-import io.rangeview.table.RequestException;
+import io.rangeview.request.RequestException;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import java.util.List;

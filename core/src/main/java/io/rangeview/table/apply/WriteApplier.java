@@ -1,13 +1,13 @@
 package io.rangeview.table.apply;
 
+import io.rangeview.metrics.Counters;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.ReadResult;
+import io.rangeview.request.RequestException;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteKind;
 import io.rangeview.schema.RowKeys;
-import io.rangeview.table.Counters;
 import io.rangeview.table.FaultInjector;
-import io.rangeview.table.PartitionWrite;
-import io.rangeview.table.ReadResult;
-import io.rangeview.table.RequestException;
-import io.rangeview.table.RowOperation;
-import io.rangeview.table.WriteKind;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.internal.BatchLog;

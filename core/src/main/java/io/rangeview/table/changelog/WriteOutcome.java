@@ -4,9 +4,9 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
-import io.rangeview.table.ReadResult;
-import io.rangeview.table.Reply;
-import io.rangeview.table.RequestException;
+import io.rangeview.request.ReadResult;
+import io.rangeview.request.Reply;
+import io.rangeview.request.RequestException;
 import org.jspecify.annotations.Nullable;
 
 /**

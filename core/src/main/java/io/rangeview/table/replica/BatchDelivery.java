@@ -2,9 +2,9 @@ package io.rangeview.table.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RequestException;
 import io.rangeview.storage.Family;
-import io.rangeview.table.PartitionWrite;
-import io.rangeview.table.RequestException;
 import io.rangeview.table.apply.Command;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.internal.BatchLog;

@@ -1,12 +1,12 @@
 package io.rangeview.table.replica;
 
-import io.rangeview.table.PartitionWrite;
+import io.rangeview.request.PartitionWrite;
 import io.rangeview.table.changelog.WriteId;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends one part of a logged batch to the leader of its range, and retries until the request timeout. Thread-safe. */
 @FunctionalInterface
 public interface PartSender {
-    /** The future completes on any thread, and fails with a {@link io.rangeview.table.RequestException}. */
+    /** The future completes on any thread, and fails with a {@link io.rangeview.request.RequestException}. */
     CompletableFuture<?> sendPart(int range, WriteId id, PartitionWrite part);
 }

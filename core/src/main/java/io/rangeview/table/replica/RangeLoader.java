@@ -1,13 +1,13 @@
 package io.rangeview.table.replica;
 
 import io.rangeview.cluster.RangePlacement;
+import io.rangeview.metrics.Counters;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.log.RaftLog;
-import io.rangeview.table.Counters;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.apply.BatchApplier;
 import io.rangeview.table.apply.RangeState;

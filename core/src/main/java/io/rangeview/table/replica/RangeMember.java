@@ -3,12 +3,13 @@ package io.rangeview.table.replica;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.metrics.Counters;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.replication.StateMachine;
-import io.rangeview.table.Counters;
 import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.snapshot.SnapshotMessage;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -5,6 +5,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.replication.RaftHost;
 import io.rangeview.storage.Store;
 import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.snapshot.SnapshotMessage;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.ArrayList;

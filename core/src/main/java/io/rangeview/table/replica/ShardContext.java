@@ -2,13 +2,14 @@ package io.rangeview.table.replica;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataService;
+import io.rangeview.flow.MaintenancePacer;
+import io.rangeview.metrics.Counters;
+import io.rangeview.metrics.ShardStatistics;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.RangeLayout;
-import io.rangeview.table.Counters;
 import io.rangeview.table.FaultInjector;
-import io.rangeview.table.ReadThrottle;
 import io.rangeview.table.apply.SchemaCache;
-import io.rangeview.table.statistics.ShardStatistics;
+import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.transport.Transport;
 import java.util.List;
 import java.util.Set;

@@ -1,11 +1,12 @@
 package io.rangeview.table.replica;
 
 import io.rangeview.cluster.RangePlacement;
+import io.rangeview.metrics.Counters;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.Store;
-import io.rangeview.table.Counters;
 import io.rangeview.table.apply.RangeState;
+import io.rangeview.table.snapshot.SnapshotMessage;
 import io.rangeview.transport.Channel;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

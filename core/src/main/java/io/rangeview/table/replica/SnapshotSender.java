@@ -2,6 +2,9 @@ package io.rangeview.table.replica;
 
 import io.rangeview.cluster.Member;
 import io.rangeview.raft.Membership;
+import io.rangeview.table.snapshot.RangeScan;
+import io.rangeview.table.snapshot.SnapshotChunker;
+import io.rangeview.table.snapshot.SnapshotMessage;
 import io.rangeview.transport.Channel;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

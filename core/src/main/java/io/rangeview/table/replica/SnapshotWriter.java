@@ -14,6 +14,7 @@ import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.row.RowStorage;
+import io.rangeview.table.snapshot.SnapshotMessage;
 import java.util.Optional;
 
 /**

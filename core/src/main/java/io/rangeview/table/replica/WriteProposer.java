@@ -1,11 +1,11 @@
 package io.rangeview.table.replica;
 
 import io.rangeview.replication.RaftGroup;
+import io.rangeview.request.EncodedWrite;
+import io.rangeview.request.Reply;
+import io.rangeview.request.RequestException;
+import io.rangeview.request.WriteKind;
 import io.rangeview.schema.Schema;
-import io.rangeview.table.EncodedWrite;
-import io.rangeview.table.Reply;
-import io.rangeview.table.RequestException;
-import io.rangeview.table.WriteKind;
 import io.rangeview.table.apply.Command;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;

@@ -1,7 +1,7 @@
 package io.rangeview.view.gate;
 
 import io.rangeview.runtime.Clock;
-import io.rangeview.view.feed.ProbeStamp;
+import io.rangeview.view.stream.ProbeStamp;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

@@ -1,17 +1,17 @@
 package io.rangeview.view.gate;
 
+import io.rangeview.request.ReadRequest;
+import io.rangeview.request.Reply;
+import io.rangeview.request.RequestException;
 import io.rangeview.runtime.Clock;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreSnapshot;
-import io.rangeview.table.ReadRequest;
-import io.rangeview.table.ReadThrottle;
-import io.rangeview.table.Reply;
-import io.rangeview.table.RequestException;
+import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.table.replica.CheckedRead;
 import io.rangeview.table.replica.ShardContext;
-import io.rangeview.view.feed.ProbeStamp;
+import io.rangeview.view.stream.ProbeStamp;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -1,9 +1,9 @@
 package io.rangeview.view.source;
 
+import io.rangeview.metrics.Counters;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Table;
 import io.rangeview.storage.StoreReader;
-import io.rangeview.table.Counters;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.RangeKeyspace;

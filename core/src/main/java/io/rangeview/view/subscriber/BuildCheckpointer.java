@@ -3,7 +3,7 @@ package io.rangeview.view.subscriber;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.Store;
 import io.rangeview.table.replica.StoreFlusher;
-import io.rangeview.view.feed.SegmentState;
+import io.rangeview.view.stream.SegmentState;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 

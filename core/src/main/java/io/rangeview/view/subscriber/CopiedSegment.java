@@ -3,8 +3,8 @@ package io.rangeview.view.subscriber;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
-import io.rangeview.view.feed.FeedPosition;
-import io.rangeview.view.feed.SegmentState;
+import io.rangeview.view.stream.FeedPosition;
+import io.rangeview.view.stream.SegmentState;
 
 /**
  * What the rows of one segment reflect after a peer copy.

@@ -9,7 +9,7 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.view.feed.FeedPosition;
+import io.rangeview.view.stream.FeedPosition;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -2,11 +2,11 @@ package io.rangeview.view.subscriber;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
+import io.rangeview.metrics.Counters;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreIterator;
-import io.rangeview.table.Counters;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.table.row.LargeCells;
 import io.rangeview.table.row.RowMutation;

@@ -2,11 +2,11 @@ package io.rangeview.view.subscriber;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rangeview.view.feed.FeedPosition;
-import io.rangeview.view.feed.ProbeStamp;
-import io.rangeview.view.feed.SegmentState;
-import io.rangeview.view.feed.SubscriberMessage;
 import io.rangeview.view.gate.GateStatus;
+import io.rangeview.view.stream.FeedPosition;
+import io.rangeview.view.stream.ProbeStamp;
+import io.rangeview.view.stream.SegmentState;
+import io.rangeview.view.stream.SubscriberMessage;
 import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -3,13 +3,13 @@ package io.rangeview.view.subscriber;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.metrics.Counters;
 import io.rangeview.storage.Store;
-import io.rangeview.table.Counters;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.table.row.RowMutation;
-import io.rangeview.view.feed.FeedPosition;
-import io.rangeview.view.feed.SegmentState;
-import io.rangeview.view.feed.SubscriberMessage;
+import io.rangeview.view.stream.FeedPosition;
+import io.rangeview.view.stream.SegmentState;
+import io.rangeview.view.stream.SubscriberMessage;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +102,7 @@ final class SegmentLifecycle {
         group.applyFrame(frame);
         writer.addMutations(frame.mutations());
         if (isLive) {
-            context.getStatistics().recordViewWrites(frame.mutations());
+            context.getStatistics().recordViewWrites(frame.mutations(), RowMutation::key);
         }
         if (frame.kind() == SubscriberMessage.FrameKind.COPY) {
             recordCopyProgress(group, frame);

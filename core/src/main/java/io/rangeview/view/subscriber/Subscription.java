@@ -1,7 +1,7 @@
 package io.rangeview.view.subscriber;
 
 import io.rangeview.runtime.ShardRuntime;
-import io.rangeview.view.feed.SubscriberMessage;
+import io.rangeview.view.stream.SubscriberMessage;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

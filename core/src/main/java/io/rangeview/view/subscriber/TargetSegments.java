@@ -1,12 +1,12 @@
 package io.rangeview.view.subscriber;
 
-import io.rangeview.cluster.JobKind;
-import io.rangeview.cluster.JobState;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaMove;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobState;
 import io.rangeview.table.replica.ShardContext;
-import io.rangeview.view.feed.FeedPosition;
-import io.rangeview.view.feed.SegmentState;
+import io.rangeview.view.stream.FeedPosition;
+import io.rangeview.view.stream.SegmentState;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

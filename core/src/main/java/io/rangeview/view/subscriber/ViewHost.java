@@ -3,13 +3,13 @@ package io.rangeview.view.subscriber;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.cluster.ClusterMetadata;
-import io.rangeview.cluster.Job;
-import io.rangeview.cluster.JobKind;
-import io.rangeview.cluster.JobState;
 import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.job.Job;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobState;
 import io.rangeview.table.replica.ShardContext;
-import io.rangeview.view.feed.ProbeStamp;
 import io.rangeview.view.gate.ViewGate;
+import io.rangeview.view.stream.ProbeStamp;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

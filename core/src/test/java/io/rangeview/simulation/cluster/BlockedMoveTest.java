@@ -5,11 +5,11 @@ import static io.rangeview.simulation.cluster.ShipmentCluster.RANGE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cluster.CommandResult;
-import io.rangeview.cluster.JobKind;
-import io.rangeview.cluster.JobSpecification;
-import io.rangeview.cluster.JobState;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobSpecification;
+import io.rangeview.cluster.job.JobState;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

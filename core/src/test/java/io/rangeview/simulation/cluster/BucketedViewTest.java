@@ -6,15 +6,15 @@ import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.rangeview.cluster.JobKind;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.request.ReadRequest;
+import io.rangeview.request.ReadResult;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.table.ReadRequest;
-import io.rangeview.table.ReadResult;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.rangeview.simulation.cluster;
 
 import io.rangeview.cluster.ClusterMetadata;
-import io.rangeview.cluster.Job;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.job.Job;
 import io.rangeview.node.NodeStatus;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -4,8 +4,8 @@ import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static io.rangeview.simulation.cluster.ShipmentCluster.RANGE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangeview.cluster.JobKind;
-import io.rangeview.cluster.JobSpecification;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.schema.Table;
 import io.rangeview.simulation.ByteMutator;
 import io.rangeview.simulation.SimulatedDisk;

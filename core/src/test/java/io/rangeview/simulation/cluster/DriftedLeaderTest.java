@@ -2,14 +2,14 @@ package io.rangeview.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.request.Condition;
+import io.rangeview.request.ConditionResult;
+import io.rangeview.request.Conditions;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.table.Condition;
-import io.rangeview.table.ConditionResult;
-import io.rangeview.table.Conditions;
-import io.rangeview.table.PartitionWrite;
-import io.rangeview.table.RowOperation;
-import io.rangeview.table.WriteTimestamp;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,6 @@
 package io.rangeview.simulation.cluster;
 
-import io.rangeview.cluster.JobKind;
+import io.rangeview.cluster.job.JobKind;
 import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.SimulatedNetwork;
 import io.rangeview.simulation.SimulatedProcess;

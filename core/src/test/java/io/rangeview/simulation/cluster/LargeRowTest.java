@@ -6,9 +6,9 @@ import static io.rangeview.table.apply.TestRange.TABLE;
 import static io.rangeview.table.apply.TestRange.VIEW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.request.RowOperation;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.table.RowOperation;
 import io.rangeview.table.apply.TestRange;
 import io.rangeview.table.row.LargeCells;
 import io.rangeview.transport.Channel;

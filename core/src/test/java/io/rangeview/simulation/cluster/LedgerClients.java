@@ -1,5 +1,13 @@
 package io.rangeview.simulation.cluster;
 
+import io.rangeview.request.Condition;
+import io.rangeview.request.Conditions;
+import io.rangeview.request.ElementUpdate;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.ReadRequest;
+import io.rangeview.request.RequestException;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
@@ -13,14 +21,6 @@ import io.rangeview.simulation.model.Ledger;
 import io.rangeview.simulation.model.LedgerRow;
 import io.rangeview.simulation.model.ModelWrite;
 import io.rangeview.simulation.model.Request;
-import io.rangeview.table.Condition;
-import io.rangeview.table.Conditions;
-import io.rangeview.table.ElementUpdate;
-import io.rangeview.table.PartitionWrite;
-import io.rangeview.table.ReadRequest;
-import io.rangeview.table.RequestException;
-import io.rangeview.table.RowOperation;
-import io.rangeview.table.WriteTimestamp;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -5,10 +5,10 @@ import static io.rangeview.simulation.cluster.ShipmentCluster.RANGE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangeview.request.ReadResult;
+import io.rangeview.request.RequestException;
 import io.rangeview.schema.Table;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.table.ReadResult;
-import io.rangeview.table.RequestException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,10 +1,10 @@
 package io.rangeview.simulation.cluster;
 
-import io.rangeview.cluster.Job;
-import io.rangeview.cluster.JobKind;
-import io.rangeview.cluster.JobSpecification;
-import io.rangeview.cluster.JobState;
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.job.Job;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobSpecification;
+import io.rangeview.cluster.job.JobState;
 import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;

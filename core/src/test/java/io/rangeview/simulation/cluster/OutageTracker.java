@@ -1,10 +1,10 @@
 package io.rangeview.simulation.cluster;
 
 import io.rangeview.cluster.ClusterMetadata;
-import io.rangeview.cluster.Job;
-import io.rangeview.cluster.JobState;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.job.Job;
+import io.rangeview.cluster.job.JobState;
 import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.transport.Transport;
 import java.util.HashMap;

@@ -6,8 +6,8 @@ import static io.rangeview.simulation.cluster.ShipmentCluster.listValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.node.NodeStatus;
+import io.rangeview.request.RequestException;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.table.RequestException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;

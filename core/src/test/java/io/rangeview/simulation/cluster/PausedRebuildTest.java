@@ -5,10 +5,10 @@ import static io.rangeview.table.apply.TestRange.TABLE;
 import static io.rangeview.table.apply.TestRange.VIEW;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangeview.cluster.JobKind;
-import io.rangeview.cluster.JobSpecification;
-import io.rangeview.cluster.JobState;
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobSpecification;
+import io.rangeview.cluster.job.JobState;
 import io.rangeview.node.Node;
 import io.rangeview.table.apply.TestRange;
 import java.time.Duration;

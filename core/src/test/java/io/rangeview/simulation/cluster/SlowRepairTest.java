@@ -5,12 +5,12 @@ import static io.rangeview.table.apply.TestRange.TABLE;
 import static io.rangeview.table.apply.TestRange.VIEW;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangeview.cluster.Job;
-import io.rangeview.cluster.JobState;
+import io.rangeview.cluster.job.Job;
+import io.rangeview.cluster.job.JobState;
 import io.rangeview.repair.DriftInjector;
 import io.rangeview.repair.DriftKind;
+import io.rangeview.request.RowOperation;
 import io.rangeview.simulation.SimulatedDisk;
-import io.rangeview.table.RowOperation;
 import io.rangeview.table.apply.TestRange;
 import java.time.Duration;
 import java.util.List;

@@ -1,6 +1,7 @@
 package io.rangeview.simulation.cluster;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.request.ReadRequest;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
@@ -10,9 +11,8 @@ import io.rangeview.simulation.model.Ledger;
 import io.rangeview.simulation.model.LedgerRow;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreIterator;
-import io.rangeview.table.ReadRequest;
-import io.rangeview.table.RowReader;
 import io.rangeview.table.internal.InternalTables;
+import io.rangeview.table.read.RowReader;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.RowStorage;
 import java.util.ArrayList;

@@ -6,13 +6,13 @@ import static io.rangeview.table.apply.TestRange.VIEW;
 import static io.rangeview.table.apply.TestRange.dumpFamily;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangeview.cluster.JobKind;
-import io.rangeview.cluster.JobSpecification;
-import io.rangeview.cluster.JobState;
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobSpecification;
+import io.rangeview.cluster.job.JobState;
+import io.rangeview.request.RowOperation;
 import io.rangeview.schema.Table;
 import io.rangeview.storage.Family;
-import io.rangeview.table.RowOperation;
 import io.rangeview.table.apply.TestRange;
 import java.time.Duration;
 import java.util.List;

@@ -2,13 +2,13 @@ package io.rangeview.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.request.RowOperation;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.schema.ViewDefinition;
-import io.rangeview.table.RowOperation;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;

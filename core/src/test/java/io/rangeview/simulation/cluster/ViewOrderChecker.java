@@ -1,6 +1,7 @@
 package io.rangeview.simulation.cluster;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.request.ReadRequest;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
@@ -9,10 +10,9 @@ import io.rangeview.simulation.model.ModelWrite;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.table.ReadRequest;
-import io.rangeview.table.RowReader;
-import io.rangeview.view.feed.FeedPosition;
-import io.rangeview.view.feed.SegmentState;
+import io.rangeview.table.read.RowReader;
+import io.rangeview.view.stream.FeedPosition;
+import io.rangeview.view.stream.SegmentState;
 import io.rangeview.view.subscriber.IncomingFeed;
 import java.util.Arrays;
 import java.util.List;

@@ -1,5 +1,9 @@
 package io.rangeview.simulation.cluster;
 
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.RowOperation.Assignment;
+import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
@@ -8,10 +12,6 @@ import io.rangeview.simulation.SimulatedClock;
 import io.rangeview.simulation.Simulator;
 import io.rangeview.simulation.model.ModelWrite;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.table.PartitionWrite;
-import io.rangeview.table.RowOperation;
-import io.rangeview.table.RowOperation.Assignment;
-import io.rangeview.table.WriteTimestamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -2,12 +2,12 @@ package io.rangeview.simulation.model;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangeview.request.RowOperation.Assignment;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.model.ModelWrite.Outcome;
-import io.rangeview.table.RowOperation.Assignment;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

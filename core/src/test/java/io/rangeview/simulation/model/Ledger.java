@@ -1,6 +1,8 @@
 package io.rangeview.simulation.model;
 
 import io.rangeview.codec.ByteReader;
+import io.rangeview.request.ReadRequest;
+import io.rangeview.request.ReadResult;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
@@ -11,8 +13,6 @@ import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.schema.ViewDefinition;
-import io.rangeview.table.ReadRequest;
-import io.rangeview.table.ReadResult;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.rangeview.simulation.model;
 
+import io.rangeview.request.ReadRequest;
+import io.rangeview.request.ReadResult;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Table;
-import io.rangeview.table.ReadRequest;
-import io.rangeview.table.ReadResult;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;

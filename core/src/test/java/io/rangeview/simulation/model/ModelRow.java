@@ -1,14 +1,14 @@
 package io.rangeview.simulation.model;
 
 import io.rangeview.codec.ByteReader;
+import io.rangeview.request.ReadRequest;
+import io.rangeview.request.ReadResult;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.schema.ViewBuckets;
-import io.rangeview.table.ReadRequest;
-import io.rangeview.table.ReadResult;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

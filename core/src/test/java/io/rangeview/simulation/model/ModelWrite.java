@@ -1,6 +1,6 @@
 package io.rangeview.simulation.model;
 
-import io.rangeview.table.RowOperation.Assignment;
+import io.rangeview.request.RowOperation.Assignment;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

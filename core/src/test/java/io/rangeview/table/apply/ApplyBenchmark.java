@@ -1,8 +1,14 @@
 package io.rangeview.table.apply;
 
+import io.rangeview.metrics.Counters;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
+import io.rangeview.request.EncodedWrite;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteKind;
+import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnFilter;
 import io.rangeview.schema.ColumnKind;
@@ -17,13 +23,7 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.table.Counters;
-import io.rangeview.table.EncodedWrite;
 import io.rangeview.table.FaultInjector;
-import io.rangeview.table.PartitionWrite;
-import io.rangeview.table.RowOperation;
-import io.rangeview.table.WriteKind;
-import io.rangeview.table.WriteTimestamp;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.changelog.WriteId;
 import java.lang.management.ManagementFactory;

@@ -1,7 +1,7 @@
 package io.rangeview.table.apply;
 
-import static io.rangeview.table.ElementUpdate.Kind.ADD;
-import static io.rangeview.table.ElementUpdate.Kind.SET;
+import static io.rangeview.request.ElementUpdate.Kind.ADD;
+import static io.rangeview.request.ElementUpdate.Kind.SET;
 import static io.rangeview.table.apply.ExtendedRange.STOP;
 import static io.rangeview.table.apply.ExtendedRange.WAYPOINTS;
 import static io.rangeview.table.apply.ExtendedRange.createWrite;
@@ -10,14 +10,14 @@ import static io.rangeview.table.apply.ExtendedRange.insert;
 import static io.rangeview.table.apply.ExtendedRange.updateElements;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.request.EncodedWrite;
+import io.rangeview.request.LoggedBatch;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RequestException;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteKind;
+import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.Values;
-import io.rangeview.table.EncodedWrite;
-import io.rangeview.table.LoggedBatch;
-import io.rangeview.table.PartitionWrite;
-import io.rangeview.table.RequestException;
-import io.rangeview.table.RowOperation;
-import io.rangeview.table.WriteKind;
-import io.rangeview.table.WriteTimestamp;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.internal.BatchLog;

@@ -10,11 +10,11 @@ import static io.rangeview.table.apply.TestRange.NOTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangeview.request.ReadRequest.Selector.Kind;
+import io.rangeview.request.RowOperation;
 import io.rangeview.schema.Schema;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.table.ReadRequest.Selector.Kind;
-import io.rangeview.table.RowOperation;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.row.DriftException;
 import java.time.Duration;

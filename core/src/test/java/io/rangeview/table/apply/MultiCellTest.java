@@ -1,9 +1,9 @@
 package io.rangeview.table.apply;
 
-import static io.rangeview.table.ElementUpdate.Kind.ADD;
-import static io.rangeview.table.ElementUpdate.Kind.PREPEND;
-import static io.rangeview.table.ElementUpdate.Kind.REMOVE;
-import static io.rangeview.table.ElementUpdate.Kind.SET;
+import static io.rangeview.request.ElementUpdate.Kind.ADD;
+import static io.rangeview.request.ElementUpdate.Kind.PREPEND;
+import static io.rangeview.request.ElementUpdate.Kind.REMOVE;
+import static io.rangeview.request.ElementUpdate.Kind.SET;
 import static io.rangeview.table.apply.ExtendedRange.FEES;
 import static io.rangeview.table.apply.ExtendedRange.LABELS;
 import static io.rangeview.table.apply.ExtendedRange.SIZE;
@@ -21,12 +21,12 @@ import static io.rangeview.table.apply.TestRange.DEPOT;
 import static io.rangeview.table.apply.TestRange.NOTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.request.ReadRequest.Selector.Kind;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteKind;
+import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.Values;
 import io.rangeview.storage.Family;
-import io.rangeview.table.ReadRequest.Selector.Kind;
-import io.rangeview.table.RowOperation;
-import io.rangeview.table.WriteKind;
-import io.rangeview.table.WriteTimestamp;
 import io.rangeview.table.changelog.WriteOutcome;
 import java.time.Duration;
 import java.util.ArrayList;

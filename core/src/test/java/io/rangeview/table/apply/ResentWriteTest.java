@@ -4,12 +4,12 @@ import static io.rangeview.table.apply.TestRange.DEPOT;
 import static io.rangeview.table.apply.TestRange.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangeview.table.EncodedWrite;
-import io.rangeview.table.PartitionWrite;
-import io.rangeview.table.RequestException;
-import io.rangeview.table.RowOperation;
-import io.rangeview.table.WriteKind;
-import io.rangeview.table.WriteTimestamp;
+import io.rangeview.request.EncodedWrite;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RequestException;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteKind;
+import io.rangeview.request.WriteTimestamp;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import java.util.List;

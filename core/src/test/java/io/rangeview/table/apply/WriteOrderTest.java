@@ -8,9 +8,9 @@ import static io.rangeview.table.apply.TestRange.deleteStops;
 import static io.rangeview.table.apply.TestRange.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.request.RequestException;
+import io.rangeview.request.WriteTimestamp;
 import io.rangeview.storage.Family;
-import io.rangeview.table.RequestException;
-import io.rangeview.table.WriteTimestamp;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
 import java.util.stream.IntStream;

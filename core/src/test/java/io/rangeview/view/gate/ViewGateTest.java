@@ -2,7 +2,7 @@ package io.rangeview.view.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangeview.view.feed.ProbeStamp;
+import io.rangeview.view.stream.ProbeStamp;
 import java.util.BitSet;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

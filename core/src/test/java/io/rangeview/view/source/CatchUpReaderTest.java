@@ -3,10 +3,10 @@ package io.rangeview.view.source;
 import static io.rangeview.table.apply.TestRange.dumpFamily;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.request.WriteTimestamp;
 import io.rangeview.simulation.SimulatedStore;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.table.WriteTimestamp;
 import io.rangeview.table.apply.TestRange;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.row.ViewFunction;

@@ -2,8 +2,8 @@ package io.rangeview.view.subscriber;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangeview.view.feed.FeedPosition;
-import io.rangeview.view.feed.SegmentState;
+import io.rangeview.view.stream.FeedPosition;
+import io.rangeview.view.stream.SegmentState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -3,9 +3,9 @@ package io.rangeview.view.subscriber;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangeview.view.feed.FeedPosition;
-import io.rangeview.view.feed.ProbeStamp;
-import io.rangeview.view.feed.SubscriberMessage;
+import io.rangeview.view.stream.FeedPosition;
+import io.rangeview.view.stream.ProbeStamp;
+import io.rangeview.view.stream.SubscriberMessage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

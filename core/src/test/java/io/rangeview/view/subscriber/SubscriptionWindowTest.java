@@ -3,7 +3,7 @@ package io.rangeview.view.subscriber;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.schema.RangeLayout;
-import io.rangeview.view.feed.FeedPosition;
+import io.rangeview.view.stream.FeedPosition;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,6 +1,6 @@
 package io.rangeview.query.parse;
 
-import io.rangeview.cluster.Grant;
+import io.rangeview.cluster.role.Grant;
 import java.util.List;
 
 /** A statement about roles. {@code isConditional} means {@code IF EXISTS} or {@code IF NOT EXISTS}. */

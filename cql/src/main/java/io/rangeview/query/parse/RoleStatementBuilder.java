@@ -4,8 +4,8 @@ import static io.rangeview.query.api.QueryException.createInvalid;
 import static io.rangeview.query.api.QueryException.createUnsupported;
 import static io.rangeview.query.parse.NameBuilder.buildIdentifier;
 
-import io.rangeview.cluster.Grant;
-import io.rangeview.cluster.Permission;
+import io.rangeview.cluster.role.Grant;
+import io.rangeview.cluster.role.Permission;
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.parse.Expression.Literal;
 import io.rangeview.query.parse.Expression.LiteralKind;

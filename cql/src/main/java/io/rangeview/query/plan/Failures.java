@@ -1,6 +1,6 @@
 package io.rangeview.query.plan;
 
-import io.rangeview.table.RequestException;
+import io.rangeview.request.RequestException;
 import java.util.concurrent.CompletionException;
 
 /** Inspects the failures of futures. */

@@ -1,6 +1,6 @@
 package io.rangeview.query.read;
 
-import io.rangeview.table.ReadResult;
+import io.rangeview.request.ReadResult;
 
 /** Passes on whole results, for a statement that keeps every row. Its reads have exact limits. */
 record CopyingSink(RowLayout layout, RowOutput output) implements RowSink {

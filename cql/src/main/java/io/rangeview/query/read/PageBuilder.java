@@ -8,7 +8,7 @@ import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.plan.Execution;
 import io.rangeview.query.plan.ResultMemory;
-import io.rangeview.table.ReadResult;
+import io.rangeview.request.ReadResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

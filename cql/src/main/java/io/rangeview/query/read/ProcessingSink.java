@@ -1,8 +1,8 @@
 package io.rangeview.query.read;
 
 import io.rangeview.codec.ByteReader;
+import io.rangeview.request.ReadResult;
 import io.rangeview.schema.KeyRange;
-import io.rangeview.table.ReadResult;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.rangeview.query.read;
 
 import io.rangeview.codec.ByteReader;
-import io.rangeview.table.ReadResult;
+import io.rangeview.request.ReadResult;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.rangeview.query.read;
 
-import io.rangeview.table.ReadResult;
+import io.rangeview.request.ReadResult;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the results of a scan in order. Calls never overlap. */

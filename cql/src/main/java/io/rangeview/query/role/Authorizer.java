@@ -1,8 +1,8 @@
 package io.rangeview.query.role;
 
 import io.rangeview.cluster.ClusterMetadata;
-import io.rangeview.cluster.Permission;
-import io.rangeview.cluster.Role;
+import io.rangeview.cluster.role.Permission;
+import io.rangeview.cluster.role.Role;
 import io.rangeview.query.api.ClientState;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.parse.BatchStatement;

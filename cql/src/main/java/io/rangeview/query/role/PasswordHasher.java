@@ -1,6 +1,6 @@
 package io.rangeview.query.role;
 
-import io.rangeview.cluster.PasswordHash;
+import io.rangeview.cluster.role.PasswordHash;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.parse.RoleStatement.Password;
 import java.util.concurrent.CompletableFuture;

@@ -1,8 +1,8 @@
 package io.rangeview.query.role;
 
-import io.rangeview.cluster.Grant;
-import io.rangeview.cluster.Permission;
-import io.rangeview.cluster.Role;
+import io.rangeview.cluster.role.Grant;
+import io.rangeview.cluster.role.Permission;
+import io.rangeview.cluster.role.Role;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.query.api.ColumnSpecification;
 import io.rangeview.query.api.QueryResult;

@@ -1,9 +1,9 @@
 package io.rangeview.query.role;
 
 import io.rangeview.cluster.ClusterMetadata;
-import io.rangeview.cluster.Grant;
 import io.rangeview.cluster.MetadataCommand;
-import io.rangeview.cluster.Role;
+import io.rangeview.cluster.role.Grant;
+import io.rangeview.cluster.role.Role;
 import io.rangeview.coordinator.Database;
 import io.rangeview.query.api.ColumnSpecification;
 import io.rangeview.query.api.QueryException;

@@ -4,12 +4,12 @@ import static io.rangeview.query.api.QueryException.createInvalid;
 
 import io.rangeview.query.parse.CqlFormatter;
 import io.rangeview.query.parse.Expression;
+import io.rangeview.request.ReadRequest.Selector.Kind;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Values;
-import io.rangeview.table.ReadRequest.Selector.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

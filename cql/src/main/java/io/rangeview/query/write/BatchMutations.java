@@ -4,12 +4,12 @@ import static io.rangeview.query.api.QueryException.createInvalid;
 
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.term.Scope;
+import io.rangeview.request.Condition;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
-import io.rangeview.table.Condition;
-import io.rangeview.table.PartitionWrite;
-import io.rangeview.table.RowOperation;
-import io.rangeview.table.WriteTimestamp;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package io.rangeview.query.write;
 
 import io.rangeview.query.term.Term;
+import io.rangeview.request.ElementUpdate;
 import io.rangeview.schema.Column;
-import io.rangeview.table.ElementUpdate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -4,10 +4,10 @@ import static io.rangeview.query.api.QueryException.createInvalid;
 
 import io.rangeview.query.restriction.KeyRestrictions;
 import io.rangeview.query.term.Scope;
+import io.rangeview.request.Condition;
+import io.rangeview.request.RowOperation;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Table;
-import io.rangeview.table.Condition;
-import io.rangeview.table.RowOperation;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

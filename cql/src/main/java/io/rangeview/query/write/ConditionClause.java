@@ -4,8 +4,8 @@ import io.rangeview.query.parse.Relation;
 import io.rangeview.query.parse.WriteStatement;
 import io.rangeview.query.term.Scope;
 import io.rangeview.query.term.TermCompiler;
+import io.rangeview.request.Condition;
 import io.rangeview.schema.Column;
-import io.rangeview.table.Condition;
 import java.util.Comparator;
 import java.util.List;
 

@@ -3,12 +3,12 @@ package io.rangeview.query.write;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.query.plan.Execution;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.Table;
-import io.rangeview.table.PartitionWrite;
-import io.rangeview.table.RowOperation;
-import io.rangeview.table.WriteTimestamp;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

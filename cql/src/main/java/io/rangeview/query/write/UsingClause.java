@@ -9,11 +9,11 @@ import io.rangeview.query.plan.Execution;
 import io.rangeview.query.term.Scope;
 import io.rangeview.query.term.Term;
 import io.rangeview.query.term.TermCompiler;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
-import io.rangeview.table.RowOperation;
-import io.rangeview.table.WriteTimestamp;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled {@code USING} clause. An unset value counts as an absent option. */

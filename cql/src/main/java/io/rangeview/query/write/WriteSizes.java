@@ -1,11 +1,11 @@
 package io.rangeview.query.write;
 
 import io.rangeview.query.api.QueryLimits;
+import io.rangeview.request.Condition;
+import io.rangeview.request.ElementUpdate;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RowOperation;
 import io.rangeview.schema.KeyRange;
-import io.rangeview.table.Condition;
-import io.rangeview.table.ElementUpdate;
-import io.rangeview.table.PartitionWrite;
-import io.rangeview.table.RowOperation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.rangeview.admin.dashboard;
 
 import io.rangeview.admin.JobStatus;
-import io.rangeview.cluster.JobState;
+import io.rangeview.cluster.job.JobState;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;

@@ -1,9 +1,9 @@
 package io.rangeview.admin.dashboard;
 
+import io.rangeview.metrics.Access;
+import io.rangeview.metrics.Counters.Counter;
+import io.rangeview.metrics.LatencyHistogram;
 import io.rangeview.node.NodeStatus;
-import io.rangeview.table.Counters.Counter;
-import io.rangeview.table.statistics.Access;
-import io.rangeview.table.statistics.LatencyHistogram;
 import java.util.Collections;
 import java.util.stream.Stream;
 

@@ -2,7 +2,7 @@ package io.rangeview.admin.service;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.rangeview.cluster.PasswordHash;
+import io.rangeview.cluster.role.PasswordHash;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;

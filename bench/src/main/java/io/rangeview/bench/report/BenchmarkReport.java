@@ -1,0 +1,48 @@
+package io.rangeview.bench.report;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.rangeview.bench.checker.FinalCheckResult;
+import io.rangeview.bench.checker.Violations;
+import io.rangeview.bench.history.WorkloadOptions;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a benchmark run. {@link ReportFormatter} prints it.
+ *
+ * @param finalCheck null if it was skipped
+ * @param violations those of the warm-up, all measurements and the final check
+ */
+public record BenchmarkReport(
+        WorkloadOptions workload,
+        int clientCount,
+        int sessionCount,
+        double loadSeconds,
+        List<Measurement> measurements,
+        @Nullable FinalCheckResult finalCheck,
+        Violations violations) {
+
+    /**
+     * One measured interval.
+     *
+     * @param targetWritesPerSecond null for a closed loop
+     * @param serverCpu null without process ids, or if a process exited
+     */
+    public record Measurement(
+            @Nullable Integer targetWritesPerSecond,
+            int maxInFlight,
+            Statistics statistics,
+            @Nullable CpuUsage serverCpu,
+            @Nullable CpuUsage clientCpu,
+            List<String> exceededLimits) {
+
+        @JsonProperty("is_within_service_limits")
+        public boolean isWithinServiceLimits() {
+            return exceededLimits.isEmpty();
+        }
+
+        Measurement withExceededLimits(List<String> limits) {
+            return new Measurement(targetWritesPerSecond, maxInFlight, statistics, serverCpu, clientCpu, limits);
+        }
+    }
+}

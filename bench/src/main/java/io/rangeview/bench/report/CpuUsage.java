@@ -1,0 +1,17 @@
+package io.rangeview.bench.report;
+
+/**
+ * The user and system time of a set of processes during an interval, related to the writes acknowledged in it.
+ *
+ * @param writesPerCoreSecond writes a second per core of CPU used
+ */
+public record CpuUsage(double cpuSeconds, double coresUsed, double microsPerWrite, double writesPerCoreSecond) {
+    static CpuUsage of(double cpuSeconds, Statistics statistics) {
+        long writeCount = statistics.acknowledgedWriteCount();
+        return new CpuUsage(
+                cpuSeconds,
+                cpuSeconds / statistics.elapsedSeconds(),
+                writeCount == 0 ? 0 : cpuSeconds * 1e6 / writeCount,
+                cpuSeconds == 0 ? 0 : writeCount / cpuSeconds);
+    }
+}

@@ -1,0 +1,126 @@
+package io.rangeview.bench.report;
+
+import io.rangeview.bench.checker.FinalCheckResult;
+import io.rangeview.bench.checker.Violations;
+import io.rangeview.bench.history.WorkloadException;
+import io.rangeview.bench.report.BenchmarkReport.Measurement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Combines the reports of the clients of one run. Counts and histograms add up, and durations take the longest. */
+public final class ReportMerger {
+    private ReportMerger() {}
+
+    /** Returns one report, whose service limits are evaluated on the combined figures. */
+    public static BenchmarkReport mergeReports(List<BenchmarkReport> reports) {
+        BenchmarkReport merged =
+                reports.stream().reduce(ReportMerger::addReports).orElseThrow();
+        List<Measurement> measurements = new ArrayList<>();
+        for (Measurement measurement : merged.measurements()) {
+            List<String> limits = new ArrayList<>(ServiceLimits.findExceededLimits(measurement.statistics()));
+            if (merged.violations().totalCount() > 0) {
+                limits.add(merged.violations().totalCount() + " violations in the run");
+            }
+            measurements.add(measurement.withExceededLimits(limits));
+        }
+        return new BenchmarkReport(
+                merged.workload(),
+                merged.clientCount(),
+                merged.sessionCount(),
+                merged.loadSeconds(),
+                measurements,
+                merged.finalCheck(),
+                merged.violations());
+    }
+
+    private static BenchmarkReport addReports(BenchmarkReport left, BenchmarkReport right) {
+        if (!left.workload().equals(right.workload())
+                || left.measurements().size() != right.measurements().size()) {
+            throw new WorkloadException("the clients ran different workloads or different numbers of measurements");
+        }
+        return new BenchmarkReport(
+                left.workload(),
+                left.clientCount() + right.clientCount(),
+                left.sessionCount() + right.sessionCount(),
+                Math.max(left.loadSeconds(), right.loadSeconds()),
+                IntStream.range(0, left.measurements().size())
+                        .mapToObj(index -> addMeasurements(
+                                left.measurements().get(index),
+                                right.measurements().get(index)))
+                        .toList(),
+                addFinalChecks(left.finalCheck(), right.finalCheck()),
+                addViolations(left.violations(), right.violations()));
+    }
+
+    private static Measurement addMeasurements(Measurement left, Measurement right) {
+        Statistics statistics = addStatistics(left.statistics(), right.statistics());
+        Integer leftTarget = left.targetWritesPerSecond();
+        Integer rightTarget = right.targetWritesPerSecond();
+        return new Measurement(
+                leftTarget == null || rightTarget == null ? null : leftTarget + rightTarget,
+                left.maxInFlight() + right.maxInFlight(),
+                statistics,
+                addCpuUsages(left.serverCpu(), right.serverCpu(), statistics),
+                addCpuUsages(left.clientCpu(), right.clientCpu(), statistics),
+                List.of());
+    }
+
+    private static Statistics addStatistics(Statistics left, Statistics right) {
+        return new Statistics(
+                Math.max(left.elapsedSeconds(), right.elapsedSeconds()),
+                left.acknowledgedWriteCount() + right.acknowledgedWriteCount(),
+                left.checkedReadCount() + right.checkedReadCount(),
+                left.checkedRowCount() + right.checkedRowCount(),
+                left.writeLatency().add(right.writeLatency()),
+                left.readLatency().add(right.readLatency()),
+                left.serialReadLatency().add(right.serialReadLatency()),
+                left.viewLag().add(right.viewLag()),
+                left.refusedWriteCount() + right.refusedWriteCount(),
+                left.unknownWriteCount() + right.unknownWriteCount(),
+                left.refusedReadCount() + right.refusedReadCount(),
+                left.failedReadCount() + right.failedReadCount(),
+                left.buildingViewRefusalCount() + right.buildingViewRefusalCount(),
+                left.retriedRequestCount() + right.retriedRequestCount(),
+                addCounts(left.errorCounts(), right.errorCounts()));
+    }
+
+    private static @Nullable CpuUsage addCpuUsages(
+            @Nullable CpuUsage left, @Nullable CpuUsage right, Statistics statistics) {
+        if (left == null && right == null) {
+            return null;
+        }
+        double cpuSeconds = (left == null ? 0 : left.cpuSeconds()) + (right == null ? 0 : right.cpuSeconds());
+        return CpuUsage.of(cpuSeconds, statistics);
+    }
+
+    /** A check that one client skipped is incomplete. */
+    private static @Nullable FinalCheckResult addFinalChecks(
+            @Nullable FinalCheckResult left, @Nullable FinalCheckResult right) {
+        if (left == null || right == null) {
+            return null;
+        }
+        return new FinalCheckResult(
+                Math.max(left.elapsedSeconds(), right.elapsedSeconds()),
+                addCounts(left.rowCountsByTable(), right.rowCountsByTable()),
+                addViolations(left.violations(), right.violations()));
+    }
+
+    private static Violations addViolations(Violations left, Violations right) {
+        return new Violations(
+                left.totalCount() + right.totalCount(),
+                addCounts(left.countsByKind(), right.countsByKind()),
+                Stream.concat(left.examples().stream(), right.examples().stream())
+                        .toList());
+    }
+
+    private static <K> SortedMap<K, Long> addCounts(SortedMap<K, Long> left, SortedMap<K, Long> right) {
+        SortedMap<K, Long> sums = new TreeMap<>(left);
+        right.forEach((key, count) -> sums.merge(key, count, Long::sum));
+        return sums;
+    }
+}

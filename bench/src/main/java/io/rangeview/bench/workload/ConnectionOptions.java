@@ -1,0 +1,50 @@
+package io.rangeview.bench.workload;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to reach the cluster.
+ *
+ * @param credentials the login, or null for none
+ * @param sslContext enables TLS, or null for plain text
+ * @param sessionCount driver sessions, each with one generator thread and its own share of the rows
+ */
+public record ConnectionOptions(
+        List<InetSocketAddress> contactPoints,
+        @Nullable Credentials credentials,
+        @Nullable SSLContext sslContext,
+        Duration requestTimeout,
+        int sessionCount) {
+    public static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(10);
+
+    /** A user name and password. */
+    public record Credentials(String username, String password) {
+        @Override
+        public String toString() {
+            return username;
+        }
+    }
+
+    public ConnectionOptions {
+        contactPoints = List.copyOf(contactPoints);
+        if (contactPoints.isEmpty()) {
+            throw new IllegalArgumentException("contactPoints must not be empty");
+        }
+        if (!requestTimeout.isPositive()) {
+            throw new IllegalArgumentException(
+                    "requestTimeout must be positive, got " + requestTimeout.toMillis() + " ms");
+        }
+        if (sessionCount < 1 || sessionCount > 64) {
+            throw new IllegalArgumentException("sessionCount must be in 1..64, got " + sessionCount);
+        }
+    }
+
+    /** Returns options for one plain-text session without a login. */
+    public static ConnectionOptions of(List<InetSocketAddress> contactPoints) {
+        return new ConnectionOptions(contactPoints, null, null, DEFAULT_REQUEST_TIMEOUT, 1);
+    }
+}

@@ -1,9 +1,0 @@
-package io.rangeview.cli;
-
-import picocli.CommandLine.Command;
-
-@Command(
-        name = "debug",
-        description = "Tools that change the files of a stopped node.",
-        subcommands = {InjectDriftCommand.class, RecoverMetadataCommand.class})
-final class DebugCommand {}

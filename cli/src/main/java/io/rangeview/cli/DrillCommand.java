@@ -1,9 +1,0 @@
-package io.rangeview.cli;
-
-import picocli.CommandLine.Command;
-
-@Command(
-        name = "drill",
-        description = "Measure what clients see of one event, on a new local cluster under checked load.",
-        subcommands = {FailoverDrillCommand.class, ResizeDrillCommand.class, HotPartitionDrillCommand.class})
-final class DrillCommand {}

@@ -1,0 +1,5 @@
+/** The benchmark commands. */
+@NullMarked
+package io.rangeview.cli.benchmark;
+
+import org.jspecify.annotations.NullMarked;

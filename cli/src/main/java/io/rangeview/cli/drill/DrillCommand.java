@@ -1,0 +1,9 @@
+package io.rangeview.cli.drill;
+
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "drill",
+        description = "Measure what clients see of one event, on a new local cluster under checked load.",
+        subcommands = {FailoverDrillCommand.class, ResizeDrillCommand.class, HotPartitionDrillCommand.class})
+public final class DrillCommand {}

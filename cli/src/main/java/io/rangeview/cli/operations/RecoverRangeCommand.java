@@ -1,0 +1,144 @@
+package io.rangeview.cli.operations;
+
+import io.rangeview.admin.ClusterStatus;
+import io.rangeview.admin.ClusterStatus.RangeSummary;
+import io.rangeview.cli.client.ClusterClient;
+import io.rangeview.cli.command.BaseCommand;
+import io.rangeview.cli.command.CommandException;
+import io.rangeview.cli.command.ConnectionArguments;
+import io.rangeview.cli.command.RangeInterval;
+import io.rangeview.cli.console.Poller;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "recover-range",
+        description = {
+            "Make ranges that lost their majority for good available again, from their one surviving replica.",
+            "Acknowledged writes that the survivor never received are lost. Without --accept-data-loss, the command"
+                    + " only lists the affected ranges and exits 1."
+        })
+public final class RecoverRangeCommand extends BaseCommand {
+    @Option(
+            names = "--ranges",
+            required = true,
+            paramLabel = "A-B",
+            description = "Base range indexes, inclusive. Without --keep, those with a live majority are skipped.")
+    RangeInterval ranges;
+
+    @Option(names = "--accept-data-loss", description = "Confirm that the other replicas will never return.")
+    boolean isDataLossAccepted;
+
+    @Option(
+            names = "--keep",
+            paramLabel = "ADDRESS",
+            description = "Continue every range in --ranges from this node's replica, even if a majority is live. For"
+                    + " replicas that disagree, or that cannot verify their disks.")
+    @Nullable
+    String keptAddress;
+
+    @Mixin
+    ConnectionArguments connection;
+
+    /** A range that continues from one replica. */
+    record Recovery(int range, String survivorAddress, boolean isCopyComplete, List<String> lostAddresses) {}
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        ClusterClient client = connection.createClusterClient();
+        List<Recovery> recoveries = keptAddress == null
+                ? planRecoveries(client.getStatus(), ranges)
+                : planForcedRecoveries(client.getStatus(), ranges, keptAddress);
+        for (Recovery recovery : recoveries) {
+            getOutput()
+                    .printf(
+                            "Range %d: keeps the copy on %s and discards those on %s.%n",
+                            recovery.range(),
+                            recovery.survivorAddress(),
+                            String.join(" and ", recovery.lostAddresses()));
+            if (!recovery.isCopyComplete()) {
+                getOutput()
+                        .printf(
+                                "Range %d: that copy was being replaced, so ALL rows of the range may be lost.%n",
+                                recovery.range());
+            }
+        }
+        getOutput()
+                .println("Every acknowledged write that a surviving copy never received is lost, and the view rows"
+                        + " of these ranges are rebuilt. If a lost node can be started again, do that instead.");
+        if (!isDataLossAccepted) {
+            throw new CommandException("nothing was changed; add --accept-data-loss to proceed");
+        }
+        for (Recovery recovery : recoveries) {
+            client.connectToLiveNode().overrideRange(recovery.range(), recovery.survivorAddress(), keptAddress != null);
+        }
+        client.waitForStatus(
+                "the ranges have leaders",
+                Poller.NO_TIMEOUT,
+                status -> recoveries.stream()
+                        .filter(recovery ->
+                                status.ranges().get(recovery.range()).leader().isEmpty())
+                        .findFirst()
+                        .map(recovery -> "range " + recovery.range() + " has no leader"));
+        getOutput()
+                .println("Recovered " + recoveries.size()
+                        + " ranges. Now run remove-node for each lost node that has not rejoined.");
+        return ExitCode.OK;
+    }
+
+    static List<Recovery> planRecoveries(ClusterStatus status, RangeInterval interval) {
+        List<Recovery> recoveries = listRanges(status, interval).stream()
+                .flatMap(range -> planRecovery(range).stream())
+                .toList();
+        if (recoveries.isEmpty()) {
+            throw new CommandException("every range in --ranges has a live majority; use remove-node for a dead node");
+        }
+        return recoveries;
+    }
+
+    static List<Recovery> planForcedRecoveries(ClusterStatus status, RangeInterval interval, String address) {
+        List<Recovery> recoveries = new ArrayList<>();
+        for (RangeSummary range : listRanges(status, interval)) {
+            if (!range.liveReplicas().contains(address)) {
+                throw new CommandException("--keep must be one of " + range.liveReplicas()
+                        + ", the live replicas of range " + range.range() + ", got " + address);
+            }
+            List<String> discardedAddresses = range.replicas().stream()
+                    .filter(other -> !other.equals(address))
+                    .toList();
+            recoveries.add(new Recovery(
+                    range.range(), address, !range.restoringReplicas().contains(address), discardedAddresses));
+        }
+        return recoveries;
+    }
+
+    private static List<RangeSummary> listRanges(ClusterStatus status, RangeInterval interval) {
+        if (interval.lastRange() >= status.ranges().size()) {
+            throw new CommandException(
+                    "--ranges must be within 0-" + (status.ranges().size() - 1) + ", got " + interval.lastRange());
+        }
+        return status.ranges().subList(interval.firstRange(), interval.lastRange() + 1);
+    }
+
+    private static Optional<Recovery> planRecovery(RangeSummary range) {
+        List<String> survivors = range.liveReplicas();
+        if (2 * survivors.size() > range.replicas().size()) {
+            return Optional.empty();
+        }
+        if (survivors.isEmpty()) {
+            throw new CommandException("range " + range.range() + " has no live replica among " + range.replicas());
+        }
+        List<String> lostAddresses = range.replicas().stream()
+                .filter(address -> !survivors.contains(address))
+                .toList();
+        return Optional.of(new Recovery(
+                range.range(), survivors.getFirst(), range.restoringReplicas().isEmpty(), lostAddresses));
+    }
+}

@@ -1,0 +1,193 @@
+package io.rangeview.cli.operations;
+
+import io.rangeview.admin.ClusterStatus;
+import io.rangeview.admin.ClusterStatus.NodeSummary;
+import io.rangeview.admin.ClusterStatus.RangeSummary;
+import io.rangeview.admin.ClusterStatus.ViewSummary;
+import io.rangeview.admin.JobStatus;
+import io.rangeview.cli.client.ClusterClient;
+import io.rangeview.cli.client.JobReports;
+import io.rangeview.cli.command.BaseCommand;
+import io.rangeview.cli.command.ConnectionArguments;
+import io.rangeview.cli.console.Quantities;
+import io.rangeview.cli.console.TextTable;
+import io.rangeview.node.PartitionReport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "status",
+        description = {
+            "Show nodes, replicas, view lag, jobs, and the busiest and largest partitions.",
+            "A cluster is healthy when every range has all its replicas on live nodes, and every view replica is"
+                    + " complete and fresh."
+        })
+public final class StatusCommand extends BaseCommand {
+    private static final int MAX_PRINTED_PROBLEMS = 10;
+    private static final int MAX_PRINTED_PARTITIONS = 10;
+
+    @Option(names = "--json", description = "Print the status as JSON.")
+    boolean isJson;
+
+    @Option(names = "--replicas", description = "Also list the replicas and the leader of each range.")
+    boolean isReplicaListRequested;
+
+    @Option(names = "--wait-healthy", paramLabel = "SECONDS", description = "Wait until healthy; exit 1 on timeout.")
+    @Nullable
+    Integer timeoutSeconds;
+
+    @Mixin
+    ConnectionArguments connection;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        ClusterClient client = connection.createClusterClient();
+        if (timeoutSeconds == null) {
+            printStatus(client.getStatus());
+            return ExitCode.OK;
+        }
+        checkOptionRange("--wait-healthy", timeoutSeconds, 0, Integer.MAX_VALUE);
+        var latestStatus = new AtomicReference<ClusterStatus>();
+        try {
+            client.waitForStatus("the cluster is healthy", Duration.ofSeconds(timeoutSeconds), status -> {
+                latestStatus.set(status);
+                return ClusterClient.findHealthProblem(status);
+            });
+        } finally {
+            Optional.ofNullable(latestStatus.get()).ifPresent(this::printStatus);
+        }
+        return ExitCode.OK;
+    }
+
+    private void printStatus(ClusterStatus status) {
+        if (isJson) {
+            printJson(status);
+            return;
+        }
+        getOutput()
+                .printf(
+                        "Cluster %s is %s: %d nodes, %d ranges.%n",
+                        status.clusterName(),
+                        status.healthy() ? "healthy" : "NOT healthy",
+                        status.nodes().size(),
+                        status.ranges().size());
+        printProblems(status.problems());
+        printSection(createNodeTable(status.nodes()));
+        if (isReplicaListRequested) {
+            printSection(createRangeTable(status.ranges()));
+        }
+        if (!status.views().isEmpty()) {
+            printSection(createViewTable(status.views()));
+            status.views().forEach(this::printOmittedRows);
+        }
+        List<JobStatus> unfinishedJobs =
+                status.jobs().stream().filter(job -> !job.hasEnded()).toList();
+        if (!unfinishedJobs.isEmpty()) {
+            getOutput().println();
+            JobReports.printJobs(unfinishedJobs, getOutput());
+        }
+        printPartitions(status.partitions());
+    }
+
+    private void printPartitions(PartitionReport partitions) {
+        if (!partitions.busiest().isEmpty()) {
+            var table = new TextTable("busiest partition", "of", "access", "per second");
+            partitions.busiest().stream()
+                    .limit(MAX_PRINTED_PARTITIONS)
+                    .forEach(partition -> table.addRow(
+                            partition.key(),
+                            partition.table(),
+                            partition.access().name().toLowerCase(Locale.ROOT).replace('_', ' '),
+                            String.format(Locale.ROOT, "%.1f", partition.ratePerSecond())));
+            printSection(table);
+        }
+        if (!partitions.largest().isEmpty()) {
+            var table = new TextTable("largest partition at the last repair", "of", "rows", "size");
+            partitions.largest().stream()
+                    .limit(MAX_PRINTED_PARTITIONS)
+                    .forEach(partition -> table.addRow(
+                            partition.key(),
+                            partition.table(),
+                            partition.rowCount(),
+                            Quantities.formatBytes(partition.byteCount())));
+            printSection(table);
+        }
+    }
+
+    private void printProblems(List<String> problems) {
+        problems.stream()
+                .limit(MAX_PRINTED_PROBLEMS)
+                .forEach(problem -> getOutput().println("  " + problem));
+        if (problems.size() > MAX_PRINTED_PROBLEMS) {
+            getOutput().println("  and " + (problems.size() - MAX_PRINTED_PROBLEMS) + " more; --json lists all");
+        }
+    }
+
+    private void printOmittedRows(ViewSummary view) {
+        if (!view.omittedRows().isEmpty()) {
+            getOutput()
+                    .printf(
+                            "%nWARNING: view %s omits base rows (at least %d) in which a value of its key exceeds 65535 bytes:%n",
+                            view.name(), view.omittedRows().size());
+            printProblems(view.omittedRows());
+        }
+    }
+
+    private void printSection(TextTable table) {
+        getOutput().println();
+        table.printTable(getOutput());
+    }
+
+    private static TextTable createNodeTable(List<NodeSummary> nodes) {
+        var table = new TextTable("node", "rack", "live", "state", "replicas", "leaders", "disk", "free", "metadata");
+        for (NodeSummary node : nodes) {
+            table.addRow(
+                    node.address(),
+                    node.rack(),
+                    node.live() ? "yes" : "NO",
+                    node.state(),
+                    node.replicaCount(),
+                    node.leaderCount(),
+                    node.live() ? Quantities.formatBytes(node.diskBytes()) : "",
+                    node.live() ? Quantities.formatBytes(node.freeDiskBytes()) : "",
+                    node.metadataLeader() ? "leader" : "");
+        }
+        return table;
+    }
+
+    private static TextTable createRangeTable(List<RangeSummary> ranges) {
+        var table = new TextTable("range", "replicas", "ready", "leader", "moving to");
+        for (RangeSummary range : ranges) {
+            table.addRow(
+                    range.range(),
+                    String.join(" ", range.replicas()),
+                    range.readyReplicaCount(),
+                    range.leader(),
+                    range.moveTarget());
+        }
+        return table;
+    }
+
+    private static TextTable createViewTable(List<ViewSummary> views) {
+        var table = new TextTable("view", "state", "replicas", "complete", "fresh", "lag bound");
+        for (ViewSummary view : views) {
+            table.addRow(
+                    view.name(),
+                    view.state(),
+                    view.replicaCount(),
+                    view.completeReplicaCount(),
+                    view.freshReplicaCount(),
+                    view.maxLagMillis() + " ms");
+        }
+        return table;
+    }
+}

@@ -1,0 +1,46 @@
+package io.rangeview.cli.transfer;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "export",
+        description = {
+            "Write the rows of a table or view to a CSV or JSON Lines file, in no particular order.",
+            "The file is replaced when the export is complete."
+        })
+public final class ExportCommand extends TransferCommand {
+    @Option(names = "--columns", split = ",", paramLabel = "NAME", description = "The columns (default: all).")
+    List<String> columnNames = new ArrayList<>();
+
+    @Option(
+            names = "--concurrency",
+            paramLabel = "N",
+            defaultValue = "8",
+            description = "Token intervals that are read at once (default: ${DEFAULT-VALUE}).")
+    int concurrency;
+
+    @Override
+    void checkOptions() {
+        checkOptionRange("--concurrency", concurrency, 1, 256);
+    }
+
+    @Override
+    int transferRows(RetryingSession session, TableLayout table) throws IOException, InterruptedException {
+        var exporter = new Exporter(session, table, columnNames, getFormat(), getErrorOutput());
+        // System.out would hide a closed pipe or a full disk.
+        try (ExportOutput output = isStandardStream()
+                ? ExportOutput.wrapStream(new FileOutputStream(FileDescriptor.out))
+                : ExportOutput.openFile(file)) {
+            long rowCount = exporter.exportRows(output, concurrency, isResumed);
+            getErrorOutput().println(describeResult("Exported", rowCount));
+        }
+        return ExitCode.OK;
+    }
+}

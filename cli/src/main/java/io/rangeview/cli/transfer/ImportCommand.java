@@ -1,0 +1,135 @@
+package io.rangeview.cli.transfer;
+
+import io.rangeview.cli.command.CommandException;
+import io.rangeview.cli.value.Notation;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "import",
+        description = {
+            "Write the rows of a CSV or JSON Lines file to a table.",
+            "Of rows with the same key, the last wins. Invalid lines are reported by number, and the exit code is then 1."
+        })
+public final class ImportCommand extends TransferCommand {
+    @Option(
+            names = "--columns",
+            split = ",",
+            paramLabel = "NAME",
+            description = "The columns of a CSV file that has no header.")
+    List<String> columnNames = new ArrayList<>();
+
+    @Option(names = "--ignore-extra-columns", description = "Skip columns that the table lacks.")
+    boolean ignoresExtraColumns;
+
+    @Option(
+            names = "--separator",
+            paramLabel = "CHARACTER",
+            description = "The CSV separator (default: comma, semicolon, tab or |, whichever the header has).")
+    @Nullable
+    Character separator;
+
+    @Option(
+            names = "--encoding",
+            paramLabel = "NAME",
+            defaultValue = "UTF-8",
+            description = "The encoding of a file without a byte order mark (default: ${DEFAULT-VALUE}).")
+    Charset charset;
+
+    @Option(
+            names = "--null",
+            paramLabel = "TEXT",
+            description = "A CSV field with this text is null, like an empty one.")
+    @Nullable
+    String nullText;
+
+    @Option(names = "--date-order", paramLabel = "ORDER", description = "dmy or mdy, for dates such as 01/02/2030.")
+    Notation.@Nullable DateOrder dateOrder;
+
+    @Option(
+            names = "--time-zone",
+            paramLabel = "ZONE",
+            defaultValue = "UTC",
+            description = "The zone of timestamps that name none, such as Europe/Oslo (default: ${DEFAULT-VALUE}).")
+    ZoneId timeZone;
+
+    @Option(
+            names = "--decimal-separator",
+            paramLabel = "CHARACTER",
+            description = "A point or a comma, for numbers such as 1,234.")
+    @Nullable
+    Character decimalSeparator;
+
+    @Option(
+            names = "--max-errors",
+            paramLabel = "N",
+            defaultValue = "100",
+            description = "Stop when more lines than this are rejected (default: ${DEFAULT-VALUE}).")
+    long maxRejectedCount;
+
+    @Option(
+            names = "--concurrency",
+            paramLabel = "N",
+            defaultValue = "1000",
+            description = "The most writes in flight. Lower it on a busy cluster (default: ${DEFAULT-VALUE}).")
+    int concurrency;
+
+    @Option(
+            names = "--checkpoint",
+            paramLabel = "FILE",
+            description = "Where to save the position (default: FILE.checkpoint).")
+    @Nullable
+    Path checkpointFile;
+
+    @Override
+    void checkOptions() throws IOException {
+        checkOptionRange("--max-errors", maxRejectedCount, 0, Long.MAX_VALUE);
+        checkOptionRange("--concurrency", concurrency, 1, 8000);
+        if (decimalSeparator != null && decimalSeparator != '.' && decimalSeparator != ',') {
+            throw createUsageError("--decimal-separator must be a point or a comma, got '" + decimalSeparator + "'");
+        }
+        if (!isStandardStream() && !Files.exists(file)) {
+            throw new NoSuchFileException(file.toString());
+        }
+        if (Files.isDirectory(file)) {
+            throw new CommandException(file + " is a directory");
+        }
+    }
+
+    @Override
+    int transferRows(RetryingSession session, TableLayout table) throws IOException, InterruptedException {
+        boolean isRegularFile = !isStandardStream() && Files.isRegularFile(file);
+        Path checkpointPath = Objects.requireNonNullElse(checkpointFile, Path.of(file + ".checkpoint"));
+        ImportCheckpoints checkpoints = isRegularFile
+                ? ImportCheckpoints.createForFile(checkpointPath, file, table, getErrorOutput())
+                : ImportCheckpoints.createDisabled(getErrorOutput());
+        var limits = new Importer.Limits(concurrency, maxRejectedCount);
+        var importer = new Importer(session, table, limits, checkpoints, getErrorOutput());
+        var notation = new Notation(dateOrder, timeZone, decimalSeparator, false);
+        var options =
+                new InputOptions(getFormat(), charset, separator, columnNames, nullText, ignoresExtraColumns, notation);
+        Importer.Result result;
+        try (InputStream input = isStandardStream() ? System.in : Files.newInputStream(file)) {
+            result = importer.importRows(input, isRegularFile ? Files.size(file) : 0, options, isResumed);
+        }
+        getOutput().println(describeResult("Imported", result.importedRowCount()));
+        if (result.rejectedRowCount() > 0) {
+            throw new CommandException(result.rejectedRowCount()
+                    + (result.rejectedRowCount() == 1 ? " line was" : " lines were")
+                    + " rejected; correct the file or the options and import it again");
+        }
+        return ExitCode.OK;
+    }
+}

@@ -1,9 +1,0 @@
-package io.rangeview.cluster;
-
-/** What a {@link Grant} allows. {@code ADMIN} includes the other two. */
-public enum Permission {
-    READ,
-    WRITE,
-    /** Schema changes; on all keyspaces, also roles and the admin API. */
-    ADMIN
-}

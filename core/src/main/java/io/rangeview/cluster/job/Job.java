@@ -1,0 +1,85 @@
+package io.rangeview.cluster.job;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Work that all members do in phases. A phase ends when every member has reported it finished.
+ *
+ * <p>A node works while the job is {@code RUNNING} and {@link #isPhaseFinishedBy} is false for it. When a node becomes
+ * a replica of a range during a {@code REPAIR}, its progress is marked unfinished again, so that it scans that range.
+ *
+ * @param isAutomatic the cluster started this {@code REPAIR} by itself; nodes rate-limit it, and it must not delay
+ *     another job
+ * @param progress the latest report of each node in the current phase, by node id
+ * @param startedAtMillis Unix time of submission
+ * @param endedAtMillis Unix time, or 0 until the state is terminal
+ * @param earlierTotals totals that {@code progress} does not hold: of earlier phases and, when an operator's {@code
+ *     REPAIR} is done, of drift that the cluster fixed by itself
+ * @param failure the cause, if the job failed or the cluster cancelled it
+ */
+public record Job(
+        long id,
+        JobSpecification specification,
+        boolean isAutomatic,
+        JobState state,
+        int phase,
+        Map<Long, JobProgress> progress,
+        long startedAtMillis,
+        long endedAtMillis,
+        JobTotals earlierTotals,
+        @Nullable String failure) {
+    public Job {
+        progress = Collections.unmodifiableMap(new TreeMap<>(progress));
+    }
+
+    public JobKind getKind() {
+        return specification.kind();
+    }
+
+    public boolean isPhaseFinishedBy(long nodeId) {
+        JobProgress nodeProgress = progress.get(nodeId);
+        return nodeProgress != null && nodeProgress.isFinished();
+    }
+
+    /** Returns the totals over all nodes and phases so far. */
+    public JobTotals getTotals() {
+        JobTotals totals = earlierTotals;
+        for (JobProgress nodeProgress : progress.values()) {
+            totals = totals.add(nodeProgress.getTotals());
+        }
+        return totals;
+    }
+
+    public Job withState(JobState newState) {
+        return new Job(
+                id,
+                specification,
+                isAutomatic,
+                newState,
+                phase,
+                progress,
+                startedAtMillis,
+                endedAtMillis,
+                earlierTotals,
+                failure);
+    }
+
+    public Job withProgress(long nodeId, JobProgress nodeProgress) {
+        Map<Long, JobProgress> newProgress = new TreeMap<>(progress);
+        newProgress.put(nodeId, nodeProgress);
+        return new Job(
+                id,
+                specification,
+                isAutomatic,
+                state,
+                phase,
+                newProgress,
+                startedAtMillis,
+                endedAtMillis,
+                earlierTotals,
+                failure);
+    }
+}

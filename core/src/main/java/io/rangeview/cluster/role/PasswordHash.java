@@ -1,0 +1,53 @@
+package io.rangeview.cluster.role;
+
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.Base64;
+import java.util.random.RandomGenerator;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
+
+/**
+ * A salted PBKDF2-HMAC-SHA256 hash. Creating or checking one takes tens of milliseconds, so never do it on an event
+ * loop.
+ *
+ * @param salt Base64
+ * @param hash Base64
+ */
+public record PasswordHash(int iterationCount, String salt, String hash) {
+    private static final int DEFAULT_ITERATION_COUNT = 210_000;
+    private static final int SALT_BYTES = 16;
+    private static final int HASH_BITS = 256;
+
+    /** Hashes {@code password} with a salt from {@code random}, which should be a {@code SecureRandom}. */
+    public static PasswordHash create(String password, RandomGenerator random) {
+        byte[] saltBytes = new byte[SALT_BYTES];
+        random.nextBytes(saltBytes);
+        byte[] hashBytes = computeHash(password, saltBytes, DEFAULT_ITERATION_COUNT);
+        Base64.Encoder encoder = Base64.getEncoder();
+        return new PasswordHash(
+                DEFAULT_ITERATION_COUNT, encoder.encodeToString(saltBytes), encoder.encodeToString(hashBytes));
+    }
+
+    public boolean matchesPassword(String password) {
+        Base64.Decoder decoder = Base64.getDecoder();
+        return MessageDigest.isEqual(decoder.decode(hash), computeHash(password, decoder.decode(salt), iterationCount));
+    }
+
+    /** Keeps the salt and the hash out of logs. */
+    @Override
+    public String toString() {
+        return "PasswordHash[redacted]";
+    }
+
+    private static byte[] computeHash(String password, byte[] saltBytes, int iterationCount) {
+        try {
+            PBEKeySpec specification = new PBEKeySpec(password.toCharArray(), saltBytes, iterationCount, HASH_BITS);
+            return SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
+                    .generateSecret(specification)
+                    .getEncoded();
+        } catch (GeneralSecurityException exception) {
+            throw new IllegalStateException("the JDK does not provide PBKDF2WithHmacSHA256", exception);
+        }
+    }
+}

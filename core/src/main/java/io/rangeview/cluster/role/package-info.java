@@ -1,0 +1,5 @@
+/** Roles, their passwords and their permissions. */
+@NullMarked
+package io.rangeview.cluster.role;
+
+import org.jspecify.annotations.NullMarked;

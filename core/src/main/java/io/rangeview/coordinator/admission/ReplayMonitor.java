@@ -1,0 +1,79 @@
+package io.rangeview.coordinator.admission;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.replication.RaftGroup;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.table.replica.BaseReplica;
+import io.rangeview.table.replica.RangeMember;
+import io.rangeview.table.replica.ReplicaHost;
+import io.rangeview.table.replica.ShardContext;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when a shard that has just started has applied its own log and the entries that it missed. Until then that
+ * work takes all its CPU time, so the node accepts no clients, and its peers give it no reads, feeds or leadership.
+ *
+ * <p>Only latency depends on this, so every wait is bounded.
+ */
+final class ReplayMonitor {
+    /** A range without a majority has no leader, and says nothing about the others. */
+    private static final long LEADER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long REPLAY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+    /** One batch of apply. */
+    private static final int MAX_UNAPPLIED_ENTRIES = 256;
+
+    private final ShardContext context;
+    private final ReplicaHost replicas;
+    private final long startNanos;
+    private final CompletableFuture<Void> completion = new CompletableFuture<>();
+
+    ReplayMonitor(ShardContext context, ReplicaHost replicas) {
+        this.context = context;
+        this.replicas = replicas;
+        this.startNanos = context.getNowNanos();
+    }
+
+    CompletableFuture<Void> getCompletion() {
+        return completion;
+    }
+
+    /** Returns whether the shard is still replaying. After the first false, it always returns false. */
+    boolean pollReplay() {
+        if (!completion.isDone()
+                && (context.getNowNanos() - startNanos >= REPLAY_TIMEOUT_NANOS || !isAnyRangeBehind())) {
+            completion.complete(null);
+        }
+        return !completion.isDone();
+    }
+
+    private boolean isAnyRangeBehind() {
+        ClusterMetadata metadata = context.getMetadata();
+        for (int range = 0; range < metadata.ranges().size(); range++) {
+            if (context.getRuntime().ownsRange(range)
+                    && metadata.ranges().get(range).replicas().contains(context.getNodeId())
+                    && isRangeBehind(range)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isRangeBehind(int range) {
+        RangeMember member = replicas.findMember(range);
+        if (member == null) {
+            return true;
+        }
+        BaseReplica replica = member.getReplica();
+        if (replica == null) {
+            return false; // A snapshot may take minutes, and is copied below foreground priority.
+        }
+        RaftGroup group = member.getRaftGroup();
+        if (group.getLeaderId() == ShardRuntime.NO_NODE) {
+            return context.getNowNanos() - startNanos < LEADER_TIMEOUT_NANOS;
+        }
+        // A follower's commit index stops at the end of its log. It is verified once that has reached the leader's.
+        return !group.isVerified() || group.getCommitIndex() - replica.getAppliedIndex() > MAX_UNAPPLIED_ENTRIES;
+    }
+}

@@ -1,0 +1,117 @@
+package io.rangeview.job;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.job.Job;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobState;
+import io.rangeview.rebuild.BuildWorker;
+import io.rangeview.repair.JobEnvironment;
+import io.rangeview.repair.JobWorker;
+import io.rangeview.repair.RepairWorker;
+import io.rangeview.table.replica.ShardContext;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Does this node's part of the running jobs in the metadata, and reports its progress. It runs on shard 0. */
+public final class JobRunner {
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Every node applies and stores every report, so the whole cluster sends at most 50 a second for a job. */
+    private static final long REPORT_INTERVAL_NANOS_PER_MEMBER = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final JobEnvironment environment;
+    private final ShardContext context;
+    private final Map<Long, Phase> phasesByJobId = new TreeMap<>();
+    private boolean isTickScheduled;
+
+    private static final class Phase {
+        final int number;
+        final JobWorker worker;
+        boolean isBusy;
+        long lastReportNanos;
+
+        Phase(int number, JobWorker worker, long nowNanos) {
+            this.number = number;
+            this.worker = worker;
+            this.lastReportNanos = nowNanos - REPORT_INTERVAL_NANOS;
+        }
+    }
+
+    public JobRunner(JobEnvironment environment) {
+        this.environment = environment;
+        this.context = environment.context();
+    }
+
+    public void handleMetadataChange() {
+        scheduleTick(0);
+    }
+
+    private void scheduleTick(long delayNanos) {
+        if (!isTickScheduled) {
+            isTickScheduled = true;
+            environment.getLoop().schedule(delayNanos, this::handleTick);
+        }
+    }
+
+    private void handleTick() {
+        isTickScheduled = false;
+        ClusterMetadata metadata = context.getMetadata();
+        phasesByJobId.entrySet().removeIf(entry -> suspendIfEnded(metadata.findJob(entry.getKey()), entry.getValue()));
+        boolean hasOperatorRepair = metadata.jobs().stream()
+                .anyMatch(job ->
+                        job.getKind() == JobKind.REPAIR && !job.isAutomatic() && job.state() == JobState.RUNNING);
+        for (Job job : metadata.jobs()) {
+            boolean isRunnable = job.state() == JobState.RUNNING
+                    && !(job.isAutomatic() && hasOperatorRepair)
+                    && !metadata.ranges().isEmpty();
+            if (isRunnable && !job.isPhaseFinishedBy(context.getNodeId())) {
+                advanceJob(job, phasesByJobId.computeIfAbsent(job.id(), _ -> createPhase(job)));
+            } else if (phasesByJobId.containsKey(job.id())) {
+                phasesByJobId.get(job.id()).worker.suspend();
+            }
+        }
+        if (!phasesByJobId.isEmpty()) {
+            scheduleTick(TICK_NANOS);
+        }
+    }
+
+    private static boolean suspendIfEnded(@Nullable Job job, Phase phase) {
+        boolean hasEnded = job == null || job.state().isTerminal() || job.phase() != phase.number;
+        if (hasEnded) {
+            phase.worker.suspend();
+        }
+        return hasEnded;
+    }
+
+    private Phase createPhase(Job job) {
+        JobWorker worker = job.getKind() == JobKind.REPAIR
+                ? new RepairWorker(environment, job)
+                : new BuildWorker(environment, job);
+        return new Phase(job.phase(), worker, context.getNowNanos());
+    }
+
+    private void advanceJob(Job job, Phase phase) {
+        if (phase.isBusy) {
+            return;
+        }
+        phase.isBusy = true;
+        phase.worker.advance(progress -> {
+            long intervalNanos = Math.max(
+                    REPORT_INTERVAL_NANOS, context.getMetadata().members().size() * REPORT_INTERVAL_NANOS_PER_MEMBER);
+            boolean isDue = progress.isFinished() || context.getNowNanos() - phase.lastReportNanos >= intervalNanos;
+            if (!isDue || progress.equals(job.progress().get(context.getNodeId()))) {
+                phase.isBusy = false;
+                return;
+            }
+            phase.lastReportNanos = context.getNowNanos();
+            // A report that fails is repeated, because the job's progress then still differs from the worker's.
+            context.getMetadataService()
+                    .submit(new MetadataCommand.ReportJobProgress(job.id(), context.getNodeId(), progress))
+                    .whenCompleteAsync((_, _) -> phase.isBusy = false, environment.getLoop());
+        });
+    }
+}

@@ -1,0 +1,41 @@
+package io.rangeview.replication.audit;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.DecodingException;
+
+/**
+ * The start of every message on the Raft channel: {@code [formatVersion:1]}, then the components in order. Any number
+ * of {@code [groupId + 1][epoch][message]} follow, see {@link MessageCodec}. {@link DiskAudit} explains the protocol.
+ *
+ * @param current the sender's disk
+ * @param observed the latest version of the recipient's disk that the sender has accepted
+ * @param checked the recipient's last {@code observed}, which the sender found in its own history
+ * @param addressHash identifies the sender's address, so that peers notice a new disk at the address of an earlier one
+ * @param isReplyRequested whether the sender needs a header in return to complete the exchange
+ */
+public record BatchHeader(
+        DiskVersion current, DiskVersion observed, DiskVersion checked, long addressHash, boolean isReplyRequested) {
+    private static final int FORMAT_VERSION = 1;
+
+    public static BatchHeader readFrom(ByteReader in) {
+        int formatVersion = in.readByte();
+        if (formatVersion != FORMAT_VERSION) {
+            throw new DecodingException("Raft format version must be " + FORMAT_VERSION + ", got " + formatVersion);
+        }
+        return new BatchHeader(
+                DiskVersion.readFrom(in),
+                DiskVersion.readFrom(in),
+                DiskVersion.readFrom(in),
+                in.readLong(),
+                in.readBoolean());
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.writeByte(FORMAT_VERSION);
+        current.writeTo(out);
+        observed.writeTo(out);
+        checked.writeTo(out);
+        out.writeLong(addressHash).writeBoolean(isReplyRequested);
+    }
+}

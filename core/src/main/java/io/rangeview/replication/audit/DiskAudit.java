@@ -1,0 +1,164 @@
+package io.rangeview.replication.audit;
+
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.storage.CorruptionException;
+import io.rangeview.storage.log.RaftLog;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.UUID;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * Detects that this node was started on an old copy of its disk, and keeps the records by which its peers detect that.
+ *
+ * <p>Every {@link BatchHeader} carries the sender's disk version, and the recipient records the latest. After a node
+ * restarts, a peer keeps its old record and ignores the node's Raft messages until the node has found that record in
+ * its {@link StartHistory} and echoed it. The peer then records the new incarnation, and its headers from then on
+ * <em>vouch</em> for the node. A node that does not find the record has an old disk, and sends nothing more.
+ */
+public final class DiskAudit {
+    private static final class PeerRecord {
+        DiskVersion observed = DiskVersion.NONE;
+        DiskVersion saved = DiskVersion.NONE;
+        DiskVersion checked = DiskVersion.NONE;
+        boolean hasVouched;
+        boolean isObservedOutdated;
+    }
+
+    private final ShardRuntime runtime;
+    private final RaftLog raftLog;
+    private final long addressHash;
+    private final NodeValueKeys keys;
+    private final StartHistory history;
+    private final WitnessSet witnesses;
+    private final Map<Long, Long> valuesAtStart;
+    private final Long2ObjectHashMap<PeerRecord> peers = new Long2ObjectHashMap<>();
+    private DiskVersion current = DiskVersion.NONE;
+    private boolean isDiskOld;
+
+    public DiskAudit(ShardRuntime runtime, RaftLog raftLog, InetSocketAddress address) {
+        this.runtime = runtime;
+        this.raftLog = raftLog;
+        addressHash = UUID.nameUUIDFromBytes((address.getAddress().getHostAddress() + ":" + address.getPort())
+                        .getBytes(StandardCharsets.UTF_8))
+                .getMostSignificantBits();
+        keys = new NodeValueKeys(runtime.shardIndex());
+        valuesAtStart = raftLog.getNodeValues();
+        history = new StartHistory(raftLog, keys, runtime.incarnation());
+        witnesses = new WitnessSet(raftLog, keys);
+    }
+
+    /** Returns whether this start is durable, so that peers may record it, and the disk is not known to be old. */
+    public boolean maySend() {
+        return current.incarnation() != 0 && !isDiskOld;
+    }
+
+    public boolean isDiskOld() {
+        return isDiskOld;
+    }
+
+    public long getReportedSyncCount() {
+        return current.syncCount();
+    }
+
+    /** Advances the reported version. Syncs that only save peers' versions skip this, so an idle cluster is silent. */
+    public void handleSync() {
+        current = new DiskVersion(runtime.incarnation(), raftLog.getSyncCount());
+    }
+
+    public boolean hasVouched(long peerId) {
+        return getRecord(peerId).hasVouched;
+    }
+
+    public WitnessSet getWitnesses() {
+        return witnesses;
+    }
+
+    /** Returns whether enough of the peers that knew this disk best have vouched for it. */
+    public boolean haveWitnessesVouched() {
+        return witnesses.hasMajority(this::hasVouched);
+    }
+
+    /** Returns whether the exchange with the peer still needs a header from it. */
+    public boolean isExchangePending(long peerId) {
+        PeerRecord record = getRecord(peerId);
+        return !record.hasVouched || record.isObservedOutdated || witnesses.isEchoOverdue(peerId);
+    }
+
+    public BatchHeader createHeader(long peerId) {
+        PeerRecord record = getRecord(peerId);
+        return new BatchHeader(current, record.observed, record.checked, addressHash, isExchangePending(peerId));
+    }
+
+    /**
+     * Checks this disk against the peer's record, and updates the record of the peer. An old disk stops the node with a
+     * {@link CorruptionException} from the event loop.
+     *
+     * @return whether the Raft messages after the header may be handled
+     */
+    public boolean handleHeader(long peerId, BatchHeader header) {
+        if (!isDiskOld && !history.contains(header.observed())) {
+            reportOldDisk(peerId, header.observed());
+        }
+        if (isDiskOld) {
+            return false;
+        }
+        PeerRecord record = getRecord(peerId);
+        record.checked = header.observed();
+        witnesses.handleAddress(peerId, header.addressHash());
+        if (header.observed().incarnation() == runtime.incarnation()) {
+            record.hasVouched = true;
+            witnesses.handleEcho(peerId, header.observed().syncCount());
+        }
+        if (header.current().incarnation() == record.observed.incarnation()) {
+            if (header.current().syncCount() > record.observed.syncCount()) {
+                record.observed = header.current();
+            }
+        } else if (record.observed.equals(DiskVersion.NONE) || header.checked().includes(record.observed)) {
+            record.observed = header.current();
+        }
+        record.isObservedOutdated = header.current().incarnation() != record.observed.incarnation();
+        return !record.isObservedOutdated;
+    }
+
+    /** Writes the records that have changed, and returns whether there were any. */
+    public boolean saveRecords() {
+        boolean hasWritten = false;
+        for (Map.Entry<Long, PeerRecord> peer : peers.entrySet()) {
+            PeerRecord record = peer.getValue();
+            if (!record.saved.equals(record.observed)) {
+                // In this order, a crash in between leaves a count that the new incarnation has passed.
+                raftLog.saveNodeValue(keys.getPeerIncarnationKey(peer.getKey()), record.observed.incarnation());
+                raftLog.saveNodeValue(keys.getPeerSyncCountKey(peer.getKey()), record.observed.syncCount());
+                record.saved = record.observed;
+                hasWritten = true;
+            }
+        }
+        return hasWritten;
+    }
+
+    private PeerRecord getRecord(long peerId) {
+        PeerRecord record = peers.get(peerId);
+        if (record == null) {
+            record = new PeerRecord();
+            record.observed = new DiskVersion(
+                    valuesAtStart.getOrDefault(keys.getPeerIncarnationKey(peerId), 0L),
+                    valuesAtStart.getOrDefault(keys.getPeerSyncCountKey(peerId), 0L));
+            record.saved = record.observed;
+            peers.put(peerId, record);
+        }
+        return record;
+    }
+
+    private void reportOldDisk(long peerId, DiskVersion observed) {
+        isDiskOld = true;
+        String reason = "the data directory is an old copy: node " + peerId + " has seen sync count "
+                + observed.syncCount() + " in incarnation " + observed.incarnation()
+                + ", which the Raft log does not contain (its sync count at start was "
+                + raftLog.getSyncCountAtStart() + ")";
+        runtime.loop().execute(() -> {
+            throw new CorruptionException(reason);
+        });
+    }
+}

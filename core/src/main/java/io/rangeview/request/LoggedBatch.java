@@ -1,0 +1,28 @@
+package io.rangeview.request;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Encodable;
+import java.util.List;
+
+/** Unconditional writes to several partitions, of which all or none are applied. */
+public record LoggedBatch(List<PartitionWrite> parts) implements Encodable {
+    public static final int MAX_PARTS = 1024;
+
+    /** The largest encoded batch. */
+    public static final int MAX_BYTES = 1 << 20;
+
+    /** Returns the highest schema version that a part was planned with. */
+    public long getSchemaVersion() {
+        return parts.stream().mapToLong(PartitionWrite::schemaVersion).max().orElse(0);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeList(parts, PartitionWrite::writeTo);
+    }
+
+    public static LoggedBatch readFrom(ByteReader reader) {
+        return new LoggedBatch(reader.readList(PartitionWrite::readFrom));
+    }
+}

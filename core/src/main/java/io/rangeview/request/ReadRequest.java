@@ -1,0 +1,138 @@
+package io.rangeview.request;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Encodable;
+import io.rangeview.schema.KeyRange;
+import java.util.List;
+
+/**
+ * A scan of the rows of a base table or view, in key order.
+ *
+ * @param keys a non-empty range of the table's row keys; within one partition if {@code isReversed}
+ * @param selectors the values to return for each row; empty to count rows
+ * @param rowLimit the most rows to return; positive
+ * @param isSerial whether a view read must see every acknowledged write; base reads always do
+ * @param bucketCount 1, or the number of reads of a view's buckets that the coordinator merges. Each row then ends with
+ *     its stored key, as one more value, and the result has that share of the usual byte limit
+ * @param includesStaticOnlyRows whether a partition with static cells and no live row yields one row, whose clustering
+ *     and regular columns are null, if {@code keys} includes the partition's start
+ * @param nowSeconds the Unix time at which values are tested for expiry; the coordinator sets it
+ */
+public record ReadRequest(
+        int tableId,
+        long schemaVersion,
+        KeyRange keys,
+        boolean isReversed,
+        List<Selector> selectors,
+        int rowLimit,
+        boolean isSerial,
+        int bucketCount,
+        boolean includesStaticOnlyRows,
+        long nowSeconds)
+        implements Encodable {
+
+    /** Creates a request whose result is not merged with others, and has no static-only rows. */
+    public ReadRequest(
+            int tableId,
+            long schemaVersion,
+            KeyRange keys,
+            boolean isReversed,
+            List<Selector> selectors,
+            int rowLimit,
+            boolean isSerial) {
+        this(tableId, schemaVersion, keys, isReversed, selectors, rowLimit, isSerial, 1, false, 0);
+    }
+
+    /**
+     * One value of each result row.
+     *
+     * @param isStatic whether the column is static; its value is then repeated in each row of its partition
+     */
+    public record Selector(int columnId, Kind kind, boolean isStatic) implements Encodable {
+        private static final Kind[] KINDS = Kind.values();
+
+        /**
+         * What is selected of the column; null if the column is null. For a multi-cell column, {@link #WRITE_TIME} and
+         * {@link #TTL} give a list with one entry, which may be null, for each element or encoded field.
+         */
+        public enum Kind {
+            VALUE,
+            /** A bigint. View rows have no timestamps. */
+            WRITE_TIME,
+            /** A bigint: the highest timestamp of the column's elements. */
+            MAX_WRITE_TIME,
+            /** An int: the remaining seconds, or null for a value that does not expire. */
+            TTL
+        }
+
+        /** Selects a value, or with {@code isWriteTime} its timestamp, of a column that is not static. */
+        public Selector(int columnId, boolean isWriteTime) {
+            this(columnId, isWriteTime ? Kind.WRITE_TIME : Kind.VALUE, false);
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarLong(columnId).writeEnum(kind).writeBoolean(isStatic);
+        }
+
+        static Selector readFrom(ByteReader reader) {
+            return new Selector(reader.readVarInt(), reader.readEnum(KINDS), reader.readBoolean());
+        }
+    }
+
+    public ReadRequest withKeys(KeyRange newKeys) {
+        return copyRequest(newKeys, rowLimit, bucketCount, includesStaticOnlyRows, nowSeconds);
+    }
+
+    public ReadRequest withStaticOnlyRows() {
+        return copyRequest(keys, rowLimit, bucketCount, true, nowSeconds);
+    }
+
+    public ReadRequest withNowSeconds(long newNowSeconds) {
+        return copyRequest(keys, rowLimit, bucketCount, includesStaticOnlyRows, newNowSeconds);
+    }
+
+    /** Returns the read of {@code storedKeys} in one of {@code newBucketCount} buckets. */
+    public ReadRequest createBucketRead(KeyRange storedKeys, int newRowLimit, int newBucketCount) {
+        return copyRequest(storedKeys, newRowLimit, newBucketCount, includesStaticOnlyRows, nowSeconds);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeVarLong(tableId).writeVarLong(schemaVersion);
+        keys.writeTo(writer);
+        writer.writeBoolean(isReversed).writeList(selectors, Selector::writeTo);
+        writer.writeVarLong(rowLimit).writeBoolean(isSerial).writeVarLong(bucketCount);
+        writer.writeBoolean(includesStaticOnlyRows).writeVarLong(nowSeconds);
+    }
+
+    public static ReadRequest readFrom(ByteReader reader) {
+        return new ReadRequest(
+                reader.readVarInt(),
+                reader.readVarLong(),
+                KeyRange.readFrom(reader),
+                reader.readBoolean(),
+                reader.readList(Selector::readFrom),
+                reader.readVarInt(),
+                reader.readBoolean(),
+                reader.readVarInt(),
+                reader.readBoolean(),
+                reader.readVarLong());
+    }
+
+    private ReadRequest copyRequest(
+            KeyRange newKeys, int newRowLimit, int newBucketCount, boolean hasStaticOnlyRows, long newNowSeconds) {
+        return new ReadRequest(
+                tableId,
+                schemaVersion,
+                newKeys,
+                isReversed,
+                selectors,
+                newRowLimit,
+                isSerial,
+                newBucketCount,
+                hasStaticOnlyRows,
+                newNowSeconds);
+    }
+}

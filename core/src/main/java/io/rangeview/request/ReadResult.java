@@ -1,0 +1,36 @@
+package io.rangeview.request;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Encodable;
+import io.rangeview.schema.KeyRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to a {@link ReadRequest}.
+ *
+ * @param rows for each row and selector, a native protocol {@code [bytes]}: an int length, -1 for null, and the value
+ * @param remainingKeys the part of the requested keys that is still unread, or null if none is
+ * @param warnings text for the client
+ */
+public record ReadResult(
+        int rowCount, byte[] rows, @Nullable KeyRange remainingKeys, List<String> warnings) implements Encodable {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeVarLong(rowCount).writeBytes(rows).writeBoolean(remainingKeys != null);
+        if (remainingKeys != null) {
+            remainingKeys.writeTo(writer);
+        }
+        writer.writeList(warnings, (warning, output) -> output.writeString(warning));
+    }
+
+    public static ReadResult readFrom(ByteReader reader) {
+        return new ReadResult(
+                reader.readVarInt(),
+                reader.readBytes(),
+                reader.readBoolean() ? KeyRange.readFrom(reader) : null,
+                reader.readList(ByteReader::readString));
+    }
+}

@@ -1,0 +1,50 @@
+package io.rangeview.request;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** A read, write or schema change that did not succeed. It has no stack trace. */
+public final class RequestException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    /** The cause of the failure. Every kind but {@link #TIMEOUT} guarantees that a write was not applied. */
+    public enum Kind {
+        /** The request is not valid and a retry cannot succeed. */
+        INVALID,
+        /** The table was dropped or truncated. Refresh the metadata and plan the statement again. */
+        STALE_SCHEMA,
+        /** No replica can serve the request now. */
+        UNAVAILABLE,
+        /** Admission control refused the request. */
+        OVERLOADED,
+        /** No answer arrived in time. A write may or may not be applied. */
+        TIMEOUT
+    }
+
+    private final Kind kind;
+
+    public RequestException(Kind kind, String message) {
+        super(message, null, false, false);
+        this.kind = kind;
+    }
+
+    public static RequestException createStaleSchema(int tableId) {
+        return new RequestException(Kind.STALE_SCHEMA, "the table with id " + tableId + " was dropped or truncated");
+    }
+
+    public static void writeNullable(@Nullable RequestException failure, ByteWriter writer) {
+        writer.writeBoolean(failure != null);
+        if (failure != null) {
+            writer.writeEnum(failure.kind).writeString(String.valueOf(failure.getMessage()));
+        }
+    }
+
+    public static @Nullable RequestException readNullable(ByteReader reader) {
+        return reader.readBoolean() ? new RequestException(reader.readEnum(Kind.values()), reader.readString()) : null;
+    }
+
+    public Kind getKind() {
+        return kind;
+    }
+}

@@ -1,0 +1,119 @@
+package io.rangeview.request;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.DecodingException;
+import io.rangeview.codec.Encodable;
+import io.rangeview.schema.KeyRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One operation of a {@link PartitionWrite}. Values are valid and normalized for their column's type. */
+public sealed interface RowOperation extends Encodable {
+    int UPSERT_TAG = 0;
+    int DELETE_ROW_TAG = 1;
+    int DELETE_RANGE_TAG = 2;
+    int EXTENDED_UPSERT_TAG = 3;
+    int TIMESTAMPED_TAG = 4;
+
+    /** Twenty years, as in Cassandra. */
+    int MAX_TTL_SECONDS = 630_720_000;
+
+    /**
+     * A new value of a regular or static column. A null {@code value} deletes the cell. The value of a multi-cell column
+     * replaces all its elements.
+     */
+    record Assignment(int columnId, byte @Nullable [] value) implements Encodable {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarLong(columnId).writeNullableBytes(value);
+        }
+
+        static Assignment readFrom(ByteReader reader) {
+            return new Assignment(reader.readVarInt(), reader.readNullableBytes());
+        }
+    }
+
+    /**
+     * Sets cells of one row.
+     *
+     * @param clustering a value for every clustering column, or empty to set the partition's static cells
+     * @param isInsert whether the row stays live while all its regular columns are null; ignored for static cells
+     * @param ttlSeconds the lifetime of the written values, up to {@link #MAX_TTL_SECONDS}; 0 for no expiry
+     */
+    record Upsert(
+            List<byte[]> clustering,
+            boolean isInsert,
+            List<Assignment> assignments,
+            List<ElementUpdate> elementUpdates,
+            int ttlSeconds)
+            implements RowOperation {
+        public Upsert(List<byte[]> clustering, boolean isInsert, List<Assignment> assignments) {
+            this(clustering, isInsert, assignments, List.of(), 0);
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            boolean isExtended = ttlSeconds != 0 || !elementUpdates.isEmpty();
+            writer.writeByte(isExtended ? EXTENDED_UPSERT_TAG : UPSERT_TAG);
+            writer.writeList(clustering, (value, output) -> output.writeBytes(value));
+            writer.writeBoolean(isInsert).writeList(assignments, Assignment::writeTo);
+            if (isExtended) {
+                writer.writeList(elementUpdates, ElementUpdate::writeTo).writeVarLong(ttlSeconds);
+            }
+        }
+    }
+
+    /** Deletes one row, or with an empty {@code clustering} the whole partition, static cells included. */
+    record DeleteRow(List<byte[]> clustering) implements RowOperation {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(DELETE_ROW_TAG).writeList(clustering, (value, output) -> output.writeBytes(value));
+        }
+    }
+
+    /**
+     * Deletes the partition's rows whose keys are in {@code keys}, but not its static cells. Only for tables with
+     * clustering columns.
+     */
+    record DeleteRange(KeyRange keys) implements RowOperation {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            keys.writeTo(writer.writeByte(DELETE_RANGE_TAG));
+        }
+    }
+
+    /**
+     * A statement of a batch that has its own {@code USING TIMESTAMP}.
+     *
+     * @param operation not a {@code Timestamped}
+     */
+    record Timestamped(long micros, RowOperation operation) implements RowOperation {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            operation.writeTo(writer.writeByte(TIMESTAMPED_TAG).writeLong(micros));
+        }
+    }
+
+    static RowOperation readFrom(ByteReader reader) {
+        int tag = reader.readByte();
+        return tag == TIMESTAMPED_TAG
+                ? new Timestamped(reader.readLong(), readFields(reader.readByte(), reader))
+                : readFields(tag, reader);
+    }
+
+    private static RowOperation readFields(int tag, ByteReader reader) {
+        return switch (tag) {
+            case UPSERT_TAG, EXTENDED_UPSERT_TAG ->
+                new Upsert(
+                        reader.readList(ByteReader::readBytes),
+                        reader.readBoolean(),
+                        reader.readList(Assignment::readFrom),
+                        tag == UPSERT_TAG ? List.of() : reader.readList(ElementUpdate::readFrom),
+                        tag == UPSERT_TAG ? 0 : reader.readVarInt());
+            case DELETE_ROW_TAG -> new DeleteRow(reader.readList(ByteReader::readBytes));
+            case DELETE_RANGE_TAG -> new DeleteRange(KeyRange.readFrom(reader));
+            default -> throw new DecodingException("unknown row operation tag " + tag);
+        };
+    }
+}

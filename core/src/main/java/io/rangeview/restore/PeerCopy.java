@@ -1,0 +1,278 @@
+package io.rangeview.restore;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.metrics.Counters;
+import io.rangeview.repair.JobEnvironment;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.storage.Store;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.table.replica.ShardContext;
+import io.rangeview.table.replica.WriteBarrier;
+import io.rangeview.table.row.RowMutation;
+import io.rangeview.view.subscriber.CopiedSegment;
+import io.rangeview.view.subscriber.TargetSegments;
+import io.rangeview.view.subscriber.TargetSegments.Access;
+import io.rangeview.view.subscriber.ViewRangeId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fills one new view replica, for all shards of the node, with the rows of one peer that a second peer confirms. The
+ * segments then catch up from the peer's positions. Those that were not confirmed are rebuilt from the base, and so are
+ * all if two peers are not to be had.
+ *
+ * <p>The checkpoint is deleted before any segment gets a feed, so a stored checkpoint always describes the stored rows.
+ */
+final class PeerCopy {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerCopy.class);
+    /** The delay doubles after each failure, so the attempts span about a minute. */
+    private static final long FIRST_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final int MAX_FAILURE_COUNT = 8;
+    /** A scan of one base range in this many is cheaper than waiting for the peers' segments to become exact. */
+    private static final int SEGMENTS_PER_TOLERATED_REJECTION = 64;
+
+    private final JobEnvironment environment;
+    private final ShardContext context;
+    private final TargetSegments targetSegments;
+    private final ViewRangeId id;
+    private final KeyRange keys;
+    private final WriteBarrier barrier = new WriteBarrier();
+    private Stage stage = Stage.AWAITING_ACCESS;
+    private PeerCopyCheckpoint checkpoint;
+    private @Nullable PeerTransfer transfer;
+    private boolean areSegmentsStored;
+    private int nextSlot;
+    private int failureCount;
+    private long retryNanos;
+
+    private enum Stage {
+        AWAITING_ACCESS,
+        /** Waits for the other shards or for a worker. */
+        BUSY,
+        COPYING,
+        ENDED
+    }
+
+    PeerCopy(JobEnvironment environment, TargetSegments targetSegments, ViewRangeId id) {
+        this.environment = environment;
+        this.context = environment.context();
+        this.targetSegments = targetSegments;
+        this.id = id;
+        this.keys = id.getKeys(context.getLayout());
+        this.checkpoint = new PeerCopyCheckpoint(List.of(), keys.start());
+        this.nextSlot = context.getRuntime().random().nextInt(2 * RangePlacement.REPLICA_COUNT);
+        this.retryNanos = context.getNowNanos();
+        targetSegments.holdRange(id);
+    }
+
+    static boolean isHeld(ShardContext context, ViewRangeId id) {
+        ClusterMetadata metadata = context.getMetadata();
+        return metadata.schema().findTable(id.viewId()) != null
+                && metadata.ranges().get(id.range()).isHeldBy(context.getNodeId());
+    }
+
+    ViewRangeId getId() {
+        return id;
+    }
+
+    boolean hasEnded() {
+        return stage == Stage.ENDED;
+    }
+
+    @Nullable
+    PeerTransfer getTransfer() {
+        return transfer;
+    }
+
+    void handleTick() {
+        if (stage == Stage.BUSY || stage == Stage.ENDED) {
+            return;
+        }
+        if (!isHeld(context, id)) {
+            closeTransfer();
+            releaseRange();
+        } else if (stage == Stage.AWAITING_ACCESS) {
+            stage = Stage.BUSY;
+            environment.<Access>callAllShards(
+                    (shard, done) -> shard.getViews().getTargetSegments().checkAccess(id, done),
+                    accesses -> handleAccess(Collections.max(accesses)));
+        } else if (transfer != null) {
+            transfer.handleTick();
+        }
+    }
+
+    void startTransferIfDue() {
+        if (stage != Stage.COPYING || transfer != null || context.getNowNanos() - retryNanos < 0) {
+            return;
+        }
+        List<Long> peerIds = new ArrayList<>(context.getReplicas(id.range()));
+        peerIds.removeIf(nodeId ->
+                nodeId == context.getNodeId() || !context.getTransport().isReachable(nodeId));
+        if (peerIds.size() < 2) {
+            handleFailure(false);
+        } else {
+            Collections.rotate(peerIds, nextSlot++);
+            transfer = new PeerTransfer(environment, this, peerIds.get(0), peerIds.get(1));
+        }
+    }
+
+    void handleComparison(PeerComparison.Result result) {
+        PeerTransfer current = requireNonNull(transfer);
+        int toleratedCount = context.getLayout().rangeCount() / SEGMENTS_PER_TOLERATED_REJECTION;
+        if (result.countUnavailableSegments() > toleratedCount && failureCount < MAX_FAILURE_COUNT) {
+            handleFailure(false);
+            return;
+        }
+        if (!result.differingSegments().isEmpty()) {
+            LOGGER.warn(
+                    "View {} range {}: nodes {} differ in the segments from base ranges {}; one of them needs a repair",
+                    id.viewId(),
+                    id.range(),
+                    current.getPeerIds(),
+                    result.differingSegments());
+            context.getCounters()
+                    .add(
+                            Counters.Counter.DRIFTED_SEGMENTS,
+                            result.differingSegments().cardinality());
+        }
+        checkpoint = checkpoint.addSnapshot(result.segments());
+        areSegmentsStored = false;
+        BitSet baseRanges = checkpoint.findCompleteSegments();
+        if (baseRanges.isEmpty()) {
+            rebuildFromBase();
+        } else {
+            current.requestRows(checkpoint.nextKey(), baseRanges);
+        }
+    }
+
+    void handleChunk(PeerCopyMessage.Chunk chunk) {
+        PeerTransfer current = requireNonNull(transfer);
+        failureCount = 0;
+        long byteCount =
+                chunk.rows().stream().mapToLong(RowMutation::getByteCount).sum();
+        context.getCounters().add(Counters.Counter.COPIED_VIEW_BYTES, byteCount);
+        checkpoint = new PeerCopyCheckpoint(checkpoint.segments(), chunk.nextKey());
+        PeerCopyCheckpoint reached = checkpoint;
+        boolean storesSegments = !areSegmentsStored;
+        areSegmentsStored |= !chunk.rows().isEmpty();
+        runOnWorker(() -> storeRows(chunk.rows(), reached, storesSegments), () -> {
+            targetSegments.recordProgress();
+            context.getMaintenancePacer()
+                    .paceWrite(environment.viewStore(), byteCount, chunk.rows().size(), current::acknowledgeChunk);
+        });
+        finishIfComplete();
+    }
+
+    /** Ends the current attempt. One that a busy peer refused does not count toward the fallback. */
+    void handleFailure(boolean isPeerBusy) {
+        closeTransfer();
+        retryNanos = context.getNowNanos() + (FIRST_RETRY_DELAY_NANOS << failureCount);
+        if (!isPeerBusy && ++failureCount > MAX_FAILURE_COUNT) {
+            LOGGER.warn(
+                    "View {} range {}: no two peers can be compared; rebuilding it from the base",
+                    id.viewId(),
+                    id.range());
+            rebuildFromBase();
+        }
+    }
+
+    private void handleAccess(Access access) {
+        Store store = environment.viewStore();
+        if (access == Access.PENDING) {
+            stage = Stage.AWAITING_ACCESS;
+        } else if (access == Access.SHARED) {
+            runOnWorker(() -> PeerCopyCheckpoint.deleteCheckpoint(store, keys), this::rejectAllSegments);
+        } else if (context.getReplicas(id.range()).size() < 2 || hasUnfinishedBuild()) {
+            rebuildFromBase();
+        } else {
+            context.getRuntime()
+                    .backgroundWorkers()
+                    .submit(() -> PeerCopyCheckpoint.loadOrReset(store, keys), loaded -> {
+                        checkpoint = loaded;
+                        stage = Stage.COPYING;
+                        finishIfComplete();
+                    });
+        }
+    }
+
+    private boolean hasUnfinishedBuild() {
+        return context.getMetadata().jobs().stream()
+                .anyMatch(job -> job.getKind() == JobKind.BUILD
+                        && !job.state().isTerminal()
+                        && job.specification().containsView(id.viewId()));
+    }
+
+    /** A checkpoint is never stored without a row, because a starting node finds abandoned ranges by their rows. */
+    private void storeRows(List<RowMutation> rows, PeerCopyCheckpoint reached, boolean storesSegments) {
+        context.getCounters().increment(Counters.Counter.RECOVERY_CHUNKS);
+        if (rows.isEmpty()) {
+            return;
+        }
+        WriteSet writes = new WriteSet();
+        rows.forEach(row -> row.addTo(writes));
+        if (storesSegments) {
+            reached.writeSegments(keys, writes);
+        }
+        reached.writeNextKey(keys, writes);
+        environment.viewStore().write(writes);
+    }
+
+    private void finishIfComplete() {
+        if (Arrays.equals(checkpoint.nextKey(), keys.end())) {
+            closeTransfer();
+            context.getCounters().increment(Counters.Counter.PEER_COPIES);
+            runOnWorker(
+                    () -> PeerCopyCheckpoint.deleteCheckpoint(environment.viewStore(), keys),
+                    () -> adoptSegments(checkpoint.segments()));
+            stage = Stage.BUSY;
+        }
+    }
+
+    private void rebuildFromBase() {
+        closeTransfer();
+        stage = Stage.BUSY;
+        runOnWorker(() -> PeerCopyCheckpoint.deleteRows(environment.viewStore(), keys), this::rejectAllSegments);
+    }
+
+    private void rejectAllSegments() {
+        adoptSegments(Collections.nCopies(context.getLayout().rangeCount(), CopiedSegment.REJECTED));
+    }
+
+    private void adoptSegments(List<CopiedSegment> segments) {
+        environment.<Boolean>callAllShards(
+                (shard, done) -> {
+                    shard.getViews().getTargetSegments().adoptSegments(id, segments);
+                    done.accept(true);
+                },
+                _ -> releaseRange());
+    }
+
+    private void releaseRange() {
+        stage = Stage.BUSY;
+        runOnWorker(() -> targetSegments.releaseRange(id), () -> stage = Stage.ENDED);
+    }
+
+    private void closeTransfer() {
+        if (transfer != null) {
+            transfer.close();
+            transfer = null;
+        }
+    }
+
+    /** Runs the tasks one at a time, in the order of the calls. */
+    private void runOnWorker(Runnable task, Runnable callback) {
+        barrier.runExclusively(context.getRuntime().backgroundWorkers(), task, callback);
+    }
+}

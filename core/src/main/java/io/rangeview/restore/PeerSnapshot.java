@@ -1,0 +1,119 @@
+package io.rangeview.restore;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.restore.PeerCopyMessage.HashedSegment;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RangeLayout;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.Store;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.StoreSnapshot;
+import io.rangeview.table.row.Hashes;
+import io.rangeview.table.row.RowMutation;
+import io.rangeview.table.row.RowScanner;
+import io.rangeview.table.row.RowStorage;
+import io.rangeview.table.row.ViewRow;
+import io.rangeview.view.stream.FeedPosition;
+import io.rangeview.view.subscriber.CopiedSegment;
+import io.rangeview.view.subscriber.IncomingFeed;
+import io.rangeview.view.subscriber.ViewRangeId;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One view range in a store snapshot, as a peer copy reads it. One worker uses it at a time. */
+final class PeerSnapshot implements AutoCloseable {
+    private final StoreSnapshot snapshot;
+    private final RangeLayout layout;
+    private final ViewRangeId id;
+    private final List<IncomingFeed> feeds;
+    private final long[] digests;
+    private KeyRange unhashedKeys;
+    private @Nullable RowScanner scanner;
+
+    /** Rows in key order, and the key at which the next chunk starts. */
+    record Rows(List<RowMutation> mutations, byte[] nextKey) {}
+
+    PeerSnapshot(Store store, RangeLayout layout, ViewRangeId id) {
+        this.snapshot = store.openSnapshot();
+        this.layout = layout;
+        this.id = id;
+        this.digests = new long[layout.rangeCount()];
+        this.unhashedKeys = id.getKeys(layout);
+        this.feeds = IncomingFeed.loadFeeds(snapshot, layout, id.viewId(), id.viewId());
+        snapshot.narrowTo(Map.of(Family.ROWS, List.of(unhashedKeys), Family.LARGE_CELLS, List.of(unhashedKeys)));
+    }
+
+    /** Hashes about {@code maxBytes} of rows, which hold the hashes of their large cells. Returns whether more remain. */
+    boolean hashRows(int maxBytes) {
+        long byteCount = 0;
+        try (StoreIterator rows = RowStorage.scanRows(snapshot, unhashedKeys)) {
+            while (rows.next()) {
+                byte[] key = rows.getKey();
+                if (byteCount >= maxBytes) {
+                    unhashedKeys = unhashedKeys.withStart(key);
+                    return true;
+                }
+                byte[] record = rows.getValue();
+                digests[layout.getRange(ViewRow.getBaseToken(record))] += Hashes.hashRow(key, record);
+                byteCount += key.length + record.length;
+            }
+        }
+        return false;
+    }
+
+    /** Returns one element for each base range, once all rows are hashed. */
+    List<HashedSegment> listSegments() {
+        List<HashedSegment> segments =
+                new ArrayList<>(Collections.nCopies(layout.rangeCount(), new HashedSegment(CopiedSegment.REJECTED, 0)));
+        for (IncomingFeed feed : feeds) {
+            FeedPosition position = feed.findPosition(id.range());
+            if (position != null && position.isExact()) {
+                CopiedSegment segment = new CopiedSegment(feed.getEpoch(), position);
+                segments.set(feed.getBaseRange(), new HashedSegment(segment, digests[feed.getBaseRange()]));
+            }
+        }
+        return segments;
+    }
+
+    /** Sets the key from which {@link #readRows} reads. */
+    void seekTo(byte[] startKey) {
+        KeyRange keys = id.getKeys(layout);
+        scanner = new RowScanner(snapshot, keys.intersect(keys.withStart(startKey)), true);
+    }
+
+    /**
+     * Reads about {@code maxBytes} more, and returns the rows that come from {@code baseRanges}.
+     *
+     * @throws DriftException if a large cell does not match its hash
+     */
+    Rows readRows(BitSet baseRanges, int maxBytes) {
+        RowScanner rows = requireNonNull(scanner);
+        List<RowMutation> mutations = new ArrayList<>();
+        long byteCount = 0;
+        while (rows.next()) {
+            if (baseRanges.get(layout.getRange(ViewRow.getBaseToken(rows.getRecord())))) {
+                mutations.add(RowMutation.createPut(ViewRow.decode(rows.getKey(), rows.getRecord()), List.of(), rows));
+                byteCount += mutations.getLast().getByteCount();
+            } else {
+                byteCount += rows.getKey().length + rows.getRecord().length;
+            }
+            if (byteCount >= maxBytes) {
+                return new Rows(mutations, KeyRange.getSuccessor(rows.getKey()));
+            }
+        }
+        return new Rows(mutations, id.getKeys(layout).end());
+    }
+
+    @Override
+    public void close() {
+        if (scanner != null) {
+            scanner.close();
+        }
+        snapshot.close();
+    }
+}

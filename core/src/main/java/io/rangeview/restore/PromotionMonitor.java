@@ -1,0 +1,84 @@
+package io.rangeview.restore;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.repair.JobEnvironment;
+import io.rangeview.table.replica.ShardContext;
+import io.rangeview.view.subscriber.TargetSegments;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides whether the views of one shard's move targets allow their promotion. They must be readable and flushed on all
+ * shards, except for segments that have long waited for an unavailable base range: no replica can prove those fresh, and
+ * waiting would only leave the moving range with one base copy too few.
+ */
+final class PromotionMonitor {
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+    private final JobEnvironment environment;
+    private final ShardContext context;
+    private final Map<Integer, Long> stallStartNanosByRange = new HashMap<>();
+    /** The placement version at which each range was last found ready. */
+    private final Map<Integer, Long> readyVersionsByRange = new HashMap<>();
+
+    private boolean isPolling;
+
+    PromotionMonitor(JobEnvironment environment) {
+        this.environment = environment;
+        this.context = environment.context();
+    }
+
+    boolean areViewsReady(int range) {
+        return readyVersionsByRange.getOrDefault(range, 0L)
+                == context.getMetadata().ranges().get(range).version();
+    }
+
+    void handleMetadataChange() {
+        if (!isPolling) {
+            pollShards();
+        }
+    }
+
+    private void pollShards() {
+        ClusterMetadata metadata = context.getMetadata();
+        List<Integer> ranges = TargetSegments.findTargetRanges(context).stream()
+                .filter(context.getRuntime()::ownsRange)
+                .boxed()
+                .toList();
+        stallStartNanosByRange.keySet().retainAll(ranges);
+        isPolling = !ranges.isEmpty();
+        if (!isPolling) {
+            readyVersionsByRange.clear();
+            return;
+        }
+        environment.<TargetSegments.Readiness>callAllShards(
+                (shard, done) ->
+                        done.accept(shard.getViews().getTargetSegments().computeReadiness()),
+                reports -> {
+                    if (reports.stream().allMatch(report -> report.metadataVersion() >= metadata.version())) {
+                        readyVersionsByRange.clear();
+                        ranges.forEach(range ->
+                                updateRange(range, metadata.ranges().get(range).version(), reports));
+                    }
+                    environment.getLoop().schedule(POLL_INTERVAL_NANOS, this::pollShards);
+                });
+    }
+
+    private void updateRange(int range, long placementVersion, List<TargetSegments.Readiness> reports) {
+        boolean isBusy = reports.stream().anyMatch(report -> report.busyRanges().get(range));
+        boolean isStalled = !isBusy
+                && reports.stream().anyMatch(report -> report.stalledRanges().get(range));
+        if (isStalled) {
+            long startNanos = stallStartNanosByRange.computeIfAbsent(range, _ -> context.getNowNanos());
+            isBusy = context.getNowNanos() - startNanos < STALL_TIMEOUT_NANOS;
+        } else {
+            stallStartNanosByRange.remove(range);
+        }
+        if (!isBusy) {
+            readyVersionsByRange.put(range, placementVersion);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package io.rangeview.restore;
+
+import io.rangeview.repair.JobEnvironment;
+import io.rangeview.view.subscriber.TargetSegments;
+import io.rangeview.view.subscriber.ViewRangeId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The part of replica moves that runs on one shard: peer copies of view ranges, and the test for promotion. */
+public final class RestoreShard {
+    private @Nullable PeerCopyHost peerCopies;
+    private @Nullable PromotionMonitor promotionMonitor;
+
+    /** Starts the work that involves all {@code shards} of the node, and returns its listener for metadata changes. */
+    public Runnable startPeerCopies(
+            JobEnvironment environment, TargetSegments targetSegments, List<RestoreShard> shards) {
+        PeerCopyHost host = new PeerCopyHost(
+                environment,
+                targetSegments,
+                id -> shards.get(id.range() % shards.size()).requestPeerCopy(id));
+        PromotionMonitor monitor = new PromotionMonitor(environment);
+        peerCopies = host;
+        promotionMonitor = monitor;
+        return () -> {
+            host.scheduleTick();
+            monitor.handleMetadataChange();
+        };
+    }
+
+    /** Returns whether this node's views allow it to become a replica of {@code range}, whose move has it as the target. */
+    public boolean areViewsReadyForPromotion(int range) {
+        return promotionMonitor != null && promotionMonitor.areViewsReady(range);
+    }
+
+    private void requestPeerCopy(ViewRangeId id) {
+        if (peerCopies != null) {
+            peerCopies.requestCopy(id);
+        }
+    }
+}

@@ -1,6 +1,0 @@
-package io.rangeview.storage;
-
-/** A snapshot or iterator, which must be closed before its database. Closing is thread-safe and idempotent. */
-interface RocksHandle {
-    void close();
-}

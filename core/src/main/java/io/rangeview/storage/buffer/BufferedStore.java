@@ -1,0 +1,299 @@
+package io.rangeview.storage.buffer;
+
+import io.rangeview.runtime.ThreadPriority;
+import io.rangeview.storage.Backlog;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.StorageException;
+import io.rangeview.storage.Store;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.StoreSnapshot;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.storage.rocks.RocksStore;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Store} that collects writes in a {@link WriteBuffer} and hands them to RocksDB in key order, which costs a
+ * fraction of random memtable inserts. See journal/write-buffer.md.
+ *
+ * <p>A read consults three layers: the active buffer, the previous one and RocksDB. When the active buffer is full, old
+ * or asked to flush, it becomes the previous one, and this store's thread writes it to RocksDB and
+ * flushes that atomically. It then stays as a cache for point reads.
+ *
+ * <p>Invariant: RocksDB holds all buffers before the previous one, and nothing of the active one.
+ */
+final class BufferedStore implements Store, AutoCloseable {
+    /** Bounds the writes that the Raft log and the feeds must repeat after a crash. */
+    private static final long MAX_BUFFER_AGE_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    /** A paced flush normally ends before the next buffer is half full. */
+    private static final double GROWING_FILL_FRACTION = 0.6;
+
+    private static final int MAX_TICKS_PER_REFRESH = 10;
+
+    /** A number of {@link #write} calls, and the bytes that they added to the buffers. */
+    record WriteVolume(long writeCount, long byteCount) {}
+
+    /** How far the previous buffer has come, in ascending order. */
+    private enum FlushStage {
+        COPYING,
+        IN_MEMTABLE,
+        DURABLE
+    }
+
+    private record Layers(WriteBuffer active, WriteBuffer previous, FlushStage stage) {
+        boolean isPreviousDurable() {
+            return stage == FlushStage.DURABLE;
+        }
+    }
+
+    private final RocksStore database;
+    private final long bufferBytes;
+    private final ChunkPool chunkPool;
+    private final Thread flushThread;
+
+    // The monitor guards the changes of all mutable fields.
+    private final Object monitor = new Object();
+    private volatile Layers layers;
+    private volatile boolean isClosed;
+    private @Nullable RuntimeException flushFailure;
+    private long activeBufferNumber = 1;
+    private long durableBufferNumber;
+    private long firstWriteNanos;
+    private long writeCount;
+    private long rotatedBytes;
+    private int ticksUntilRefresh;
+
+    /** Takes over {@code database}. The two buffers take up to {@code bufferBytes} of heap each. */
+    BufferedStore(RocksStore database, long bufferBytes, String threadName) {
+        this.database = database;
+        this.bufferBytes = bufferBytes;
+        this.chunkPool = new ChunkPool(bufferBytes);
+        this.layers = new Layers(new WriteBuffer(chunkPool), new WriteBuffer(chunkPool), FlushStage.DURABLE);
+        this.flushThread = Thread.ofPlatform().name(threadName).daemon().start(this::flushUntilClosed);
+    }
+
+    @Override
+    public void write(WriteSet writes) {
+        if (writes.isEmpty()) {
+            return;
+        }
+        synchronized (monitor) {
+            checkWritable();
+            while (layers.active().getByteCount() >= bufferBytes) {
+                rotateBuffersOrWait();
+            }
+            if (layers.active().isEmpty()) {
+                firstWriteNanos = System.nanoTime();
+            }
+            layers.active().write(writes);
+            writeCount++;
+        }
+    }
+
+    @Override
+    public byte @Nullable [] get(Family family, byte[] key) {
+        checkOpen();
+        while (true) {
+            Layers currentLayers = layers;
+            WriteBuffer.Lookup lookup = currentLayers.active().findKey(family, key, WriteBuffer.LATEST);
+            if (lookup == null) {
+                lookup = currentLayers.previous().findKey(family, key, WriteBuffer.LATEST);
+            }
+            byte[] value = lookup == null ? database.get(family, key) : lookup.value();
+            // After a rotation, a buffer might have been recycled, or partly copied to RocksDB, during the search.
+            if (layers.active() == currentLayers.active()) {
+                return value;
+            }
+        }
+    }
+
+    @Override
+    public StoreIterator openIterator(Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
+        try (StoreSnapshot snapshot = openSnapshot()) {
+            return snapshot.openIterator(family, start, end, isReversed, isBulkScan);
+        }
+    }
+
+    @Override
+    public StoreSnapshot openSnapshot() {
+        while (true) {
+            Layers currentLayers = layers;
+            WriteBuffer flushingBuffer = currentLayers.stage() == FlushStage.COPYING ? currentLayers.previous() : null;
+            StoreSnapshot snapshot =
+                    new LayeredSnapshot(currentLayers.active(), flushingBuffer, database.openSnapshot());
+            // After a rotation, RocksDB's snapshot might hold later writes, and a pin might have come too late.
+            if (layers.active() == currentLayers.active()) {
+                return snapshot;
+            }
+            snapshot.close();
+        }
+    }
+
+    @Override
+    public void flush() {
+        synchronized (monitor) {
+            checkWritable();
+            long requiredNumber = layers.active().isEmpty() ? activeBufferNumber - 1 : activeBufferNumber;
+            while (activeBufferNumber == requiredNumber) {
+                rotateBuffersOrWait();
+            }
+            while (durableBufferNumber < requiredNumber) {
+                waitForFlush();
+            }
+        }
+    }
+
+    @Override
+    public boolean isNearWriteStall() {
+        return getBacklog() == Backlog.NEAR_STALL;
+    }
+
+    @Override
+    public boolean hasWriteBacklog() {
+        return getBacklog() != Backlog.NONE;
+    }
+
+    @Override
+    public long getDiskBytes() {
+        return database.getDiskBytes();
+    }
+
+    Backlog getBacklog() {
+        Layers currentLayers = layers;
+        double fillFraction = (double) currentLayers.active().getByteCount() / bufferBytes;
+        Backlog flushBacklog = currentLayers.isPreviousDurable()
+                ? Backlog.NONE
+                : Backlog.classify(fillFraction, GROWING_FILL_FRACTION);
+        return Collections.max(List.of(flushBacklog, database.getCompactionBacklog()));
+    }
+
+    /** Returns what the store has taken since it was opened. */
+    WriteVolume getWriteVolume() {
+        synchronized (monitor) {
+            return new WriteVolume(writeCount, rotatedBytes + layers.active().getByteCount());
+        }
+    }
+
+    /** Updates the statistics, and starts the flush of a buffer that is old or slows readers. */
+    void handleTick() {
+        refreshStatisticsIfDue();
+        synchronized (monitor) {
+            boolean isOld = !layers.active().isEmpty() && System.nanoTime() - firstWriteNanos >= MAX_BUFFER_AGE_NANOS;
+            if ((isOld || layers.active().isFlushRequested()) && layers.isPreviousDurable()) {
+                rotateBuffers();
+            }
+        }
+    }
+
+    /** Flushes if the disk allows, and closes RocksDB. Workers that still use the store get a StorageException. */
+    @Override
+    public void close() {
+        synchronized (monitor) {
+            isClosed = true;
+            monitor.notifyAll();
+        }
+        try {
+            flushThread.join();
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        }
+        database.close();
+    }
+
+    /** Reading them is a large part of an idle node's work, and only a flush can raise the backlog quickly. */
+    private void refreshStatisticsIfDue() {
+        boolean isDue;
+        synchronized (monitor) {
+            isDue = --ticksUntilRefresh <= 0 || database.getCompactionBacklog() != Backlog.NONE;
+            ticksUntilRefresh = isDue ? MAX_TICKS_PER_REFRESH : ticksUntilRefresh;
+        }
+        if (isDue) {
+            database.refreshStatistics();
+        }
+    }
+
+    private void rotateBuffersOrWait() {
+        if (layers.isPreviousDurable()) {
+            rotateBuffers();
+        } else {
+            waitForFlush();
+        }
+    }
+
+    private void rotateBuffers() {
+        rotatedBytes += layers.active().getByteCount();
+        WriteBuffer oldestBuffer = layers.previous();
+        layers = new Layers(new WriteBuffer(chunkPool), layers.active(), FlushStage.COPYING);
+        oldestBuffer.retire();
+        activeBufferNumber++;
+        monitor.notifyAll();
+    }
+
+    private void waitForFlush() {
+        waitForChange();
+        checkWritable();
+    }
+
+    @SuppressWarnings("WaitNotInLoop") // Every caller loops on its own condition.
+    private void waitForChange() {
+        try {
+            monitor.wait();
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new StorageException("interrupted while waiting for a flush", exception);
+        }
+    }
+
+    private void flushUntilClosed() {
+        ThreadPriority.BACKGROUND.applyToCurrentThread();
+        try {
+            for (WriteBuffer buffer = takeBuffer(); buffer != null; buffer = takeBuffer()) {
+                database.write(buffer::copyTo);
+                synchronized (monitor) {
+                    layers = new Layers(layers.active(), buffer, FlushStage.IN_MEMTABLE);
+                }
+                database.flush();
+                synchronized (monitor) {
+                    layers = new Layers(layers.active(), buffer, FlushStage.DURABLE);
+                    durableBufferNumber++;
+                    ticksUntilRefresh = 0;
+                    monitor.notifyAll();
+                }
+            }
+        } catch (RuntimeException failure) {
+            synchronized (monitor) {
+                flushFailure = failure;
+                monitor.notifyAll();
+            }
+        }
+    }
+
+    /** Waits for a buffer to flush. Returns null once the store is closed and all its writes are durable. */
+    private @Nullable WriteBuffer takeBuffer() {
+        synchronized (monitor) {
+            while (layers.isPreviousDurable() && !isClosed) {
+                waitForChange();
+            }
+            if (layers.isPreviousDurable() && !layers.active().isEmpty()) {
+                rotateBuffers();
+            }
+            return layers.isPreviousDurable() ? null : layers.previous();
+        }
+    }
+
+    private void checkWritable() {
+        checkOpen();
+        if (flushFailure != null) {
+            throw flushFailure;
+        }
+    }
+
+    private void checkOpen() {
+        if (isClosed) {
+            throw new StorageException("the store is closed");
+        }
+    }
+}

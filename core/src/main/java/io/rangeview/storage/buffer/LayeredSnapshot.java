@@ -1,0 +1,91 @@
+package io.rangeview.storage.buffer;
+
+import io.rangeview.schema.KeyRange;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.Scan;
+import io.rangeview.storage.StorageException;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.StoreSnapshot;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A snapshot of a {@link BufferedStore}: pins of its write buffers, over a snapshot of RocksDB. */
+final class LayeredSnapshot implements StoreSnapshot {
+    private final StoreSnapshot databaseSnapshot;
+    private final AtomicBoolean isReleased = new AtomicBoolean();
+    private WriteBuffer activeBuffer;
+    private @Nullable WriteBuffer flushingBuffer;
+    private long sequence;
+
+    /** Takes over {@code databaseSnapshot}. {@code flushingBuffer} is null if that holds the previous buffer. */
+    LayeredSnapshot(WriteBuffer activeBuffer, @Nullable WriteBuffer flushingBuffer, StoreSnapshot databaseSnapshot) {
+        this.activeBuffer = activeBuffer;
+        this.flushingBuffer = flushingBuffer;
+        this.databaseSnapshot = databaseSnapshot;
+        this.sequence = activeBuffer.pin();
+        if (flushingBuffer != null) {
+            flushingBuffer.pin();
+        }
+    }
+
+    @Override
+    public byte @Nullable [] get(Family family, byte[] key) {
+        checkNotReleased();
+        WriteBuffer.Lookup lookup = activeBuffer.findKey(family, key, sequence);
+        if (lookup == null && flushingBuffer != null) {
+            lookup = flushingBuffer.findKey(family, key, WriteBuffer.LATEST);
+        }
+        return lookup == null ? databaseSnapshot.get(family, key) : lookup.value();
+    }
+
+    @Override
+    public StoreIterator openIterator(Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
+        checkNotReleased();
+        WriteBuffer olderBuffer = flushingBuffer;
+        Function<Scan, StoreIterator> databaseLayer =
+                scan -> databaseSnapshot.openIterator(family, scan.start(), scan.end(), isReversed, isBulkScan);
+        Function<Scan, StoreIterator> olderLayers = olderBuffer == null
+                ? databaseLayer
+                : scan -> new BufferIterator(olderBuffer, WriteBuffer.LATEST, family, scan, databaseLayer);
+        Scan scan = new Scan(start, end, isReversed, isBulkScan);
+        return new BufferIterator(activeBuffer, sequence, family, scan, olderLayers);
+    }
+
+    @Override
+    public void narrowTo(Map<Family, List<KeyRange>> rangesByFamily) {
+        checkNotReleased();
+        BufferExcerpt excerpt = new BufferExcerpt(rangesByFamily);
+        if (flushingBuffer != null) {
+            excerpt.addBuffer(flushingBuffer, WriteBuffer.LATEST);
+        }
+        excerpt.addBuffer(activeBuffer, sequence);
+        unpinBuffers();
+        activeBuffer = excerpt.getBuffer();
+        flushingBuffer = null;
+        sequence = activeBuffer.pin();
+    }
+
+    @Override
+    public void close() {
+        if (isReleased.compareAndSet(false, true)) {
+            databaseSnapshot.close();
+            unpinBuffers();
+        }
+    }
+
+    private void unpinBuffers() {
+        activeBuffer.unpin();
+        if (flushingBuffer != null) {
+            flushingBuffer.unpin();
+        }
+    }
+
+    private void checkNotReleased() {
+        if (isReleased.get()) {
+            throw new StorageException("the snapshot is closed");
+        }
+    }
+}

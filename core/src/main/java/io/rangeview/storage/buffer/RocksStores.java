@@ -1,0 +1,136 @@
+package io.rangeview.storage.buffer;
+
+import io.rangeview.storage.Backlog;
+import io.rangeview.storage.StorageException;
+import io.rangeview.storage.Store;
+import io.rangeview.storage.rocks.FlushPacer;
+import io.rangeview.storage.rocks.RocksLibrary;
+import io.rangeview.storage.rocks.RocksOptions;
+import io.rangeview.storage.rocks.RocksStore;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.rocksdb.Cache;
+import org.rocksdb.LRUCache;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's base store and view store, in {@code base/} and {@code view/} of its data directory. They flush separately,
+ * and share one block cache and RocksDB's background threads.
+ */
+public final class RocksStores implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RocksStores.class);
+    private static final long MIN_MEMORY_BYTES = 16 << 20;
+    private static final long MAX_BUFFER_BYTES = 256 << 20;
+    private static final Duration STATISTICS_INTERVAL = Duration.ofMillis(200);
+
+    private final Cache cache;
+    private final FlushPacer pacer;
+    private final BufferedStore baseStore;
+    private final BufferedStore viewStore;
+    private final ScheduledExecutorService statisticsThread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("store-statistics").daemon().factory());
+
+    private boolean isClosed;
+    private BufferedStore.WriteVolume lastVolume = new BufferedStore.WriteVolume(0, 0);
+
+    private RocksStores(Cache cache, FlushPacer pacer, BufferedStore baseStore, BufferedStore viewStore) {
+        this.pacer = pacer;
+        this.cache = cache;
+        this.baseStore = baseStore;
+        this.viewStore = viewStore;
+        tickStores();
+        long intervalMillis = STATISTICS_INTERVAL.toMillis();
+        statisticsThread.scheduleWithFixedDelay(
+                this::tickStores, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /**
+     * Opens or creates both stores.
+     *
+     * @param memoryBytes native memory: half is block cache, and the rest covers flushes and compactions. The write
+     *     buffers take up to half as much again of the heap
+     * @throws CorruptionException if a file is missing or damaged
+     */
+    public static RocksStores open(Path dataDirectory, long memoryBytes) {
+        if (memoryBytes < MIN_MEMORY_BYTES) {
+            throw new IllegalArgumentException(
+                    "memoryBytes must be at least " + MIN_MEMORY_BYTES + ", got " + memoryBytes);
+        }
+        RocksLibrary.load();
+        Cache cache = new LRUCache(memoryBytes / 2, 3, false, 0.5);
+        long bufferBytes = Math.min(memoryBytes / 8, MAX_BUFFER_BYTES);
+        RocksOptions.startBackgroundThreads(bufferBytes);
+        FlushPacer pacer = new FlushPacer();
+        BufferedStore baseStore = null;
+        try {
+            baseStore = openStore(dataDirectory, RocksOptions.Role.BASE, cache, pacer, bufferBytes);
+            BufferedStore viewStore = openStore(dataDirectory, RocksOptions.Role.VIEW, cache, pacer, bufferBytes);
+            return new RocksStores(cache, pacer, baseStore, viewStore);
+        } catch (RuntimeException exception) {
+            if (baseStore != null) {
+                baseStore.close();
+            }
+            pacer.close();
+            cache.close();
+            throw exception;
+        }
+    }
+
+    public Store getBaseStore() {
+        return baseStore;
+    }
+
+    public Store getViewStore() {
+        return viewStore;
+    }
+
+    /** Flushes and closes both stores. Workers that still use them get a {@link StorageException}. */
+    @Override
+    public synchronized void close() {
+        statisticsThread.close();
+        if (isClosed) {
+            return;
+        }
+        isClosed = true;
+        pacer.removeLimit();
+        viewStore.close();
+        baseStore.close();
+        pacer.close();
+        cache.close();
+    }
+
+    private static BufferedStore openStore(
+            Path dataDirectory, RocksOptions.Role role, Cache cache, FlushPacer pacer, long bufferBytes) {
+        String name = role.name().toLowerCase(Locale.ROOT);
+        RocksStore database =
+                new RocksStore(dataDirectory.resolve(name), new RocksOptions(role, cache, pacer, bufferBytes));
+        return new BufferedStore(database, bufferBytes, name + "-flush");
+    }
+
+    private void tickStores() {
+        try {
+            baseStore.handleTick();
+            viewStore.handleTick();
+            updatePacer();
+        } catch (StorageException exception) {
+            LOGGER.warn("Cannot read the store statistics", exception);
+        }
+    }
+
+    private void updatePacer() {
+        BufferedStore.WriteVolume base = baseStore.getWriteVolume();
+        BufferedStore.WriteVolume view = viewStore.getWriteVolume();
+        BufferedStore.WriteVolume volume = new BufferedStore.WriteVolume(
+                base.writeCount() + view.writeCount(), base.byteCount() + view.byteCount());
+        pacer.updateRate(
+                (volume.byteCount() - lastVolume.byteCount()) * 1000.0 / STATISTICS_INTERVAL.toMillis(),
+                volume.writeCount() > lastVolume.writeCount(),
+                baseStore.getBacklog() != Backlog.NONE || viewStore.getBacklog() != Backlog.NONE);
+        lastVolume = volume;
+    }
+}

@@ -1,0 +1,280 @@
+package io.rangeview.storage.buffer;
+
+import io.rangeview.storage.Family;
+import io.rangeview.storage.Scan;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.storage.WriteSink;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sorted writes of one period of a {@link BufferedStore}. They hide the records of older layers. Thread-safe.
+ *
+ * <p>Each {@link #write} has a sequence number, and a reader sees the versions at or below the one that it has pinned.
+ * Invariant: a version is overwritten in place only if no pinned reader can see it. So readers need the lock only to
+ * find a version, and a busy key takes no more space than an idle one.
+ *
+ * <p>A range deletion hides only older layers. It deletes this buffer's own keys one by one.
+ */
+final class WriteBuffer {
+    /** The sequence for reading the newest versions without a pin. */
+    static final long LATEST = Long.MAX_VALUE;
+
+    private static final int SCAN_ADDRESS_COUNT = 256;
+    private static final int MAX_EMPTY_INTERVAL_COUNT = 64;
+    private static final int RANGE_DELETION_OVERHEAD_BYTES = 96;
+
+    /** The deletion of the keys in {@code [start, end)} of all older layers. */
+    record RangeDeletion(byte[] start, byte[] end, long sequence) {
+        boolean covers(byte[] key) {
+            return Arrays.compareUnsigned(start, key) <= 0 && Arrays.compareUnsigned(key, end) < 0;
+        }
+    }
+
+    /** What the buffer holds for one key. A null {@code value} is a deletion. */
+    record Lookup(byte @Nullable [] value) {}
+
+    private record FamilyWrites(KeyTree keys, List<RangeDeletion> rangeDeletions) {}
+
+    private final StampedLock lock = new StampedLock();
+    private final Arena arena;
+    private final Versions versions;
+    private final FamilyWrites[] families = new FamilyWrites[Family.values().length];
+    private final AtomicInteger pinCount = new AtomicInteger();
+    private volatile long lastPinnedSequence;
+    private volatile long byteCount;
+    private long lastSequence;
+    private long rangeDeletionBytes;
+    private int emptyIntervalCount;
+    private volatile boolean isFlushRequested;
+    private volatile boolean isRetired;
+    private boolean isRecycled;
+
+    WriteBuffer(ChunkPool pool) {
+        arena = new Arena(pool);
+        versions = new Versions(arena);
+        Arrays.setAll(families, _ -> new FamilyWrites(new KeyTree(arena, versions), new ArrayList<>()));
+    }
+
+    void write(WriteSet writes) {
+        long stamp = lock.writeLock();
+        try {
+            lastSequence++;
+            for (WriteSet.Operation operation : writes.getOperations()) {
+                switch (operation) {
+                    case WriteSet.Put put -> putVersion(put.family(), put.key(), put.value());
+                    case WriteSet.Delete delete -> putVersion(delete.family(), delete.key(), null);
+                    case WriteSet.DeleteRange range -> deleteRange(range);
+                }
+            }
+            byteCount = arena.getByteCount() + rangeDeletionBytes;
+        } finally {
+            lock.unlockWrite(stamp);
+        }
+    }
+
+    /** Keeps the current versions readable until {@link #unpin}, and returns their sequence. */
+    long pin() {
+        long stamp = lock.readLock();
+        try {
+            pinCount.incrementAndGet();
+            lastPinnedSequence = lastSequence;
+            return lastSequence;
+        } finally {
+            lock.unlockRead(stamp);
+        }
+    }
+
+    /** Adds a pin of a sequence that the caller has already pinned. */
+    void repeatPin() {
+        pinCount.incrementAndGet();
+    }
+
+    void unpin() {
+        if (pinCount.decrementAndGet() == 0 && isRetired) {
+            recycleIfUnpinned();
+        }
+    }
+
+    /** Recycles the memory once nothing is pinned. A later {@link #findKey} finds nothing, and a later pin is invalid. */
+    void retire() {
+        isRetired = true;
+        recycleIfUnpinned();
+    }
+
+    /** Returns the state of {@code key} at {@code sequence}, or null if an older layer decides it. */
+    @Nullable
+    Lookup findKey(Family family, byte[] key, long sequence) {
+        FamilyWrites writes = families[family.ordinal()];
+        long stamp = lock.readLock();
+        try {
+            if (isRecycled) {
+                return null;
+            }
+            long address = versions.findVersion(writes.keys().findVersion(key), sequence);
+            if (address != Arena.NULL_ADDRESS) {
+                return new Lookup(versions.isDeletion(address) ? null : versions.copyValue(address));
+            }
+            for (RangeDeletion deletion : writes.rangeDeletions()) {
+                if (deletion.sequence() <= sequence && deletion.covers(key)) {
+                    return new Lookup(null);
+                }
+            }
+            return null;
+        } finally {
+            lock.unlockRead(stamp);
+        }
+    }
+
+    /**
+     * Adds a range deletion for an interval in which a reader at {@code sequence} has found no record. That changes no
+     * answer, but later readers skip the older layers there, and RocksDB gets it instead of one tombstone per key.
+     */
+    void addEmptyInterval(Family family, byte[] start, byte[] end, long sequence) {
+        List<RangeDeletion> deletions = families[family.ordinal()].rangeDeletions();
+        long stamp = lock.writeLock();
+        try {
+            boolean isKnown = deletions.stream()
+                    .anyMatch(deletion -> deletion.covers(start) && Arrays.compareUnsigned(end, deletion.end()) <= 0);
+            if (!isKnown && emptyIntervalCount < MAX_EMPTY_INTERVAL_COUNT) {
+                emptyIntervalCount++;
+                deletions.add(new RangeDeletion(start, end, sequence));
+            }
+        } finally {
+            lock.unlockWrite(stamp);
+        }
+    }
+
+    /** Asks for an early flush, because readers spend their time on this buffer's deletions. */
+    void requestFlush() {
+        isFlushRequested = true;
+    }
+
+    boolean isFlushRequested() {
+        return isFlushRequested;
+    }
+
+    /** Returns the range deletions at or below {@code sequence}. */
+    List<RangeDeletion> listRangeDeletions(Family family, long sequence) {
+        long stamp = lock.readLock();
+        try {
+            List<RangeDeletion> deletions = families[family.ordinal()].rangeDeletions();
+            return deletions.isEmpty()
+                    ? List.of()
+                    : deletions.stream()
+                            .filter(deletion -> deletion.sequence() <= sequence)
+                            .toList();
+        } finally {
+            lock.unlockRead(stamp);
+        }
+    }
+
+    /**
+     * Fills {@code output} with the versions at {@code sequence} of the first keys of {@code scan}, or the null address for a key that had none yet.
+     */
+    VersionPage readVersions(Family family, Scan scan, long sequence, long[] output) {
+        KeyTree keys = families[family.ordinal()].keys();
+        long stamp = lock.readLock();
+        try {
+            int count = scan.isReversed()
+                    ? keys.copyDescending(scan.start(), scan.end(), output)
+                    : keys.copyAscending(scan.start(), scan.end(), output);
+            Scan remainder = count < output.length ? null : scan.continueAfter(versions.copyKey(output[count - 1]));
+            for (int index = 0; index < count; index++) {
+                output[index] = versions.findVersion(output[index], sequence);
+            }
+            return new VersionPage(count, remainder);
+        } finally {
+            lock.unlockRead(stamp);
+        }
+    }
+
+    /** The number of versions that {@link #readVersions} found, and the scan that continues after them, if any. */
+    record VersionPage(int count, @Nullable Scan remainder) {}
+
+    Versions getVersions() {
+        return versions;
+    }
+
+    /** Passes the final state to {@code sink}, each family in key order. Nobody may write to the buffer any more. */
+    void copyTo(WriteSink sink) {
+        for (Family family : Family.values()) {
+            List<RangeDeletion> deletions = listRangeDeletions(family, LATEST);
+            deletions.forEach(deletion -> sink.deleteRange(family, deletion.start(), deletion.end()));
+            forEachAddress(families[family.ordinal()].keys(), new byte[0], null, address -> {
+                byte[] key = versions.copyKey(address);
+                if (!versions.isDeletion(address)) {
+                    sink.put(family, key, versions.copyValue(address));
+                } else if (deletions.stream().noneMatch(deletion -> deletion.covers(key))) {
+                    sink.delete(family, key);
+                }
+            });
+        }
+    }
+
+    boolean isEmpty() {
+        return byteCount == 0;
+    }
+
+    /** Returns the approximate heap size. Never blocks. */
+    long getByteCount() {
+        return byteCount;
+    }
+
+    private void putVersion(Family family, byte[] key, byte @Nullable [] value) {
+        long field = families[family.ordinal()].keys().findOrInsert(key);
+        long address = arena.readLong(field);
+        if (address != Arena.NULL_ADDRESS && isUnpinned(address) && versions.hasCapacity(address, value)) {
+            versions.overwriteVersion(address, lastSequence, value);
+        } else {
+            arena.writeLong(field, versions.appendVersion(lastSequence, address, key, value));
+        }
+    }
+
+    private void recycleIfUnpinned() {
+        long stamp = lock.writeLock();
+        try {
+            if (pinCount.get() == 0 && !isRecycled) {
+                isRecycled = true;
+                arena.recycle();
+            }
+        } finally {
+            lock.unlockWrite(stamp);
+        }
+    }
+
+    private boolean isUnpinned(long address) {
+        return pinCount.get() == 0 || versions.getSequence(address) > lastPinnedSequence;
+    }
+
+    private void deleteRange(WriteSet.DeleteRange range) {
+        FamilyWrites writes = families[range.family().ordinal()];
+        forEachAddress(writes.keys(), range.start(), range.end(), address -> {
+            if (!versions.isDeletion(address)) {
+                putVersion(range.family(), versions.copyKey(address), null);
+            }
+        });
+        writes.rangeDeletions().add(new RangeDeletion(range.start(), range.end(), lastSequence));
+        rangeDeletionBytes += range.start().length + range.end().length + RANGE_DELETION_OVERHEAD_BYTES;
+    }
+
+    private void forEachAddress(KeyTree keys, byte[] start, byte @Nullable [] end, LongConsumer action) {
+        long[] addresses = new long[SCAN_ADDRESS_COUNT];
+        byte[] nextStart = start;
+        while (true) {
+            int count = keys.copyAscending(nextStart, end, addresses);
+            for (int index = 0; index < count; index++) {
+                action.accept(addresses[index]);
+            }
+            if (count < addresses.length) {
+                return;
+            }
+            nextStart = Scan.getSuccessor(versions.copyKey(addresses[count - 1]));
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package io.rangeview.storage.rocks;
+
+import io.rangeview.storage.CorruptionException;
+import io.rangeview.storage.StorageException;
+import java.nio.file.Path;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/** Sorts RocksDB's errors into damaged data, which peers can replace, and other failures, which need an operator. */
+final class RocksErrors {
+    private RocksErrors() {}
+
+    static StorageException translate(Path directory, RocksDBException exception) {
+        Status status = exception.getStatus();
+        String detail = String.valueOf(exception.getMessage());
+        if ((status != null && status.getSubCode() == Status.SubCode.NoSpace)
+                || detail.contains("No space left on device")) {
+            return new StorageException("the disk of the store in " + directory + " is full: " + detail, exception);
+        }
+        // RocksJava has no status code for a missing file.
+        boolean isFileMissing = detail.contains("No such file or directory")
+                || detail.contains("does not exist")
+                || detail.contains("Column family not found");
+        if (isFileMissing || (status != null && status.getCode() == Status.Code.Corruption)) {
+            return new CorruptionException("the store in " + directory + " is damaged: " + detail, exception);
+        }
+        return new StorageException("the store in " + directory + " failed: " + detail, exception);
+    }
+}

@@ -1,0 +1,198 @@
+package io.rangeview.storage.rocks;
+
+import io.rangeview.runtime.ThreadPriority;
+import io.rangeview.storage.Family;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import org.rocksdb.AbstractEventListener;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BackgroundErrorReason;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.Options;
+import org.rocksdb.Priority;
+import org.rocksdb.RocksDB;
+import org.rocksdb.Status;
+import org.rocksdb.TablePropertiesCollectorFactory;
+
+/**
+ * The tuning of one RocksDB instance, and the owner of its native option objects. See journal/row-layout.md.
+ *
+ * <p>Invariant: RocksDB never flushes by itself, as that could make a part of a {@link WriteBuffer} durable. Its triggers
+ * are a full memtable, the recovery from a background error and the shutdown, and each is turned off here.
+ */
+public final class RocksOptions implements AutoCloseable {
+    /** How a store is read. */
+    public enum Role {
+        /** Every write first reads its row by key. */
+        BASE,
+        /** Writes are blind and delete often; reads are short key ranges. */
+        VIEW
+    }
+
+    static final int LEVEL_0_SLOWDOWN_FILE_COUNT = 28;
+    static final long SOFT_PENDING_COMPACTION_BYTES = 64L << 30;
+
+    private static final int FLUSH_THREAD_COUNT = 2;
+    private static final long MIB = 1 << 20;
+    private static final long UNREACHABLE_MEMTABLE_BYTES = 8L << 30;
+
+    private final List<AbstractNativeReference> nativeObjects = new ArrayList<>();
+    private final Role role;
+    private final Cache cache;
+    private final FlushPacer pacer;
+    private final long bufferBytes;
+
+    /** {@code bufferBytes} is the size of a full {@link WriteBuffer}. */
+    public RocksOptions(Role role, Cache cache, FlushPacer pacer, long bufferBytes) {
+        this.pacer = pacer;
+        this.role = role;
+        this.cache = cache;
+        this.bufferBytes = bufferBytes;
+    }
+
+    /** Starts RocksDB's shared threads before a database does, because they inherit the priority of their creator. */
+    public static void startBackgroundThreads(long bufferBytes) {
+        Runnable starter = () -> {
+            ThreadPriority.BACKGROUND.applyToCurrentThread();
+            Env.getDefault().incBackgroundThreadsIfNeeded(FLUSH_THREAD_COUNT, Priority.HIGH);
+            Env.getDefault().incBackgroundThreadsIfNeeded(computeJobCount(bufferBytes) - 1, Priority.LOW);
+        };
+        CompletableFuture.runAsync(starter, Thread.ofPlatform()::start).join();
+    }
+
+    DBOptions createDatabaseOptions(boolean isCreationAllowed) {
+        return own(new DBOptions())
+                .setCreateIfMissing(isCreationAllowed)
+                .setCreateMissingColumnFamilies(isCreationAllowed)
+                // Without a WAL, only an atomic flush keeps the families at the same write after a crash.
+                .setAtomicFlush(true)
+                .setAvoidFlushDuringShutdown(true)
+                .setMaxBgErrorResumeCount(0)
+                .setListeners(List.of(own(new RecoveryVeto())))
+                .setRateLimiter(pacer.getFileLimiter())
+                .setWritableFileMaxBufferSize(256 << 10)
+                .setAllowConcurrentMemtableWrite(false)
+                .setMaxBackgroundJobs(computeJobCount(bufferBytes))
+                .setMaxFileOpeningThreads(2)
+                .setSkipStatsUpdateOnDbOpen(true)
+                .setAvoidUnnecessaryBlockingIO(true)
+                .setAllowFAllocate(false)
+                // RocksDB reads blobs one at a time, so a scan of uncached ones needs the kernel's readahead. See
+                // journal/bulk-reads.md.
+                .setAdviseRandomOnOpen(false)
+                // Gradual writeback keeps a finished table file from delaying the log's next sync.
+                .setBytesPerSync(MIB)
+                .setMaxManifestFileSize(16 * MIB)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setMaxLogFileSize(4 * MIB)
+                .setKeepLogFileNum(3)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0);
+    }
+
+    /** Returns one descriptor per {@link Family}, in order. {@code STATE} is RocksDB's mandatory default family. */
+    List<ColumnFamilyDescriptor> createFamilyDescriptors() {
+        List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
+        for (Family family : Family.values()) {
+            byte[] name = family == Family.STATE
+                    ? RocksDB.DEFAULT_COLUMN_FAMILY
+                    : family.name().toLowerCase(Locale.ROOT).getBytes(StandardCharsets.US_ASCII);
+            descriptors.add(new ColumnFamilyDescriptor(name, createFamilyOptions(family)));
+        }
+        return descriptors;
+    }
+
+    @Override
+    public void close() {
+        nativeObjects.reversed().forEach(AbstractNativeReference::close);
+    }
+
+    private static int computeJobCount(long bufferBytes) {
+        return Math.clamp(Math.min(Runtime.getRuntime().availableProcessors(), bufferBytes / (32 * MIB)), 3, 8);
+    }
+
+    private ColumnFamilyOptions createFamilyOptions(Family family) {
+        BlockBasedTableConfig table = new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setCacheIndexAndFilterBlocks(true)
+                .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                .setPinL0FilterAndIndexBlocksInCache(true);
+        // The deletion collector exists only on Options, so the family's options are copied from one.
+        Options options = own(new Options())
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setWriteBufferSize(UNREACHABLE_MEMTABLE_BYTES)
+                .setArenaBlockSize(256 << 10)
+                .setLevel0SlowdownWritesTrigger(LEVEL_0_SLOWDOWN_FILE_COUNT)
+                .setLevel0StopWritesTrigger(LEVEL_0_SLOWDOWN_FILE_COUNT + 16)
+                .setSoftPendingCompactionBytesLimit(SOFT_PENDING_COMPACTION_BYTES);
+        switch (family) {
+            case ROWS -> tuneRows(options, table);
+            case LARGE_CELLS -> tuneLargeCells(options, table);
+            case CHANGE_LOG -> tuneChangeLog(options, table);
+            case STATE -> options.setLevel0FileNumCompactionTrigger(8);
+        }
+        return own(new ColumnFamilyOptions(options.setTableFormatConfig(table)));
+    }
+
+    private void tuneRows(Options options, BlockBasedTableConfig table) {
+        options.setMaxBytesForLevelBase(4 * bufferBytes);
+        if (role == Role.BASE) {
+            table.setFilterPolicy(own(new BloomFilter(10)));
+
+        } else {
+            table.setBlockSize(16 << 10);
+            options.setTablePropertiesCollectorFactory(
+                    List.of(own(TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(1000, 500, 0))));
+        }
+    }
+
+    private void tuneLargeCells(Options options, BlockBasedTableConfig table) {
+        table.setFilterPolicy(own(new BloomFilter(10)));
+        options.setEnableBlobFiles(true)
+                .setMinBlobSize(256)
+                .setBlobCompressionType(CompressionType.NO_COMPRESSION)
+                .setEnableBlobGarbageCollection(true)
+                .setBlobGarbageCollectionAgeCutoff(0.1)
+                // A range deletion frees no blob space until a compaction is forced to visit it.
+                .setBlobGarbageCollectionForceThreshold(0.5)
+                .setLevel0FileNumCompactionTrigger(8)
+                .setMaxBytesForLevelBase(16 * MIB)
+                .setTargetFileSizeBase(8 * MIB);
+    }
+
+    /** Every flush overlaps all prefixes and so rewrites the first level. Keeping that level small makes it cheap. */
+    private static void tuneChangeLog(Options options, BlockBasedTableConfig table) {
+        table.setBlockSize(32 << 10);
+        options.setLevel0FileNumCompactionTrigger(8)
+                .setMaxBytesForLevelBase(32 * MIB)
+                .setTargetFileSizeBase(16 * MIB);
+    }
+
+    private <T extends AbstractNativeReference> T own(T nativeObject) {
+        nativeObjects.add(nativeObject);
+        return nativeObject;
+    }
+
+    /** Leaves a full disk to the node, which stops and reopens its stores. */
+    private static final class RecoveryVeto extends AbstractEventListener {
+        RecoveryVeto() {
+            super(EnabledEventCallback.ON_ERROR_RECOVERY_BEGIN);
+        }
+
+        @Override
+        public boolean onErrorRecoveryBegin(BackgroundErrorReason reason, Status error) {
+            return false;
+        }
+    }
+}

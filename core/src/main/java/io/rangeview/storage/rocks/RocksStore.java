@@ -1,0 +1,283 @@
+package io.rangeview.storage.rocks;
+
+import io.rangeview.storage.Backlog;
+import io.rangeview.storage.ChecksummedFile;
+import io.rangeview.storage.CorruptionException;
+import io.rangeview.storage.Directories;
+import io.rangeview.storage.DurableFile;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.Scan;
+import io.rangeview.storage.StorageException;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.StoreReader;
+import io.rangeview.storage.StoreSnapshot;
+import io.rangeview.storage.WriteSink;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
+
+/**
+ * The durable layer of a {@link BufferedStore}: one RocksDB instance. Its directory also holds the file {@code FORMAT}, which is written once the
+ * instance exists. With that file present, missing RocksDB files are corruption and not an empty store.
+ *
+ * <p>Every native call holds {@code usageLock} shared, or the monitor of a handle. {@link #close} takes both, so a
+ * worker that is still active gets a {@link StorageException} and never touches freed memory.
+ */
+public final class RocksStore implements StoreReader, AutoCloseable {
+    private static final byte[] FORMAT_VERSION = {1};
+    private static final double GROWING_BACKLOG_FRACTION = 0.4;
+
+    private final Path directory;
+    private final RocksOptions options;
+    private final RocksDB database;
+    private final List<ColumnFamilyHandle> families = new ArrayList<>();
+
+    private final ReadOptions readOptions = new ReadOptions();
+    private final ReadOptions largeCellReadOptions = new ReadOptions().setVerifyChecksums(false);
+    private final StampedLock usageLock = new StampedLock();
+    private final Set<RocksHandle> openHandles = ConcurrentHashMap.newKeySet();
+    private volatile boolean isClosed;
+    private volatile Backlog compactionBacklog = Backlog.NONE;
+    private volatile long diskBytes;
+
+    /** Opens or creates the store, and takes over {@code options}. */
+    public RocksStore(Path directory, RocksOptions options) {
+        this.directory = directory;
+        this.options = options;
+        try {
+            database = openDatabase();
+        } catch (RuntimeException exception) {
+            closeOptions();
+            throw exception;
+        }
+    }
+
+    /**
+     * Writes what {@code source} passes to its sink. It becomes durable only by {@link #flush} (see {@link RocksOptions}),
+     * so a crash keeps all of it or none. After a failure, the caller must neither write nor flush.
+     */
+    public void write(Consumer<WriteSink> source) {
+        long stamp = beginUse();
+        try (MemtableWriter writer = new MemtableWriter(directory, database, families)) {
+            source.accept(writer);
+            writer.writeBatch();
+        } catch (RocksDBException exception) {
+            throw RocksErrors.translate(directory, exception);
+        } finally {
+            usageLock.unlockRead(stamp);
+        }
+    }
+
+    public void flush() {
+        long stamp = beginUse();
+        try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
+            database.flush(flushOptions, families);
+        } catch (RocksDBException exception) {
+            throw RocksErrors.translate(directory, exception);
+        } finally {
+            usageLock.unlockRead(stamp);
+        }
+    }
+
+    @Override
+    public byte @Nullable [] get(Family family, byte[] key) {
+        return use(() -> database.get(
+                getHandle(family), family == Family.LARGE_CELLS ? largeCellReadOptions : readOptions, key));
+    }
+
+    @Override
+    public StoreIterator openIterator(Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
+        return use(() -> openCursor(family, null, new Scan(start, end, isReversed, isBulkScan)));
+    }
+
+    public StoreSnapshot openSnapshot() {
+        return use(() -> register(new RocksSnapshot()));
+    }
+
+    public Backlog getCompactionBacklog() {
+        return compactionBacklog;
+    }
+
+    public long getDiskBytes() {
+        return diskBytes;
+    }
+
+    /** Updates {@link #getCompactionBacklog} and {@link #getDiskBytes}. */
+    public void refreshStatistics() {
+        compactionBacklog = use(this::readCompactionBacklog);
+        diskBytes = use(() -> database.getAggregatedLongProperty("rocksdb.total-sst-files-size")
+                + database.getLongProperty(getHandle(Family.LARGE_CELLS), "rocksdb.total-blob-file-size"));
+    }
+
+    /** Waits for the calls in progress, and closes the open snapshots and iterators. */
+    @Override
+    public void close() {
+        isClosed = true;
+        long stamp = usageLock.writeLock();
+        try {
+            openHandles.forEach(RocksHandle::close);
+            families.forEach(ColumnFamilyHandle::close);
+            database.close();
+            closeOptions();
+        } finally {
+            usageLock.unlockWrite(stamp);
+        }
+    }
+
+    private RocksDB openDatabase() {
+        try {
+            Directories.createDurably(directory);
+            DurableFile formatFile = new ChecksummedFile(directory.resolve("FORMAT"));
+            byte[] version = formatFile.read();
+            if (version != null && !Arrays.equals(version, FORMAT_VERSION)) {
+                throw new StorageException("the store in " + directory + " has format version "
+                        + Arrays.toString(version) + ", and this program reads " + Arrays.toString(FORMAT_VERSION));
+            }
+            RocksDB opened = RocksDB.open(
+                    options.createDatabaseOptions(version == null),
+                    directory.toString(),
+                    options.createFamilyDescriptors(),
+                    families);
+            if (version == null) {
+                finishCreation(opened, formatFile);
+            }
+            return opened;
+        } catch (RocksDBException exception) {
+            throw RocksErrors.translate(directory, exception);
+        } catch (IOException exception) {
+            throw new StorageException("cannot create " + directory + ": " + exception, exception);
+        }
+    }
+
+    private void finishCreation(RocksDB opened, DurableFile formatFile) {
+        try {
+            if (opened.getLatestSequenceNumber() > 0) {
+                throw new CorruptionException("the store in " + directory + " has data but no FORMAT file");
+            }
+            formatFile.write(FORMAT_VERSION);
+        } catch (StorageException exception) {
+            opened.close();
+            throw exception;
+        }
+    }
+
+    private void closeOptions() {
+
+        readOptions.close();
+        largeCellReadOptions.close();
+        options.close();
+    }
+
+    private Backlog readCompactionBacklog() throws RocksDBException {
+        double stallFraction = 0;
+        for (ColumnFamilyHandle family : families) {
+            double level0FileCount = Long.parseLong(database.getProperty(family, "rocksdb.num-files-at-level0"));
+            double pendingBytes = database.getLongProperty(family, "rocksdb.estimate-pending-compaction-bytes");
+            stallFraction = Math.max(stallFraction, level0FileCount / RocksOptions.LEVEL_0_SLOWDOWN_FILE_COUNT);
+            stallFraction = Math.max(stallFraction, pendingBytes / RocksOptions.SOFT_PENDING_COMPACTION_BYTES);
+        }
+        return Backlog.classify(stallFraction, GROWING_BACKLOG_FRACTION);
+    }
+
+    private RocksCursor openCursor(Family family, @Nullable Snapshot snapshot, Scan scan) {
+        // A blob's CRC-32C runs in software, and would take two thirds of the scan's time.
+        boolean verifiesChecksums = family != Family.LARGE_CELLS || !scan.isBulkScan();
+        return register(new RocksCursor(
+                database, getHandle(family), verifiesChecksums, snapshot, scan, directory, openHandles));
+    }
+
+    private <T extends RocksHandle> T register(T handle) {
+        openHandles.add(handle);
+        return handle;
+    }
+
+    private ColumnFamilyHandle getHandle(Family family) {
+        return families.get(family.ordinal());
+    }
+
+    private interface NativeCall<T> {
+        T call() throws RocksDBException;
+    }
+
+    private <T> T use(NativeCall<T> call) {
+        long stamp = beginUse();
+        try {
+            return call.call();
+        } catch (RocksDBException exception) {
+            throw RocksErrors.translate(directory, exception);
+        } finally {
+            usageLock.unlockRead(stamp);
+        }
+    }
+
+    private long beginUse() {
+        long stamp = usageLock.readLock();
+        if (isClosed) {
+            usageLock.unlockRead(stamp);
+            throw new StorageException("the store in " + directory + " is closed");
+        }
+        return stamp;
+    }
+
+    private final class RocksSnapshot implements StoreSnapshot, RocksHandle {
+        private final Snapshot snapshot = database.getSnapshot();
+        private @Nullable ReadOptions pointReadOptions;
+        private boolean isReleased;
+
+        @Override
+        public synchronized byte @Nullable [] get(Family family, byte[] key) {
+            checkNotReleased();
+            if (pointReadOptions == null) {
+                pointReadOptions = new ReadOptions().setSnapshot(snapshot);
+            }
+            try {
+                pointReadOptions.setVerifyChecksums(family != Family.LARGE_CELLS);
+                return database.get(getHandle(family), pointReadOptions, key);
+            } catch (RocksDBException exception) {
+                throw RocksErrors.translate(directory, exception);
+            }
+        }
+
+        @Override
+        public StoreIterator openIterator(
+                Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
+            return use(() -> openSnapshotCursor(family, new Scan(start, end, isReversed, isBulkScan)));
+        }
+
+        @Override
+        public synchronized void close() {
+            if (!isReleased) {
+                isReleased = true;
+                if (pointReadOptions != null) {
+                    pointReadOptions.close();
+                }
+                database.releaseSnapshot(snapshot);
+                openHandles.remove(this);
+            }
+        }
+
+        private synchronized RocksCursor openSnapshotCursor(Family family, Scan scan) {
+            checkNotReleased();
+            return openCursor(family, snapshot, scan);
+        }
+
+        private void checkNotReleased() {
+            if (isReleased) {
+                throw new StorageException("a snapshot of the store in " + directory + " is closed");
+            }
+        }
+    }
+}

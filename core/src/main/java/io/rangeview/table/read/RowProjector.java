@@ -1,0 +1,160 @@
+package io.rangeview.table.read;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.request.ReadRequest;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.StoreReader;
+import io.rangeview.table.row.Cell;
+import io.rangeview.table.row.CellSection;
+import io.rangeview.table.row.LargeCells;
+import io.rangeview.table.row.Stamp;
+import io.rangeview.table.row.ValueLoader;
+import io.rangeview.table.row.VisibleRow;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the selected values of stored records into native protocol rows. It decodes a whole row only for timestamps,
+ * TTLs, static cells and rows with expired values.
+ */
+public final class RowProjector {
+    private static final int NULL_LENGTH = -1;
+    private static final int ABSENT = -1;
+
+    private final StoreReader store;
+    private final ReadRequest request;
+    private final int[] columnIds;
+    private final int[] payloadOffsets;
+    private final int[] cellHeaders;
+    private final boolean selectsOnlyOwnValues;
+    private byte @Nullable [] staticRowKey;
+    private @Nullable VisibleRow staticRow;
+
+    public RowProjector(StoreReader store, ReadRequest request) {
+        this.store = store;
+        this.request = request;
+        this.columnIds = new int[request.selectors().size()];
+        int columnIdLimit = 0;
+        boolean areOwnValues = true;
+        for (int index = 0; index < columnIds.length; index++) {
+            ReadRequest.Selector selector = request.selectors().get(index);
+            columnIds[index] = selector.columnId();
+            columnIdLimit = Math.max(columnIdLimit, selector.columnId() + 1);
+            areOwnValues &= selector.kind() == ReadRequest.Selector.Kind.VALUE && !selector.isStatic();
+        }
+        this.payloadOffsets = new int[columnIdLimit];
+        this.cellHeaders = new int[columnIdLimit];
+        this.selectsOnlyOwnValues = areOwnValues;
+    }
+
+    /** Appends the row at the iterator's position to {@code output}, and returns false if it is not a live row. */
+    public boolean appendRow(StoreIterator iterator, ByteWriter output) {
+        ByteReader reader = iterator.borrowValue();
+        int header = reader.readVarInt();
+        if (header == 0) {
+            return false;
+        }
+        if (CellSection.isStatic(header)) {
+            return request.includesStaticOnlyRows()
+                    && !hasLiveRow(iterator.getKey())
+                    && appendDecodedRow(iterator.getKey(), iterator.getValue(), output);
+        }
+        if (!selectsOnlyOwnValues || CellSection.skipExpiry(header, reader) <= request.nowSeconds()) {
+            return appendDecodedRow(iterator.getKey(), iterator.getValue(), output);
+        }
+        if (columnIds.length > 0) {
+            locateCells(reader, CellSection.getCellCount(header));
+        }
+        for (int columnId : columnIds) {
+            if (payloadOffsets[columnId] == ABSENT) {
+                output.writeInt(NULL_LENGTH);
+            } else {
+                appendValue(iterator, reader.getArray(), columnId, output);
+            }
+        }
+        return true;
+    }
+
+    /** Appends a native protocol {@code [bytes]}. */
+    public static void appendValue(byte @Nullable [] value, ByteWriter output) {
+        if (value == null) {
+            output.writeInt(NULL_LENGTH);
+        } else {
+            output.writeInt(value.length).writeRaw(value);
+        }
+    }
+
+    private void locateCells(ByteReader reader, int cellCount) {
+        Arrays.fill(payloadOffsets, ABSENT);
+        for (int index = 0; index < cellCount; index++) {
+            int columnId = reader.readVarInt();
+            if (columnId >= payloadOffsets.length) {
+                return;
+            }
+            cellHeaders[columnId] = reader.readVarInt();
+            payloadOffsets[columnId] = reader.skip(CellSection.getPayloadLength(cellHeaders[columnId]));
+        }
+    }
+
+    private void appendValue(StoreIterator iterator, byte[] record, int columnId, ByteWriter output) {
+        int offset = payloadOffsets[columnId];
+        int length = CellSection.getPayloadLength(cellHeaders[columnId]);
+        if (CellSection.getKind(cellHeaders[columnId]) == Cell.Kind.INLINE) {
+            output.writeInt(length).writeRaw(record, offset, length);
+            return;
+        }
+        Cell cell =
+                new Cell(columnId, Cell.Kind.LARGE, Arrays.copyOfRange(record, offset, offset + length), Stamp.NONE);
+        appendValue(LargeCells.loadValue(store, iterator.getKey(), cell), output);
+    }
+
+    private boolean appendDecodedRow(byte[] key, byte[] record, ByteWriter output) {
+        VisibleRow row = decodeRow(key, record);
+        if (!row.isLive()) {
+            return false;
+        }
+        for (ReadRequest.Selector selector : request.selectors()) {
+            appendValue(evaluateSelector(selector, selector.isStatic() ? getStaticRow(key) : row), output);
+        }
+        return true;
+    }
+
+    private static byte @Nullable [] evaluateSelector(ReadRequest.Selector selector, VisibleRow row) {
+        return switch (selector.kind()) {
+            case VALUE -> row.getValue(selector.columnId());
+            case TTL -> row.getTtl(selector.columnId());
+            case WRITE_TIME -> row.getWriteTime(selector.columnId(), false);
+            case MAX_WRITE_TIME -> row.getWriteTime(selector.columnId(), true);
+        };
+    }
+
+    private VisibleRow getStaticRow(byte[] rowKey) {
+        byte[] key = RowKeys.getStaticRowKey(rowKey);
+        if (staticRow == null || !Arrays.equals(key, staticRowKey)) {
+            staticRowKey = key;
+            staticRow = decodeRow(key, store.get(Family.ROWS, key));
+        }
+        return staticRow;
+    }
+
+    /** Looks at the whole partition, so that the result does not depend on where a page starts. */
+    private boolean hasLiveRow(byte[] staticKey) {
+        KeyRange keys = RowKeys.getClusteredRowKeys(staticKey);
+        try (StoreIterator rows = store.openIterator(Family.ROWS, keys.start(), keys.end(), false, false)) {
+            while (rows.next()) {
+                if (decodeRow(rows.getKey(), rows.getValue()).isLive()) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private VisibleRow decodeRow(byte[] key, byte @Nullable [] record) {
+        return new VisibleRow(record, ValueLoader.forStoredRow(store, key), request.nowSeconds());
+    }
+}

@@ -1,0 +1,147 @@
+package io.rangeview.table.snapshot;
+
+import io.rangeview.schema.KeyRange;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.Store;
+import io.rangeview.storage.StoreReader;
+import io.rangeview.storage.StoreSnapshot;
+import io.rangeview.table.apply.RangeState;
+import io.rangeview.table.changelog.ChangeLog;
+import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.row.BaseRow;
+import io.rangeview.table.row.Cell;
+import io.rangeview.table.row.DriftException;
+import io.rangeview.table.row.Hashes;
+import io.rangeview.table.row.RowScanner;
+import io.rangeview.table.row.ValueLoader;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads all rows of a base range from one store snapshot, chunk by chunk, and checks them against the range's digests.
+ * One worker uses it at a time.
+ */
+public final class RangeScan implements AutoCloseable {
+    private final StoreSnapshot snapshot;
+    private final RangeState state;
+    private final ArrayDeque<Integer> remainingTableIds;
+    private @Nullable RowScanner rows;
+    private long tableDigest;
+    private long scannedBytes;
+
+    /** Receives each record, deleted rows and partition headers included. {@code loader} is valid only during the call. */
+    @FunctionalInterface
+    public interface RowVisitor {
+        void visitRow(byte[] key, byte[] record, BaseRow liveCells, ValueLoader loader);
+    }
+
+    private RangeScan(StoreSnapshot snapshot, RangeState state) {
+        this.snapshot = snapshot;
+        this.state = state;
+        this.remainingTableIds = new ArrayDeque<>(state.getSchema().listBaseTableIds());
+    }
+
+    /** Opens a scan, unless the store holds no complete state of the range. It blocks on the disk. */
+    public static Optional<RangeScan> open(Store store, RangeKeyspace keyspace) {
+        StoreSnapshot snapshot = store.openSnapshot();
+        RangeState state = RangeState.load(snapshot, keyspace);
+        if (state == null) {
+            snapshot.close();
+            return Optional.empty();
+        }
+        List<KeyRange> rowKeys = state.getSchema().listBaseTableIds().stream()
+                .map(keyspace::getRowKeys)
+                .toList();
+        snapshot.narrowTo(Map.of(
+                Family.ROWS,
+                rowKeys,
+                Family.LARGE_CELLS,
+                rowKeys,
+                Family.CHANGE_LOG,
+                List.of(keyspace.getChangeLogKeys(0))));
+        return Optional.of(new RangeScan(snapshot, state));
+    }
+
+    /** Returns the state of the range in the snapshot. */
+    public RangeState getState() {
+        return state;
+    }
+
+    public long getScannedBytes() {
+        return scannedBytes;
+    }
+
+    /**
+     * Visits the next rows, about {@code maxBytes} of them, and returns whether more remain.
+     *
+     * @throws DriftException if a large cell or a whole table does not match its hash
+     */
+    public boolean scanChunk(long maxBytes, RowVisitor visitor) {
+        long endBytes = scannedBytes + maxBytes;
+        while (!remainingTableIds.isEmpty()) {
+            int tableId = remainingTableIds.getFirst();
+            if (rows == null) {
+                rows = new RowScanner(snapshot, state.getKeyspace().getRowKeys(tableId), true);
+            }
+            while (rows.next()) {
+                checkRow(rows, visitor);
+                if (scannedBytes >= endBytes) {
+                    return true;
+                }
+            }
+            closeRows();
+            finishTable(tableId);
+        }
+        return false;
+    }
+
+    /** Starts again at the first row. */
+    void rewind() {
+        remainingTableIds.addAll(state.getSchema().listBaseTableIds());
+    }
+
+    StoreReader getSnapshot() {
+        return snapshot;
+    }
+
+    ChangeLog getChangeLog() {
+        return new ChangeLog(snapshot, state.getKeyspace());
+    }
+
+    @Override
+    public void close() {
+        closeRows();
+        snapshot.close();
+    }
+
+    private void closeRows() {
+        if (rows != null) {
+            rows.close();
+            rows = null;
+        }
+    }
+
+    private void checkRow(RowScanner scanner, RowVisitor visitor) {
+        byte[] key = scanner.getKey();
+        byte[] record = scanner.getRecord();
+        BaseRow row = BaseRow.decodeLiveCells(record);
+        for (Cell cell : row.cells()) {
+            scannedBytes += cell.isLarge() ? scanner.loadValue(cell).length : 0;
+        }
+        scannedBytes += key.length + record.length;
+        tableDigest += Hashes.hashRow(key, record);
+        visitor.visitRow(key, record, row, scanner);
+    }
+
+    private void finishTable(int tableId) {
+        if (tableDigest != state.getTableDigest(tableId)) {
+            throw new DriftException("the stored rows of table " + tableId + " do not match their digest at index "
+                    + state.getPosition().index());
+        }
+        remainingTableIds.removeFirst();
+        tableDigest = 0;
+    }
+}

@@ -1,0 +1,5 @@
+/** The native protocol's frames and result metadata. */
+@NullMarked
+package io.rangeview.protocol.codec;
+
+import org.jspecify.annotations.NullMarked;
