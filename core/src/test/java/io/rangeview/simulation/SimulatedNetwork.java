@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNetwork {
     public static final int PORT = 7000;
 
+    /** Linux's lowest retransmission timeout. */
+    private static final long MIN_RETRANSMISSION_NANOS = 200_000_000;
+
     /** Selects messages to drop. */
     @FunctionalInterface
     public interface MessageFilter {
@@ -23,14 +27,18 @@ public final class SimulatedNetwork {
 
     private record Link(InetSocketAddress source, InetSocketAddress destination) {}
 
+    private record SlowLink(long delayNanos, double packetLossProbability) {}
+
     private final Simulator simulator;
     private final Map<InetSocketAddress, SimulatedProcess> processes = new LinkedHashMap<>();
     private final Set<Link> blockedLinks = new HashSet<>();
+    private final Map<InetSocketAddress, SlowLink> slowLinks = new HashMap<>();
     private MessageFilter filter = (_, _, _, _) -> false;
     private double lossProbability;
     private double duplicationProbability;
     private long maxDelayNanos = 1_000_000;
     private long messageCount;
+    private long packetCount;
 
     public SimulatedNetwork(Simulator simulator) {
         this.simulator = simulator;
@@ -86,6 +94,15 @@ public final class SimulatedNetwork {
         maxDelayNanos = delayNanos;
     }
 
+    /** Delays all that {@code address} sends. A lost packet is retransmitted, and holds up those behind it. */
+    public void setSlowLink(InetSocketAddress address, long delayNanos, double packetLossProbability) {
+        slowLinks.put(address, new SlowLink(delayNanos, packetLossProbability));
+    }
+
+    public void clearSlowLink(InetSocketAddress address) {
+        slowLinks.remove(address);
+    }
+
     public void setFilter(MessageFilter filter) {
         this.filter = filter;
     }
@@ -93,6 +110,11 @@ public final class SimulatedNetwork {
     /** Returns the number of messages sent between different nodes. */
     public long getMessageCount() {
         return messageCount;
+    }
+
+    /** Returns the number of socket writes, each of which carries one or more messages. */
+    public long getPacketCount() {
+        return packetCount;
     }
 
     public Simulator getSimulator() {
@@ -127,6 +149,19 @@ public final class SimulatedNetwork {
 
     boolean drawDuplication() {
         return simulator.drawBoolean(duplicationProbability);
+    }
+
+    /** Counts a socket write of {@code source}, and returns how long it travels. */
+    long drawPacketDelayNanos(InetSocketAddress source) {
+        packetCount++;
+        SlowLink link = slowLinks.get(source);
+        if (link == null) {
+            return drawDelayNanos();
+        }
+        boolean isRetransmitted = simulator.drawBoolean(link.packetLossProbability());
+        return drawDelayNanos()
+                + link.delayNanos()
+                + (isRetransmitted ? link.delayNanos() + MIN_RETRANSMISSION_NANOS : 0);
     }
 
     long drawDelayNanos() {

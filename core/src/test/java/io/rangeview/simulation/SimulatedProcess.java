@@ -35,6 +35,7 @@ public final class SimulatedProcess {
     private final InetSocketAddress address;
     private final SimulatedDisk disk;
     private final SimulatedClock clock;
+    private final SimulatedProcessor processor;
     private final List<ShardRuntime> shards = new ArrayList<>();
     private final List<SimulatedTransport> transports = new ArrayList<>();
     private final List<Runnable> pausedTasks = new ArrayList<>();
@@ -60,6 +61,7 @@ public final class SimulatedProcess {
         this.address = address;
         this.disk = disk;
         this.clock = new SimulatedClock(simulator);
+        this.processor = new SimulatedProcessor(simulator, this::runOrPauseTask);
         this.raftLog = SegmentedRaftLog.open(
                 disk.getLogDirectory(), logOptions, simulator.getRandom().split(), this::scheduleLogWrite);
         long incarnation = simulator.drawId();
@@ -106,13 +108,7 @@ public final class SimulatedProcess {
 
     /** Runs {@code task} after {@code delayNanos}, later if the process is paused, and never if it has ended. */
     public void schedule(long delayNanos, Runnable task) {
-        simulator.schedule(delayNanos, () -> {
-            if (isRunning()) {
-                runTask(task);
-            } else if (isAlive) {
-                pausedTasks.add(task);
-            }
-        });
+        simulator.schedule(delayNanos, () -> processor.execute(task));
     }
 
     /** Passes a {@link CorruptionException} from a task to {@code handler}, instead of ending the simulation. */
@@ -145,6 +141,10 @@ public final class SimulatedProcess {
         return clock;
     }
 
+    public SimulatedProcessor getProcessor() {
+        return processor;
+    }
+
     public RaftLog getRaftLog() {
         return raftLog;
     }
@@ -163,6 +163,14 @@ public final class SimulatedProcess {
 
     public SimulatedTransport getTransport(int shardIndex) {
         return transports.get(shardIndex);
+    }
+
+    private void runOrPauseTask(Runnable task) {
+        if (isRunning()) {
+            runTask(task);
+        } else if (isAlive) {
+            pausedTasks.add(task);
+        }
     }
 
     private void runTask(Runnable task) {

@@ -5,13 +5,16 @@ import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Channel;
+import io.rangeview.transport.DeferralSchedule;
 import io.rangeview.transport.Transport;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -38,6 +41,7 @@ public final class SimulatedTransport implements Transport {
         private long queuedBytes;
         private long lastDeliveryNanos;
         private long lastHeardNanos = simulator.getNowNanos();
+        private boolean isTransmissionDue;
         private boolean isReachable;
         private boolean isClosed;
 
@@ -53,6 +57,8 @@ public final class SimulatedTransport implements Transport {
     private final Map<Channel, MessageHandler> handlers = new EnumMap<>(Channel.class);
     private final List<PeerListener> listeners = new ArrayList<>();
     private final Map<Long, Endpoint> endpoints = new TreeMap<>();
+    private final Set<Endpoint> deferredEndpoints = new LinkedHashSet<>();
+    private final DeferralSchedule deferralSchedule = new DeferralSchedule(0);
     private List<InetSocketAddress> peerAddresses = List.of();
 
     SimulatedTransport(SimulatedNetwork network, SimulatedProcess process, ShardRuntime shard) {
@@ -65,6 +71,15 @@ public final class SimulatedTransport implements Transport {
 
     @Override
     public void send(long nodeId, Channel channel, Encodable message) {
+        queueMessage(nodeId, channel, message, false);
+    }
+
+    @Override
+    public void sendDeferrable(long nodeId, Channel channel, Encodable message) {
+        queueMessage(nodeId, channel, message, endpoints.size() > MAX_PEER_COUNT_WITHOUT_DEFERRAL);
+    }
+
+    private void queueMessage(long nodeId, Channel channel, Encodable message, boolean isDeferred) {
         byte[] bytes = message.toBytes();
         if (bytes.length > MAX_MESSAGE_BYTES) {
             throw new IllegalArgumentException("message of " + bytes.length + " bytes exceeds MAX_MESSAGE_BYTES");
@@ -80,8 +95,14 @@ public final class SimulatedTransport implements Transport {
                 || network.drawLoss(shard.nodeId(), nodeId, channel, bytes)) {
             return;
         }
-        if (endpoint.outgoing.isEmpty()) {
-            process.schedule(0, () -> transmit(endpoint));
+        if (isDeferred) {
+            deferTransmission(endpoint);
+        } else if (!endpoint.isTransmissionDue) {
+            endpoint.isTransmissionDue = true;
+            process.schedule(0, () -> {
+                endpoint.isTransmissionDue = false;
+                transmit(endpoint);
+            });
         }
         endpoint.outgoing.add(new Message(channel, bytes));
         endpoint.queuedBytes += bytes.length;
@@ -219,8 +240,26 @@ public final class SimulatedTransport implements Transport {
         }
     }
 
+    private void deferTransmission(Endpoint endpoint) {
+        if (deferredEndpoints.isEmpty()) {
+            process.schedule(deferralSchedule.getDelayNanos(simulator.getNowNanos()), this::transmitDeferredMessages);
+        }
+        deferredEndpoints.add(endpoint);
+    }
+
+    private void transmitDeferredMessages() {
+        deferredEndpoints.removeIf(endpoint -> endpoint.outgoing.isEmpty());
+        deferredEndpoints.forEach(this::transmit);
+        deferralSchedule.recordRound(simulator.getNowNanos(), deferredEndpoints.size());
+        deferredEndpoints.clear();
+    }
+
     private void transmit(Endpoint endpoint) {
         List<Message> messages = endpoint.outgoing;
+        if (messages.isEmpty()) {
+            return;
+        }
+        process.getProcessor().chargePacket(messages.size(), countBytes(messages));
         endpoint.outgoing = new ArrayList<>();
         long transferNanos = occupySocket(endpoint, messages);
         SimulatedTransport other = endpoint.remote.getOwner();
@@ -228,8 +267,9 @@ public final class SimulatedTransport implements Transport {
             return;
         }
         long nowNanos = simulator.getNowNanos();
-        endpoint.lastDeliveryNanos =
-                Math.max(endpoint.lastDeliveryNanos, nowNanos + transferNanos + network.drawDelayNanos());
+        endpoint.lastDeliveryNanos = Math.max(
+                endpoint.lastDeliveryNanos,
+                nowNanos + transferNanos + network.drawPacketDelayNanos(process.getAddress()));
         long delayNanos = endpoint.lastDeliveryNanos - nowNanos;
         other.process.schedule(delayNanos, () -> other.receive(endpoint.remote, messages));
         for (Message message : messages) {
@@ -244,8 +284,7 @@ public final class SimulatedTransport implements Transport {
 
     /** Returns how long the socket takes to accept {@code messages}, which count as queued until then. */
     private long occupySocket(Endpoint endpoint, List<Message> messages) {
-        long byteCount =
-                messages.stream().mapToLong(message -> message.bytes().length).sum();
+        long byteCount = countBytes(messages);
         if (byteCount < SOCKET_BUFFER_BYTES) {
             endpoint.queuedBytes -= byteCount;
             return 0;
@@ -259,6 +298,7 @@ public final class SimulatedTransport implements Transport {
         if (!endpoint.isClosed) {
             endpoint.lastHeardNanos = simulator.getNowNanos();
             setReachable(endpoint, true);
+            process.getProcessor().chargePacket(messages.size(), countBytes(messages));
             messages.forEach(message -> dispatch(getPeerId(endpoint), message));
         }
     }
@@ -270,6 +310,10 @@ public final class SimulatedTransport implements Transport {
             handler.handleMessage(senderId, new ByteReader(message.bytes()));
             Arrays.fill(message.bytes(), (byte) 0xA5);
         }
+    }
+
+    private static long countBytes(List<Message> messages) {
+        return messages.stream().mapToLong(message -> message.bytes().length).sum();
     }
 
     private static long getPeerId(Endpoint endpoint) {

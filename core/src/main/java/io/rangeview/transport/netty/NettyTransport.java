@@ -6,24 +6,15 @@ import io.rangeview.codec.Encodable;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.netty.NettyEventLoop;
 import io.rangeview.transport.Channel;
+import io.rangeview.transport.DeferralSchedule;
 import io.rangeview.transport.Transport;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Transport} of one shard. {@link Preamble} describes the wire protocol. */
 public final class NettyTransport implements Transport {
-    /**
-     * A socket write costs more than the frames in it, and the more peers a node has, the fewer frames share one. So each
-     * deferred write postpones the next round of them by this long, which allows 1,000 a second. See journal/scaling.md.
-     */
-    private static final long DEFERRAL_NANOS_PER_WRITE = TimeUnit.MILLISECONDS.toNanos(1);
-
-    private static final long MIN_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-    private static final long MAX_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
-
     private final long nodeId;
     private final InetSocketAddress localAddress;
     private final NettyEventLoop loop;
@@ -33,7 +24,7 @@ public final class NettyTransport implements Transport {
     private final List<Connection> deferredConnections = new ArrayList<>();
     private final LocalQueue localQueue;
     private final ConnectionManager connectionManager;
-    private long nextDeferredFlushNanos = System.nanoTime();
+    private final DeferralSchedule deferralSchedule = new DeferralSchedule(System.nanoTime());
 
     NettyTransport(ShardRuntime runtime, NettyEventLoop loop, TransportOptions options) {
         this.nodeId = runtime.nodeId();
@@ -74,7 +65,7 @@ public final class NettyTransport implements Transport {
                 && connection.queueFrame(channel.ordinal(), message)
                 && connection.requestDeferredFlush()) {
             if (deferredConnections.isEmpty()) {
-                long delayNanos = Math.max(MIN_DEFERRAL_NANOS, nextDeferredFlushNanos - System.nanoTime());
+                long delayNanos = deferralSchedule.getDelayNanos(System.nanoTime());
                 loop.schedule(delayNanos, this::flushDeferredConnections);
             }
             deferredConnections.add(connection);
@@ -140,8 +131,7 @@ public final class NettyTransport implements Transport {
         for (Connection connection : deferredConnections) {
             writeCount += connection.runDeferredFlush() ? 1 : 0;
         }
-        nextDeferredFlushNanos =
-                System.nanoTime() + Math.min(MAX_DEFERRAL_NANOS, writeCount * DEFERRAL_NANOS_PER_WRITE);
+        deferralSchedule.recordRound(System.nanoTime(), writeCount);
         deferredConnections.clear();
     }
 

@@ -89,11 +89,11 @@ final class Clients {
         return failureCount;
     }
 
-    /** Reads every range of every table through a random node, half of them serially. */
-    void readEverything() {
+    /** Reads the ranges from {@code firstRange} to before {@code endRange} of every table, half of them serially. */
+    void readRanges(int firstRange, int endRange) {
         ClusterMetadata metadata = cluster.getLatestMetadata();
         for (Table table : Shipments.listTables(metadata.schema())) {
-            for (int range = 0; range < metadata.identity().rangeCount(); range++) {
+            for (int range = firstRange; range < endRange; range++) {
                 KeyRange keys = RowKeys.getKeyRange(table.id(), metadata.getLayout(), range);
                 long version = metadata.schema().version();
                 ReadRequest request =

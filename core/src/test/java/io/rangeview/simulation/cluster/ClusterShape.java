@@ -33,4 +33,17 @@ record ClusterShape(
                 random.nextInt(4) == 0 ? Duration.ofSeconds(20) : Duration.ofDays(1),
                 random.nextInt(4) == 0 ? 1 : random.nextInt(100, 2_000));
     }
+
+    /** Draws 16 to 24 nodes with 64 ranges. */
+    static ClusterShape drawLarge(SplittableRandom random) {
+        ClusterShape small = draw(random);
+        ClusterIdentity identity = new ClusterIdentity(
+                new UUID(random.nextLong(), random.nextLong()),
+                "simulation",
+                64,
+                small.identity.shardCount(),
+                random.nextInt(16, 25));
+        return new ClusterShape(
+                identity, small.options, small.nodeDownTimeout, small.backgroundRepairInterval, small.chunkDivisor);
+    }
 }

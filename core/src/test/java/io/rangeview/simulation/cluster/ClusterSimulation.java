@@ -31,6 +31,8 @@ final class ClusterSimulation {
     private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+    /** The row checker follows at most 64 concurrent reads. */
+    private static final int RANGES_PER_FINAL_READ = 8;
 
     /** What a successful run did. Equal seeds give equal results. */
     record Result(long traceHash, long eventCount, long writeCount, long readCount, long failedRequestCount) {}
@@ -48,7 +50,12 @@ final class ClusterSimulation {
     ClusterSimulation(Scenario scenario, Workload workload, long seed) {
         this.scenario = scenario;
         this.simulator = new Simulator(seed);
-        this.cluster = new SimulatedCluster(simulator);
+        this.cluster = new SimulatedCluster(
+                simulator,
+                scenario.isLarge()
+                        ? ClusterShape.drawLarge(simulator.getRandom())
+                        : ClusterShape.draw(simulator.getRandom()));
+        cluster.setCostFactor(scenario.isLarge() || scenario == Scenario.SLOW_NODES ? 1 : 0);
         this.clients = new Clients(cluster);
         this.ledgerClients = workload == Workload.LEDGER ? new LedgerClients(cluster, clients) : null;
     }
@@ -128,9 +135,12 @@ final class ClusterSimulation {
         checkAllRequestsAnswered();
         waitUntilSolved("recovery", RECOVERY_TIMEOUT, this::findRecoveryProblem);
         clients.requireAvailability(listTableIds());
-        clients.readEverything();
-        simulator.runFor(Duration.ofSeconds(2));
-        checkAllRequestsAnswered();
+        int rangeCount = cluster.getShape().identity().rangeCount();
+        for (int firstRange = 0; firstRange < rangeCount; firstRange += RANGES_PER_FINAL_READ) {
+            clients.readRanges(firstRange, Math.min(rangeCount, firstRange + RANGES_PER_FINAL_READ));
+            simulator.runUntil(() -> clients.getPendingRequests().isEmpty(), Duration.ofSeconds(2));
+            checkAllRequestsAnswered();
+        }
         waitUntilSolved("cleanup", RECOVERY_TIMEOUT, () -> StoredRows.findLeftover(cluster));
         if (ledgerClients != null) {
             checkLedger(ledgerClients);

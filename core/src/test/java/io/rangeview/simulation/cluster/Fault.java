@@ -8,6 +8,9 @@ enum Fault {
     PAUSE,
     CLOCK_JUMP,
     SLOW_DISK,
+    SLOW_CPU,
+    /** All that one node sends is delayed, and some of it is retransmitted. */
+    SLOW_LINK,
     WRITE_STALL,
     PARTITION,
     ONE_WAY_PARTITION,

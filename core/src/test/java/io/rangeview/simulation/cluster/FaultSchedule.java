@@ -91,6 +91,16 @@ final class FaultSchedule {
                 disk.setMaxLatencyNanos(simulator.drawDelayNanos(20 * MILLISECOND, 500 * MILLISECOND));
                 undoLater("slow disk on " + machine, () -> disk.setMaxLatencyNanos(2 * MILLISECOND));
             }
+            case SLOW_CPU -> {
+                process.getProcessor().setCostFactor(random.nextDouble(10, 100));
+                undoLater(
+                        "slow CPU on " + machine, () -> process.getProcessor().setCostFactor(cluster.getCostFactor()));
+            }
+            case SLOW_LINK -> {
+                network.setSlowLink(
+                        machine.getAddress(), simulator.drawDelayNanos(20 * MILLISECOND, 400 * MILLISECOND), 0.05);
+                undoLater("slow link of " + machine, () -> network.clearSlowLink(machine.getAddress()));
+            }
             case WRITE_STALL -> {
                 SimulatedStore store = random.nextBoolean() ? disk.getBaseStore() : disk.getViewStore();
                 store.setNearWriteStall(true);

@@ -51,6 +51,7 @@ final class Machine {
         ClusterShape shape = cluster.getShape();
         process = new SimulatedProcess(
                 cluster.getNetwork(), getAddress(), disk, shape.identity().shardCount(), cluster.getLogOptions());
+        process.getProcessor().setCostFactor(cluster.getCostFactor());
         process.setCorruptionHandler(this::handleCorruption);
         disk.getViewStore().setWriteListener(new ViewOrderChecker(cluster, this)::checkWrites);
         status = null;

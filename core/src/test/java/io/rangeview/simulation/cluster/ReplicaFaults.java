@@ -32,7 +32,8 @@ final class ReplicaFaults {
     }
 
     void addNode() {
-        if (cluster.getMachines().size() < MAX_MACHINE_COUNT) {
+        if (cluster.getMachines().size()
+                < Math.max(MAX_MACHINE_COUNT, cluster.getShape().identity().initialNodeCount() + 1)) {
             cluster.addMachine().start();
         }
     }

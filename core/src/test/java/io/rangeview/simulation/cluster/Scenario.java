@@ -53,7 +53,12 @@ enum Scenario {
             Fault.CHANNEL_LOSS,
             Fault.MESSAGE_LOSS,
             Fault.PAUSE,
-            Fault.REBUILD);
+            Fault.REBUILD),
+    SLOW_NODES(Fault.SLOW_CPU, Fault.SLOW_LINK, Fault.SLOW_DISK, Fault.CRASH, Fault.SCHEMA_CHANGE, Fault.REPAIR),
+    /** As {@link #MIXED}, on 16 to 24 nodes, where messages are deferred and most pairs of nodes share no range. */
+    LARGE_MIXED(Fault.values()),
+    /** As {@link #DEAD_NODE}, on 16 to 24 nodes. */
+    LARGE_DEAD_NODE(Fault.DEAD_NODE);
 
     private final Set<Fault> faults = EnumSet.noneOf(Fault.class);
 
@@ -62,12 +67,17 @@ enum Scenario {
     }
 
     List<Fault> drawFaults(SplittableRandom random) {
+        boolean isMixed = this == MIXED || this == LARGE_MIXED;
         return faults.stream()
-                .filter(fault -> this != MIXED || (fault != Fault.LOST_MAJORITY && random.nextInt(3) == 0))
+                .filter(fault -> !isMixed || (fault != Fault.LOST_MAJORITY && random.nextInt(3) == 0))
                 .toList();
     }
 
     boolean isFullyAvailable() {
-        return this == FAULT_FREE || this == OPERATIONS || this == DEAD_NODE;
+        return this == FAULT_FREE || this == OPERATIONS || this == DEAD_NODE || this == LARGE_DEAD_NODE;
+    }
+
+    boolean isLarge() {
+        return this == LARGE_MIXED || this == LARGE_DEAD_NODE;
     }
 }

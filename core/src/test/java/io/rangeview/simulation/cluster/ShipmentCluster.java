@@ -48,12 +48,18 @@ final class ShipmentCluster {
     static final RaftLogOptions LARGE_LOG_OPTIONS = new RaftLogOptions(1 << 20, 256 << 20, 512 << 20, 0);
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
+    private final int rangeCount;
     private final Simulator simulator;
     private final SimulatedCluster cluster;
 
     /** Starts {@code nodeCount} nodes with one shard each, and creates the table. */
     ShipmentCluster(long seed, int nodeCount, long queueBytes, RaftLogOptions logOptions) {
-        ClusterIdentity identity = new ClusterIdentity(new UUID(0, seed), "scripted", RANGE_COUNT, 1, nodeCount);
+        this(seed, nodeCount, RANGE_COUNT, queueBytes, logOptions);
+    }
+
+    ShipmentCluster(long seed, int nodeCount, int rangeCount, long queueBytes, RaftLogOptions logOptions) {
+        this.rangeCount = rangeCount;
+        ClusterIdentity identity = new ClusterIdentity(new UUID(0, seed), "scripted", rangeCount, 1, nodeCount);
         NodeOptions defaults = NodeOptions.DEFAULT;
         NodeOptions options = new NodeOptions(
                 defaults.requestTimeout(), defaults.changeLogRetention(), defaults.changeLogMaxBytes(), queueBytes);
@@ -74,6 +80,14 @@ final class ShipmentCluster {
 
     ShipmentCluster(long seed, int nodeCount) {
         this(seed, nodeCount, NodeOptions.DEFAULT.queueBytes(), LARGE_LOG_OPTIONS);
+    }
+
+    ShipmentCluster(long seed, int nodeCount, int rangeCount) {
+        this(seed, nodeCount, rangeCount, NodeOptions.DEFAULT.queueBytes(), LARGE_LOG_OPTIONS);
+    }
+
+    int getRangeCount() {
+        return rangeCount;
     }
 
     Simulator getSimulator() {
@@ -138,7 +152,7 @@ final class ShipmentCluster {
 
     /** Runs a job on all ranges and views until it is done. */
     Job runJob(JobKind kind, int viewId) {
-        var command = new MetadataCommand.StartJob(new JobSpecification(kind, viewId, 0, RANGE_COUNT - 1, false));
+        var command = new MetadataCommand.StartJob(new JobSpecification(kind, viewId, 0, rangeCount - 1, false));
         CommandResult result =
                 waitFor(call(getMachine(0), node -> node.getMetadataService().submit(command)));
         waitUntil(
@@ -192,7 +206,7 @@ final class ShipmentCluster {
 
     /** Returns the rows of all ranges in the store of {@code machine}, bypassing the node. */
     List<ModelRow> listStoredRows(Machine machine, Table table) {
-        return IntStream.range(0, RANGE_COUNT)
+        return IntStream.range(0, rangeCount)
                 .mapToObj(range -> listStoredRows(machine, table, range))
                 .flatMap(List::stream)
                 .toList();
@@ -202,7 +216,7 @@ final class ShipmentCluster {
     List<ModelRow> listRows(Table table) {
         ClusterMetadata metadata = cluster.getLatestMetadata();
         List<ModelRow> rows = new ArrayList<>();
-        for (int range = 0; range < RANGE_COUNT; range++) {
+        for (int range = 0; range < rangeCount; range++) {
             long nodeId = metadata.ranges().get(range).replicas().getFirst();
             Machine holder = getMachines().stream()
                     .filter(machine -> machine.getDisk().getNodeId() == nodeId)

@@ -35,6 +35,7 @@ final class SimulatedCluster {
     private final Map<String, Long> eventCounts = new TreeMap<>();
     private final OutageTracker outageTracker = new OutageTracker(this);
     private CatchUpListener catchUpListener = (_, _, _) -> {};
+    private double costFactor;
     private long loggedEventCount;
     private boolean isDriftExpected;
     private long maxClockErrorMicros;
@@ -43,10 +44,6 @@ final class SimulatedCluster {
     /** Learns that a machine has just stored a segment whose cursor is below its high-water mark. */
     interface CatchUpListener {
         void handleInexactSegment(Machine machine, Table view, int viewRange);
-    }
-
-    SimulatedCluster(Simulator simulator) {
-        this(simulator, ClusterShape.draw(simulator.getRandom()));
     }
 
     SimulatedCluster(Simulator simulator, ClusterShape shape) {
@@ -70,6 +67,18 @@ final class SimulatedCluster {
         cluster.markDriftInjected();
         cluster.markDamaged();
         return cluster;
+    }
+
+    /** Sets the CPU cost factor of all running and future processes. It is 0 by default, which makes work free. */
+    void setCostFactor(double factor) {
+        costFactor = factor;
+        machines.stream()
+                .filter(Machine::isAlive)
+                .forEach(machine -> machine.getProcess().getProcessor().setCostFactor(factor));
+    }
+
+    double getCostFactor() {
+        return costFactor;
     }
 
     RaftLogOptions getLogOptions() {
