@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 
@@ -87,10 +88,11 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     /**
-     * Returns the stored identity. An empty directory gets a new one, which is never a founder's.
+     * Returns the stored identity. An empty directory gets a new one, which is never a founder's. A directory of an
+     * earlier format version is marked with the current one, so that an earlier release refuses what is written next.
      *
      * @throws CorruptionException if the content must not be used; call {@link #setDataAside}
-     * @throws ConfigurationException if the directory belongs to another cluster or has another format version
+     * @throws ConfigurationException if the directory belongs to another cluster or has a later format version
      */
     public NodeIdentity loadIdentity(UUID clusterId) {
         try {
@@ -101,13 +103,17 @@ public final class DataDirectory implements AutoCloseable {
                 return createIdentity(clusterId, false);
             }
             checkEntryExists(IDENTITY_FILE);
-            NodeIdentity identity = NodeIdentity.fromBytes(Files.readAllBytes(path.resolve(IDENTITY_FILE)));
+            byte[] storedBytes = Files.readAllBytes(path.resolve(IDENTITY_FILE));
+            NodeIdentity identity = NodeIdentity.fromBytes(storedBytes);
             if (!identity.clusterId().equals(clusterId)) {
                 throw new ConfigurationException("data directory " + path + " belongs to cluster "
                         + identity.clusterId() + ", but cluster_directory describes cluster " + clusterId);
             }
             if (identity.hasStarted()) {
                 DATA_SUBDIRECTORIES.forEach(this::checkEntryExists);
+            }
+            if (!Arrays.equals(storedBytes, identity.toBytes())) {
+                writeFile(IDENTITY_FILE, identity.toBytes());
             }
             return identity;
         } catch (IOException exception) {

@@ -16,7 +16,8 @@ import java.util.zip.CRC32C;
  * @param hasStarted the log and both stores were created, so a missing one means lost data
  */
 public record NodeIdentity(UUID clusterId, long nodeId, boolean isFounder, boolean hasStarted) {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+    private static final int MIN_FORMAT_VERSION = 1;
 
     byte[] toBytes() {
         ByteWriter writer = new ByteWriter()
@@ -39,9 +40,9 @@ public record NodeIdentity(UUID clusterId, long nodeId, boolean isFounder, boole
         }
         ByteReader reader = new ByteReader(bytes);
         int formatVersion = reader.readInt();
-        if (formatVersion != FORMAT_VERSION) {
+        if (formatVersion < MIN_FORMAT_VERSION || formatVersion > FORMAT_VERSION) {
             throw new ConfigurationException("the data directory has format version " + formatVersion
-                    + ", and this program reads version " + FORMAT_VERSION);
+                    + ", and this program reads versions " + MIN_FORMAT_VERSION + " to " + FORMAT_VERSION);
         }
         UUID clusterId = new UUID(reader.readLong(), reader.readLong());
         return new NodeIdentity(clusterId, reader.readLong(), reader.readBoolean(), reader.readBoolean());

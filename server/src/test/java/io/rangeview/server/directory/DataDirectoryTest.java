@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.storage.CorruptionException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,6 +58,21 @@ class DataDirectoryTest {
         assertThatThrownBy(() -> directory.loadIdentity(new UUID(3, 4)))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContaining("belongs to cluster " + CLUSTER_ID);
+    }
+
+    @Test
+    void marksADirectoryOfFormatVersion1AsVersion2() throws IOException {
+        writeIdentityFile(1);
+        assertThat(directory.loadIdentity(CLUSTER_ID).nodeId()).isEqualTo(founder.nodeId());
+        assertThat(Files.readAllBytes(path.resolve("identity"))).startsWith(0, 0, 0, 2);
+    }
+
+    @Test
+    void refusesALaterFormatVersionWithoutDistrustingTheData() throws IOException {
+        writeIdentityFile(3);
+        assertThatThrownBy(() -> directory.loadIdentity(CLUSTER_ID))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining("format version 3");
     }
 
     @ParameterizedTest
@@ -105,5 +122,21 @@ class DataDirectoryTest {
         assertThat(partialTarget.toFile().list())
                 .containsExactlyInAnyOrder("identity", "metadata", "log", "base", "view", "untrusted");
         assertThat(directory.isEmpty()).isTrue();
+    }
+
+    /** Writes the founder's identity in the layout of format version 1. */
+    private void writeIdentityFile(int formatVersion) throws IOException {
+        ByteBuffer content = ByteBuffer.allocate(34)
+                .putInt(formatVersion)
+                .putLong(CLUSTER_ID.getMostSignificantBits())
+                .putLong(CLUSTER_ID.getLeastSignificantBits())
+                .putLong(founder.nodeId())
+                .put((byte) 1)
+                .put((byte) 1);
+        CRC32C checksum = new CRC32C();
+        checksum.update(content.array(), 0, content.position());
+        Files.write(
+                path.resolve("identity"),
+                content.putInt((int) checksum.getValue()).array());
     }
 }
