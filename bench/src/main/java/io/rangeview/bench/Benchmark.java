@@ -19,6 +19,7 @@ import io.rangeview.bench.workload.NiloWorkload;
 import io.rangeview.bench.workload.RecordFile;
 import io.rangeview.bench.workload.Retries;
 import io.rangeview.bench.workload.TrafficOptions;
+import io.rangeview.bench.workload.ViewReplicaStatus;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -208,6 +209,11 @@ public final class Benchmark {
         Statistics throughput = throughputWindow.takeStatistics();
         CpuUsage serverCpu = serverMeter.takeUsage(throughput);
         CpuUsage clientCpu = clientMeter.takeUsage(throughput);
+        // Asked under load, because a replica that cannot keep up catches up once the load ends.
+        Integer staleReplicaCount = share.clientIndex() == 0
+                ? ViewReplicaStatus.countStaleReplicas(
+                        workload.getSession(), options.workload().keyspace())
+                : null;
         // Requests still in flight add to the latencies and errors, so that a stall at the end is not missed.
         workload.stopTraffic();
         Statistics statistics = latencyWindow.takeStatistics().withThroughputOf(throughput);
@@ -217,6 +223,7 @@ public final class Benchmark {
                 statistics,
                 serverCpu,
                 clientCpu,
+                staleReplicaCount,
                 List.of());
     }
 

@@ -27,6 +27,7 @@ public record BenchmarkReport(
      *
      * @param targetWritesPerSecond null for a closed loop
      * @param serverCpu null without process ids, or if a process exited
+     * @param staleViewReplicaCount those that could not serve reads at the end; null if the server does not report it
      */
     public record Measurement(
             @Nullable Integer targetWritesPerSecond,
@@ -34,6 +35,7 @@ public record BenchmarkReport(
             Statistics statistics,
             @Nullable CpuUsage serverCpu,
             @Nullable CpuUsage clientCpu,
+            @Nullable Integer staleViewReplicaCount,
             List<String> exceededLimits) {
 
         @JsonProperty("is_within_service_limits")
@@ -42,7 +44,14 @@ public record BenchmarkReport(
         }
 
         Measurement withExceededLimits(List<String> limits) {
-            return new Measurement(targetWritesPerSecond, maxInFlight, statistics, serverCpu, clientCpu, limits);
+            return new Measurement(
+                    targetWritesPerSecond,
+                    maxInFlight,
+                    statistics,
+                    serverCpu,
+                    clientCpu,
+                    staleViewReplicaCount,
+                    limits);
         }
     }
 }

@@ -23,6 +23,10 @@ public final class ReportMerger {
         List<Measurement> measurements = new ArrayList<>();
         for (Measurement measurement : merged.measurements()) {
             List<String> limits = new ArrayList<>(ServiceLimits.findExceededLimits(measurement.statistics()));
+            Integer staleReplicaCount = measurement.staleViewReplicaCount();
+            if (staleReplicaCount != null && staleReplicaCount > 0) {
+                limits.add(staleReplicaCount + " view replicas behind at the end");
+            }
             if (merged.violations().totalCount() > 0) {
                 limits.add(merged.violations().totalCount() + " violations in the run");
             }
@@ -67,6 +71,7 @@ public final class ReportMerger {
                 statistics,
                 addCpuUsages(left.serverCpu(), right.serverCpu(), statistics),
                 addCpuUsages(left.clientCpu(), right.clientCpu(), statistics),
+                left.staleViewReplicaCount(), // Only the first client asks.
                 List.of());
     }
 
