@@ -89,9 +89,7 @@ final class PendingCalls {
         call.getAdmission()
                 .limiter()
                 .recordLatency(isSuccess ? call.getAdmission().permitCount() : 0, startNanos, nowNanos);
-        if (isWrite) {
-            context.getMaintenancePacer().recordWrite(startNanos, nowNanos);
-        }
+        context.getMaintenanceBudget().recordForegroundWork();
         if (isSuccess) {
             context.getStatistics().recordRequest(findTable(call), isWrite, nowNanos - startNanos);
         }

@@ -39,6 +39,7 @@ final class RequestHandler {
 
     void handleRequest(long senderId, int range, RangeRequest request, Consumer<Reply> callback) {
         sampler.countRequest(request);
+        context.getMaintenanceBudget().recordForegroundWork();
         switch (request) {
             case RangeRequest.Write write -> {
                 // A part of a batch has to be applied, so a duplicate of a refused one does no harm.

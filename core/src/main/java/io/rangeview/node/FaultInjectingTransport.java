@@ -32,6 +32,16 @@ record FaultInjectingTransport(Transport delegate, FaultInjector faults, Counter
     }
 
     @Override
+    public void sendBulk(long nodeId, Channel channel, Encodable message) {
+        delegate.sendBulk(nodeId, channel, message);
+    }
+
+    @Override
+    public void runWhenBulkWritable(long nodeId, Runnable sender) {
+        delegate.runWhenBulkWritable(nodeId, sender);
+    }
+
+    @Override
     public void addPeerListener(PeerListener listener) {
         delegate.addPeerListener(listener);
     }

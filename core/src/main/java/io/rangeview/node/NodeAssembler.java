@@ -3,6 +3,8 @@ package io.rangeview.node;
 import io.rangeview.cluster.metadata.ReplicatedMetadataService;
 import io.rangeview.coordinator.ClusterDatabase;
 import io.rangeview.coordinator.Database;
+import io.rangeview.flow.MaintenanceBucket;
+import io.rangeview.flow.MaintenanceBudget;
 import io.rangeview.job.JobRunner;
 import io.rangeview.metrics.Counters;
 import io.rangeview.repair.JobEnvironment;
@@ -27,6 +29,7 @@ final class NodeAssembler implements ViewReplicaControl {
     private final FaultInjector faults = new FaultInjector();
     private final Counters counters = new Counters();
     private final ViewGate gate;
+    private final MaintenanceBucket maintenanceBucket;
     private final Shard.SharedState sharedState;
     private final List<Shard> shards = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Node> future = new CompletableFuture<>();
@@ -37,6 +40,8 @@ final class NodeAssembler implements ViewReplicaControl {
                 new RangeLayout(environment.metadataOptions().identity().rangeCount());
         this.environment = environment;
         this.gate = new ViewGate(shardCount);
+        this.maintenanceBucket =
+                new MaintenanceBucket(environment.shards().getFirst().clock());
         this.sharedState =
                 new Shard.SharedState(new ViewStorage(environment.viewStore(), layout, shardCount), gate, this);
     }
@@ -109,6 +114,7 @@ final class NodeAssembler implements ViewReplicaControl {
                 metadataService,
                 faults,
                 counters,
+                new MaintenanceBudget(maintenanceBucket, runtime, environment.raftLog()),
                 environment.options().queueBytes());
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.job.JobKind;
+import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.metrics.Counters;
 import io.rangeview.repair.JobEnvironment;
 import io.rangeview.schema.KeyRange;
@@ -169,8 +170,13 @@ final class PeerCopy {
         areSegmentsStored |= !chunk.rows().isEmpty();
         runOnWorker(() -> storeRows(chunk.rows(), reached, storesSegments), () -> {
             targetSegments.recordProgress();
-            context.getMaintenancePacer()
-                    .paceWrite(environment.viewStore(), byteCount, chunk.rows().size(), current::acknowledgeChunk);
+            context.getMaintenanceBudget()
+                    .paceWrite(
+                            MaintenancePriority.RESTORE,
+                            environment.viewStore(),
+                            byteCount,
+                            chunk.rows().size(),
+                            current::acknowledgeChunk);
         });
         finishIfComplete();
     }

@@ -2,6 +2,7 @@ package io.rangeview.restore;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.repair.ScrubOptions;
 import io.rangeview.storage.Store;
 import io.rangeview.table.replica.CheckedRead;
@@ -125,7 +126,7 @@ final class PeerSession {
 
     private void paceRead(long byteCount, long rowCount, Runnable action) {
         isBusy = true;
-        context.getMaintenancePacer().paceRead(byteCount, rowCount, () -> resume(action));
+        context.getMaintenanceBudget().paceRead(MaintenancePriority.RESTORE, byteCount, rowCount, () -> resume(action));
     }
 
     private <T> void runOnWorker(Supplier<T> read, Consumer<T> callback) {

@@ -11,6 +11,10 @@ import java.util.List;
  *
  * <p>All messages sent to one node in one turn of the loop travel in one write. A connection delivers in order, but
  * users must tolerate loss, duplication and delay. A node may send to itself.
+ *
+ * <p>There are three classes of traffic. Bulk messages ({@link #sendBulk}) have a queue and a byte limit of their own, and
+ * neither displace nor delay the others. Those share a queue, of which the last part is reserved for control channels
+ * ({@link Channel#isControl}). The rest is live traffic.
  */
 public interface Transport {
     /** The largest encoded message. */
@@ -43,6 +47,19 @@ public interface Transport {
     default void sendDeferrable(long nodeId, Channel channel, Encodable message) {
         send(nodeId, channel, message);
     }
+
+    /**
+     * Like {@link #send}, for a chunk of a copy or catch-up. Bulk messages keep their order, and arrive after earlier
+     * messages of any class, but <b>later messages of {@link #send} overtake them</b>. One that is sent from {@link
+     * #runWhenBulkWritable} is lost only with the connection.
+     */
+    void sendBulk(long nodeId, Channel channel, Encodable message);
+
+    /**
+     * Runs {@code sender} exactly once, possibly inside this call, when the node's bulk queue has room for one more message
+     * or the node has no connection. Senders run in the order of their calls.
+     */
+    void runWhenBulkWritable(long nodeId, Runnable sender);
 
     void setHandler(Channel channel, MessageHandler handler);
 

@@ -38,6 +38,7 @@ public final class SimulatedTransport implements Transport {
     private final class Endpoint {
         private Endpoint remote = this;
         private List<Message> outgoing = new ArrayList<>();
+        private final SimulatedBulkQueue bulkQueue = new SimulatedBulkQueue(process);
         private long queuedBytes;
         private long lastDeliveryNanos;
         private long lastHeardNanos = simulator.getNowNanos();
@@ -106,6 +107,31 @@ public final class SimulatedTransport implements Transport {
         }
         endpoint.outgoing.add(new Message(channel, bytes));
         endpoint.queuedBytes += bytes.length;
+    }
+
+    @Override
+    public void sendBulk(long nodeId, Channel channel, Encodable message) {
+        Endpoint endpoint = endpoints.get(nodeId);
+        if (endpoint == null) {
+            send(nodeId, channel, message);
+            return;
+        }
+        byte[] bytes = message.toBytes();
+        endpoint.bulkQueue.addMessage(bytes.length, () -> {
+            if (!endpoint.isClosed) {
+                send(nodeId, channel, writer -> writer.writeRaw(bytes));
+            }
+        });
+    }
+
+    @Override
+    public void runWhenBulkWritable(long nodeId, Runnable sender) {
+        Endpoint endpoint = endpoints.get(nodeId);
+        if (endpoint == null) {
+            sender.run();
+        } else {
+            endpoint.bulkQueue.runWhenWritable(sender);
+        }
     }
 
     @Override

@@ -2,7 +2,7 @@ package io.rangeview.table.replica;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataService;
-import io.rangeview.flow.MaintenancePacer;
+import io.rangeview.flow.MaintenanceBudget;
 import io.rangeview.metrics.Counters;
 import io.rangeview.metrics.ShardStatistics;
 import io.rangeview.runtime.ShardRuntime;
@@ -31,7 +31,7 @@ public final class ShardContext {
     private final FaultInjector faults;
     private final Counters counters;
     private final ShardStatistics statistics;
-    private final MaintenancePacer maintenancePacer;
+    private final MaintenanceBudget maintenanceBudget;
     private final long queueBytes;
     private final ReadThrottle readThrottle;
     private final SchemaCache schemaCache = new SchemaCache();
@@ -48,6 +48,7 @@ public final class ShardContext {
             MetadataService metadataService,
             FaultInjector faults,
             Counters counters,
+            MaintenanceBudget maintenanceBudget,
             long queueBytes) {
         this.runtime = runtime;
         this.transport = transport;
@@ -55,7 +56,7 @@ public final class ShardContext {
         this.faults = faults;
         this.counters = counters;
         this.statistics = new ShardStatistics(runtime);
-        this.maintenancePacer = new MaintenancePacer(runtime.clock(), runtime.loop());
+        this.maintenanceBudget = maintenanceBudget;
         this.queueBytes = queueBytes;
         this.readThrottle = new ReadThrottle(runtime, queueBytes);
         this.metadata = metadataService.getMetadata();
@@ -82,8 +83,8 @@ public final class ShardContext {
         return counters;
     }
 
-    public MaintenancePacer getMaintenancePacer() {
-        return maintenancePacer;
+    public MaintenanceBudget getMaintenanceBudget() {
+        return maintenanceBudget;
     }
 
     public ShardStatistics getStatistics() {

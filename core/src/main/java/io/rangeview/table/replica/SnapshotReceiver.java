@@ -1,6 +1,7 @@
 package io.rangeview.table.replica;
 
 import io.rangeview.cluster.RangePlacement;
+import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.metrics.Counters;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.runtime.ShardRuntime;
@@ -135,10 +136,18 @@ final class SnapshotReceiver {
             installSnapshot(current.writer, state);
             return;
         }
-        context.getMaintenancePacer().paceWrite(store, byteCount, chunk.rows().size(), () -> {
-            current.lastProgressNanos = context.getNowNanos();
-            send(current, new SnapshotMessage.Acknowledgement(current.id, ++current.acknowledgedChunkCount));
-        });
+        context.getMaintenanceBudget()
+                .paceWrite(
+                        MaintenancePriority.RESTORE,
+                        store,
+                        byteCount,
+                        chunk.rows().size(),
+                        () -> {
+                            current.lastProgressNanos = context.getNowNanos();
+                            send(
+                                    current,
+                                    new SnapshotMessage.Acknowledgement(current.id, ++current.acknowledgedChunkCount));
+                        });
     }
 
     /** Stops if the member has closed. The next owner of the range's keys then completes or deletes the staged chunks. */
@@ -153,8 +162,9 @@ final class SnapshotReceiver {
                         member.handleSnapshotStored(state);
                     } else {
                         context.getCounters().increment(Counters.Counter.RECOVERY_CHUNKS);
-                        context.getMaintenancePacer()
+                        context.getMaintenanceBudget()
                                 .paceWrite(
+                                        MaintenancePriority.RESTORE,
                                         store,
                                         chunk.get().countBytes(),
                                         chunk.get().rows().size(),

@@ -1,6 +1,7 @@
 package io.rangeview.table.replica;
 
 import io.rangeview.cluster.Member;
+import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.raft.Membership;
 import io.rangeview.table.snapshot.RangeScan;
 import io.rangeview.table.snapshot.SnapshotChunker;
@@ -170,11 +171,15 @@ final class SnapshotSender {
         context.getTransport().send(transfer.receiverId, Channel.SNAPSHOT, chunk);
         transfer.sentChunkCount++;
         if (!chunk.isLast()) {
-            context.getMaintenancePacer()
-                    .paceRead(chunk.countBytes(), chunk.rows().size(), () -> {
-                        transfer.isBusy = false;
-                        readNextChunk(transfer);
-                    });
+            context.getMaintenanceBudget()
+                    .paceRead(
+                            MaintenancePriority.RESTORE,
+                            chunk.countBytes(),
+                            chunk.rows().size(),
+                            () -> {
+                                transfer.isBusy = false;
+                                readNextChunk(transfer);
+                            });
         } else {
             endTransfer(transfer);
         }

@@ -9,6 +9,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
 import io.rangeview.runtime.netty.FailStop;
+import io.rangeview.runtime.netty.NettyEventLoop;
 import io.rangeview.transport.Transport;
 import java.io.IOException;
 import java.util.Objects;
@@ -51,6 +52,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final FailStop failStop;
     private final FrameReader frameReader = new FrameReader();
     private final FrameWriter frameWriter = new FrameWriter();
+    private final FrameReader bulkReader = new FrameReader();
+    private final BulkQueue bulkQueue;
     private @Nullable Hello peer;
     private long unwrittenBytes;
     private int silentTickCount;
@@ -61,12 +64,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private boolean isOutboundBlocked;
     private boolean isClosed;
 
-    Connection(Channel socket, boolean isInitiator, Listener listener, SendBudget sendBudget, FailStop failStop) {
+    Connection(
+            Channel socket,
+            boolean isInitiator,
+            Listener listener,
+            SendBudget sendBudget,
+            SendBudget bulkBudget,
+            NettyEventLoop loop) {
         this.socket = socket;
         this.isInitiator = isInitiator;
         this.listener = listener;
         this.sendBudget = sendBudget;
-        this.failStop = failStop;
+        this.failStop = loop.getFailStop();
+        this.bulkQueue = new BulkQueue(socket, loop, bulkBudget, this::flushFrames);
     }
 
     Channel getSocket() {
@@ -103,8 +113,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     /** Queues or drops a frame, and returns whether it waits for a flush. */
-    boolean queueFrame(int type, Encodable payload) {
-        if (isOutboundBlocked || !sendBudget.canGrowQueue(getQueuedBytes())) {
+    boolean queueFrame(int type, boolean isControl, Encodable payload) {
+        boolean hasRoom = isControl
+                ? sendBudget.canGrowQueueForControl(getQueuedBytes())
+                : sendBudget.canGrowQueue(getQueuedBytes());
+        if (isOutboundBlocked || !hasRoom) {
             return false;
         }
         frameWriter.appendFrame(type, payload);
@@ -113,6 +126,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return false;
         }
         return true;
+    }
+
+    void queueBulkFrame(int type, Encodable payload) {
+        if (!isOutboundBlocked) {
+            bulkQueue.queueFrame(type, payload);
+        }
+    }
+
+    void runWhenBulkWritable(Runnable sender) {
+        bulkQueue.runWhenWritable(sender);
     }
 
     /** Returns whether the caller must arrange a call of {@link #runRequestedFlush}, because none is pending. */
@@ -143,7 +166,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     void sendFrameNow(int type, Encodable payload) {
-        queueFrame(type, payload);
+        queueFrame(type, true, payload);
         flushFrames();
     }
 
@@ -160,7 +183,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             addUnwrittenBytes(-byteCount);
             if (!result.isSuccess()) {
                 // This may run inside Transport.send. Netty reports channelInactive later.
-                closeSocket();
+                closeSocket(socket);
             }
         });
     }
@@ -182,6 +205,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         frameReader.shrinkBuffer();
         frameWriter.shrinkBuffer();
+        bulkReader.shrinkBuffer();
+        bulkQueue.shrinkBuffer();
         if (silentTickCount == UNREACHABLE_TICK_COUNT + 1) {
             listener.handleReachabilityChange(this);
         }
@@ -190,7 +215,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     void close() {
         if (!isClosed) {
             isClosed = true;
-            closeSocket();
+            closeSocket(socket);
+            bulkQueue.close();
             listener.handleClose(this);
         }
     }
@@ -257,8 +283,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
             peer = Hello.readFrom(payload);
             silentTickCount = 0;
             listener.handleHello(this, peer);
-        } else if (type != FrameWriter.KEEP_ALIVE_TYPE && !isInboundBlocked) {
-            listener.handleFrame(peer.nodeId(), type, payload);
+        } else if (type == FrameWriter.BULK_TYPE) {
+            bulkReader.appendBytes(payload.getArray(), payload.getPosition(), payload.getRemaining());
+            ByteReader frame = bulkReader.readFrame(Transport.MAX_MESSAGE_BYTES);
+            if (frame != null) {
+                handleMessageFrame(frame.readByte(), frame);
+            }
+        } else {
+            handleMessageFrame(type, payload);
+        }
+    }
+
+    private void handleMessageFrame(int type, ByteReader payload) {
+        if (type != FrameWriter.KEEP_ALIVE_TYPE && !isInboundBlocked) {
+            listener.handleFrame(getPeer().nodeId(), type, payload);
         }
     }
 
@@ -270,7 +308,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     /** Closes below the TLS handler, which would otherwise wait to flush its closure alert to a stalled peer. */
-    private void closeSocket() {
+    static void closeSocket(Channel socket) {
         ChannelHandlerContext firstContext = socket.pipeline().firstContext();
         if (firstContext != null) {
             firstContext.close();

@@ -1,6 +1,7 @@
 package io.rangeview.transport.netty;
 
 import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.netty.NettyEventLoop;
@@ -34,6 +35,7 @@ final class ConnectionManager implements Connection.Listener {
     private final Preamble preamble;
     private final Hello self;
     private final SendBudget sendBudget;
+    private final SendBudget bulkBudget;
     private final Dialer dialer;
     private final RefusalLog refusalLog = new RefusalLog();
     private final Set<Connection> openConnections = new LinkedHashSet<>();
@@ -58,6 +60,7 @@ final class ConnectionManager implements Connection.Listener {
                 runtime.incarnation(),
                 options.listenAddress());
         this.sendBudget = new SendBudget(options.maxQueuedBytes() / runtime.shardCount());
+        this.bulkBudget = new SendBudget(options.maxQueuedBytes() / runtime.shardCount() / 2);
         this.dialer = new Dialer(
                 loop, options.listenAddress(), preamble, this::isConnectionNeeded, this::continueOutgoingHandshake);
     }
@@ -160,7 +163,9 @@ final class ConnectionManager implements Connection.Listener {
     }
 
     private Connection openConnection(Channel socket, boolean isInitiator) {
-        Connection connection = new Connection(socket, isInitiator, this, sendBudget, loop.getFailStop());
+        // Keeps unsent bulk data out of the kernel's buffer, where nothing can overtake it. NIO ignores the option.
+        socket.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, 2L * BulkQueue.FRAGMENT_BYTES);
+        Connection connection = new Connection(socket, isInitiator, this, sendBudget, bulkBudget, loop);
         socket.pipeline().addLast(connection);
         openConnections.add(connection);
         return connection;

@@ -25,9 +25,9 @@ final class FrameReader {
         end += byteCount;
     }
 
-    void appendBytes(byte[] source, int byteCount) {
+    void appendBytes(byte[] source, int offset, int byteCount) {
         reserveBytes(byteCount);
-        System.arraycopy(source, 0, array, end, byteCount);
+        System.arraycopy(source, offset, array, end, byteCount);
         end += byteCount;
     }
 
@@ -51,7 +51,9 @@ final class FrameReader {
             return null;
         }
         checksum.reset();
-        checksum.update(array, start + TYPE_OFFSET, payloadLength + 1);
+        if (Byte.toUnsignedInt(array[start + TYPE_OFFSET]) != FrameWriter.BULK_TYPE) {
+            checksum.update(array, start + TYPE_OFFSET, payloadLength + 1);
+        }
         if (header.readInt() != (int) checksum.getValue()) {
             throw new DecodingException("a frame of " + payloadLength + " bytes has a wrong checksum");
         }

@@ -1,6 +1,7 @@
 package io.rangeview.transport.netty;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 import io.rangeview.transport.Transport;
@@ -9,11 +10,16 @@ import java.util.zip.CRC32C;
 /**
  * Encodes the frames of one turn into one reused array. A frame is
  * {@code [payload length:4][CRC-32C of type and payload:4][type:1][payload]}. The type is the ordinal of a
- * {@link io.rangeview.transport.Channel}, {@link #HELLO_TYPE} or {@link #KEEP_ALIVE_TYPE}.
+ * {@link io.rangeview.transport.Channel}, {@link #HELLO_TYPE},
+ * {@link #KEEP_ALIVE_TYPE} or {@link #BULK_TYPE}.
  */
 final class FrameWriter {
     static final int TYPE_OFFSET = 2 * Integer.BYTES;
     static final int HEADER_BYTES = TYPE_OFFSET + 1;
+
+    /** A fragment of the frames of a {@link BulkQueue}. Those have checksums, so its own is 0. */
+    static final int BULK_TYPE = 253;
+
     static final int HELLO_TYPE = 254;
     static final int KEEP_ALIVE_TYPE = 255;
     static final int INITIAL_CAPACITY = 4 << 10;
@@ -21,6 +27,14 @@ final class FrameWriter {
     private final CRC32C checksum = new CRC32C();
     private ByteWriter writer = new ByteWriter(INITIAL_CAPACITY);
     private int peakLength;
+
+    static ByteBuf createFragmentHeader(ByteBufAllocator allocator, int payloadLength) {
+        return allocator
+                .directBuffer(HEADER_BYTES)
+                .writeInt(payloadLength)
+                .writeInt(0)
+                .writeByte(BULK_TYPE);
+    }
 
     /** Appends one frame, or nothing if encoding throws. */
     void appendFrame(int type, Encodable payload) {
@@ -47,7 +61,7 @@ final class FrameWriter {
 
     /** Moves all frames to {@code target}. */
     void drainTo(FrameReader target) {
-        target.appendBytes(writer.getArray(), writer.getLength());
+        target.appendBytes(writer.getArray(), 0, writer.getLength());
         clearFrames();
     }
 

@@ -11,11 +11,13 @@ import java.util.function.Consumer;
 final class LocalQueue {
     private final FrameWriter frameWriter = new FrameWriter();
     private final FrameReader frameReader = new FrameReader();
+    private final EventLoop loop;
     private final long maxQueuedBytes;
     private final Consumer<ByteReader> frameHandler;
     private final CoalescedTask deliveryTask;
 
     LocalQueue(EventLoop loop, long maxQueuedBytes, Consumer<ByteReader> frameHandler) {
+        this.loop = loop;
         this.maxQueuedBytes = maxQueuedBytes;
         this.frameHandler = frameHandler;
         this.deliveryTask = new CoalescedTask(loop, this::deliverFrames);
@@ -25,6 +27,15 @@ final class LocalQueue {
         if (getQueuedBytes() < maxQueuedBytes) {
             frameWriter.appendFrame(type, payload);
             deliveryTask.requestRun();
+        }
+    }
+
+    /** Runs {@code sender} once the queue has room for a bulk message and for the messages that follow it. */
+    void runWhenWritable(Runnable sender) {
+        if (getQueuedBytes() < maxQueuedBytes / 4) {
+            sender.run();
+        } else {
+            loop.execute(() -> runWhenWritable(sender));
         }
     }
 

@@ -45,7 +45,9 @@ public final class NettyTransport implements Transport {
             return;
         }
         Connection connection = peers.findConnection(recipientId);
-        if (connection != null && connection.queueFrame(channel.ordinal(), message) && connection.requestFlush()) {
+        if (connection != null
+                && connection.queueFrame(channel.ordinal(), channel.isControl(), message)
+                && connection.requestFlush()) {
             if (unflushedConnections.isEmpty()) {
                 loop.executeAtEndOfTurn(this::flushConnections);
             }
@@ -62,13 +64,36 @@ public final class NettyTransport implements Transport {
         loop.recordMessage();
         Connection connection = peers.findConnection(recipientId);
         if (connection != null
-                && connection.queueFrame(channel.ordinal(), message)
+                && connection.queueFrame(channel.ordinal(), channel.isControl(), message)
                 && connection.requestDeferredFlush()) {
             if (deferredConnections.isEmpty()) {
                 long delayNanos = deferralSchedule.getDelayNanos(System.nanoTime());
                 loop.schedule(delayNanos, this::flushDeferredConnections);
             }
             deferredConnections.add(connection);
+        }
+    }
+
+    @Override
+    public void sendBulk(long recipientId, Channel channel, Encodable message) {
+        loop.recordMessage();
+        Connection connection = peers.findConnection(recipientId);
+        if (recipientId == nodeId) {
+            localQueue.queueFrame(channel.ordinal(), message);
+        } else if (connection != null) {
+            connection.queueBulkFrame(channel.ordinal(), message);
+        }
+    }
+
+    @Override
+    public void runWhenBulkWritable(long recipientId, Runnable sender) {
+        Connection connection = peers.findConnection(recipientId);
+        if (recipientId == nodeId) {
+            localQueue.runWhenWritable(sender);
+        } else if (connection != null) {
+            connection.runWhenBulkWritable(sender);
+        } else {
+            sender.run();
         }
     }
 

@@ -17,6 +17,11 @@ final class SendBudget {
         return queuedBytes == 0 || queuedBytes < maxBytes - usedBytes;
     }
 
+    /** A queue that drops other messages still accepts control messages, until it is twice the unused part. */
+    boolean canGrowQueueForControl(long queuedBytes) {
+        return canGrowQueue(queuedBytes / 2);
+    }
+
     void addUsedBytes(long byteCount) {
         usedBytes += byteCount;
     }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The settings of a node's transports.
  *
  * @param listenAddress its IP address is also the source address of outgoing connections
- * @param maxQueuedBytes the send queues of all shards and peers share this limit
+ * @param maxQueuedBytes the send queues of all shards and peers share this limit, and their bulk queues half as much
  * @param tls null for plain TCP
  */
 public record TransportOptions(

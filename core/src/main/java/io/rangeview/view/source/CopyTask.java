@@ -2,6 +2,7 @@ package io.rangeview.view.source;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
@@ -114,7 +115,8 @@ final class CopyTask {
         if (injectedDelayNanos > 0) {
             pauseFor(injectedDelayNanos);
         } else {
-            context.getMaintenancePacer().paceRead(reader.getByteCount(), reader.getRowCount(), this::resume);
+            context.getMaintenanceBudget()
+                    .paceRead(MaintenancePriority.REBUILD, reader.getByteCount(), reader.getRowCount(), this::resume);
         }
     }
 

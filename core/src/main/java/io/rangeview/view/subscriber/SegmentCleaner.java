@@ -2,6 +2,7 @@ package io.rangeview.view.subscriber;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
+import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.metrics.Counters;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
@@ -104,8 +105,13 @@ final class SegmentCleaner {
         context.getRuntime().backgroundWorkers().submit(() -> findRows(scans), deletes -> {
             context.getCounters().increment(Counters.Counter.RECOVERY_CHUNKS);
             writer.addMutations(deletes);
-            writer.runAfterWrite(() -> context.getMaintenancePacer()
-                    .paceWrite(store, 0, scannedRowCount, () -> continueRound(groups, scans)));
+            writer.runAfterWrite(() -> context.getMaintenanceBudget()
+                    .paceWrite(
+                            MaintenancePriority.REBUILD,
+                            store,
+                            0,
+                            scannedRowCount,
+                            () -> continueRound(groups, scans)));
         });
     }
 

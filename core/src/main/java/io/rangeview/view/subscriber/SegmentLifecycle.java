@@ -3,6 +3,7 @@ package io.rangeview.view.subscriber;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.metrics.Counters;
 import io.rangeview.storage.Store;
 import io.rangeview.table.replica.ShardContext;
@@ -77,8 +78,8 @@ final class SegmentLifecycle {
         if (frame.kind() == SubscriberMessage.FrameKind.COPY) {
             long byteCount = countBytes(frame);
             int rowCount = frame.mutations().size();
-            writer.runAfterWrite(
-                    () -> context.getMaintenancePacer().paceWrite(store, byteCount, rowCount, acknowledgement));
+            writer.runAfterWrite(() -> context.getMaintenanceBudget()
+                    .paceWrite(MaintenancePriority.REBUILD, store, byteCount, rowCount, acknowledgement));
         } else {
             writer.runAfterWrite(acknowledgement);
         }

@@ -134,6 +134,35 @@ class NettyTransportTest {
     }
 
     @Test
+    void sendsControlMessagesPastBulkMessagesAndLosesNoneOfEither() throws Exception {
+        TransportNode stalled = startNode(1);
+        TransportNode sender = startConnectedNode(2, stalled);
+        Semaphore gate = new Semaphore(0);
+        stalled.runtime.getLoops().getFirst().execute(gate::acquireUninterruptibly);
+        List<byte[]> chunks = new ArrayList<>();
+        for (int index = 0; index < 48; index++) {
+            byte[] chunk = createPayload((1 << 20) + index);
+            chunks.add(chunk);
+            sender.callOnShard(0, transport -> {
+                transport.runWhenBulkWritable(
+                        1, () -> transport.sendBulk(1, Channel.RAFT, writer -> writer.writeBytes(chunk)));
+                return true;
+            });
+        }
+        byte[] controlPayload = {7};
+        sender.sendPayload(0, 1, controlPayload);
+        gate.release();
+
+        List<byte[]> received = new ArrayList<>();
+        while (received.size() <= chunks.size()) {
+            received.add(stalled.deliveries.take().payload());
+        }
+        assertThat(received.subList(0, 8)).contains(controlPayload);
+        received.removeIf(payload -> payload.length == controlPayload.length);
+        assertThat(received).containsExactlyElementsOf(chunks);
+    }
+
+    @Test
     void losesMessagesInTheBlockedDirectionOnly() throws Exception {
         TransportNode first = startNode(1);
         TransportNode second = startConnectedNode(2, first);

@@ -106,6 +106,16 @@ class StatusExchangeTest {
         }
 
         @Override
+        public void sendBulk(long nodeId, Channel channel, Encodable message) {
+            throw new UnsupportedOperationException("status messages are not bulk");
+        }
+
+        @Override
+        public void runWhenBulkWritable(long nodeId, Runnable sender) {
+            throw new UnsupportedOperationException("status messages are not bulk");
+        }
+
+        @Override
         public void addPeerListener(PeerListener listener) {}
 
         @Override

@@ -1,0 +1,87 @@
+package io.rangeview.flow;
+
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.runtime.Urgency;
+import io.rangeview.storage.Store;
+import io.rangeview.storage.log.RaftLog;
+
+/**
+ * Paces one shard's restores, builds, scrubs and cleanup by its node's {@link MaintenanceBucket}. Low thread priority is not
+ * enough, because that work also uses the event loop, the flush threads and the disk. Only the shard's event loop calls it.
+ *
+ * <p>While there is such work, a probe repeatedly passes through the queues that a client's write passes through on this
+ * node: the event loop, the foreground workers and the log's sync. Its delay sets the bucket's rate. Clients' latency would
+ * be the wrong input, since it mostly describes other nodes. See journal/maintenance-pacing.md.
+ */
+public final class MaintenanceBudget {
+    /** Reading or storing a row costs about as much CPU time as this many more bytes. */
+    private static final int ROW_OVERHEAD_BYTES = 1024;
+
+    private static final long PROBE_INTERVAL_NANOS = ServiceLimits.WRITE_LATENCY_NANOS;
+
+    private final MaintenanceBucket bucket;
+    private final ShardRuntime runtime;
+    private final RaftLog raftLog;
+    private long lastChunkNanos;
+    private boolean isProbing;
+
+    public MaintenanceBudget(MaintenanceBucket bucket, ShardRuntime runtime, RaftLog raftLog) {
+        this.bucket = bucket;
+        this.runtime = runtime;
+        this.raftLog = raftLog;
+    }
+
+    /** Records that this node coordinates or serves a client's request. Cheap. */
+    public void recordForegroundWork() {
+        bucket.recordForegroundWork();
+    }
+
+    /** Charges a chunk that was read, and runs {@code next} in a later task of this shard once the rate allows. */
+    public void paceRead(MaintenancePriority priority, long byteCount, long rowCount, Runnable next) {
+        addChunk(priority, byteCount + rowCount * ROW_OVERHEAD_BYTES, false, next);
+    }
+
+    /** As {@link #paceRead}, for a chunk that was written to {@code store}. It leaves room there for clients' writes. */
+    public void paceWrite(MaintenancePriority priority, Store store, long byteCount, long rowCount, Runnable next) {
+        boolean delaysClients = store.hasWriteBacklog() && bucket.hasForegroundWork();
+        if (delaysClients && store.isNearWriteStall()) {
+            runtime.loop().schedule(PROBE_INTERVAL_NANOS, () -> paceWrite(priority, store, byteCount, rowCount, next));
+        } else {
+            addChunk(priority, byteCount + rowCount * ROW_OVERHEAD_BYTES, delaysClients, next);
+        }
+    }
+
+    private void addChunk(MaintenancePriority priority, long costBytes, boolean isAtMinRate, Runnable next) {
+        bucket.addChunk(new MaintenanceBucket.Chunk(priority, costBytes, isAtMinRate, runtime.loop(), next));
+        lastChunkNanos = runtime.getNowNanos();
+        if (!isProbing) {
+            scheduleProbe();
+        }
+    }
+
+    private void scheduleProbe() {
+        isProbing = runtime.getNowNanos() - lastChunkNanos < ServiceLimits.VIEW_LAG_NANOS;
+        if (isProbing) {
+            long dueNanos = runtime.getNowNanos() + PROBE_INTERVAL_NANOS;
+            runtime.loop().schedule(PROBE_INTERVAL_NANOS, () -> probeWorkers(dueNanos));
+        }
+    }
+
+    private void probeWorkers(long dueNanos) {
+        runtime.foregroundWorkers().withUrgency(Urgency.HIGH).run(() -> {}, () -> probeLog(dueNanos));
+    }
+
+    /** Joins a sync that others need, and never causes one. */
+    private void probeLog(long dueNanos) {
+        if (raftLog.getUnsyncedBytes() > 0) {
+            raftLog.requestSync(runtime.loop(), () -> finishProbe(dueNanos));
+        } else {
+            finishProbe(dueNanos);
+        }
+    }
+
+    private void finishProbe(long dueNanos) {
+        bucket.recordProbe(runtime.getNowNanos() - dueNanos);
+        scheduleProbe();
+    }
+}

@@ -1,0 +1,132 @@
+package io.rangeview.flow;
+
+import static io.rangeview.flow.MaintenancePriority.REBUILD;
+import static io.rangeview.flow.MaintenancePriority.RESTORE;
+import static io.rangeview.flow.MaintenancePriority.SCRUB;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.rangeview.runtime.EventLoop;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.runtime.WorkerPool;
+import io.rangeview.simulation.SimulatedClock;
+import io.rangeview.simulation.SimulatedDisk;
+import io.rangeview.simulation.SimulatedNetwork;
+import io.rangeview.simulation.SimulatedProcess;
+import io.rangeview.simulation.SimulatedStore;
+import io.rangeview.simulation.Simulator;
+import io.rangeview.storage.log.RaftLog;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+final class MaintenanceBudgetTest {
+    private static final long MILLISECOND = 1_000_000;
+    private static final long MIB = 1 << 20;
+
+    private final Simulator simulator = new Simulator(1);
+    private final SimulatedStore store = new SimulatedStore(new SplittableRandom(1));
+    private final SimulatedClock clock = new SimulatedClock(simulator);
+    private final MaintenanceBucket bucket = new MaintenanceBucket(clock);
+    private final RaftLog raftLog = new SimulatedProcess(
+                    new SimulatedNetwork(simulator), SimulatedNetwork.getAddress(0), new SimulatedDisk(simulator), 1)
+            .getRaftLog();
+    private final MaintenanceBudget budget = createBudget();
+    private final Map<MaintenancePriority, Long> copiedBytes = new EnumMap<>(MaintenancePriority.class);
+    private long workerDelayNanos = MILLISECOND;
+
+    @Test
+    void doesNotLimitWorkWhoseQueuesDelayNoClient() {
+        workerDelayNanos = 30 * MILLISECOND;
+        copyChunks(budget, REBUILD);
+
+        assertThat(measureBytesPerSecond(REBUILD)).isGreaterThan(1800 * MIB);
+    }
+
+    @Test
+    void staysAtTheMinimumRateOnANodeThatWasAlreadySlowAndRecovers() {
+        workerDelayNanos = 100 * MILLISECOND;
+        recordClientRequests();
+        simulator.runFor(Duration.ofSeconds(30));
+        copyChunks(budget, RESTORE);
+        assertThat(measureBytesPerSecond(RESTORE)).isCloseTo(64 * MIB, withinPercentage(5));
+
+        workerDelayNanos = MILLISECOND;
+        assertThat(measureBytesPerSecond(RESTORE)).isGreaterThan(1000 * MIB);
+    }
+
+    @Test
+    void sharesOneRateAmongShardsAndServesRestoresFirst() {
+        workerDelayNanos = 100 * MILLISECOND;
+        recordClientRequests();
+        copyChunks(budget, SCRUB);
+        copyChunks(createBudget(), RESTORE);
+
+        assertThat(measureBytesPerSecond(RESTORE)).isBetween(55 * MIB, 64 * MIB);
+        assertThat(copiedBytes.get(SCRUB)).isBetween(1L, 2 * MIB);
+    }
+
+    @Test
+    void waitsWhileTheStoreIsNearWriteStall() {
+        recordClientRequests();
+        copyChunks(budget, RESTORE);
+        store.setNearWriteStall(true);
+        assertThat(measureBytesPerSecond(RESTORE)).isZero();
+
+        store.setNearWriteStall(false);
+        assertThat(measureBytesPerSecond(RESTORE)).isPositive();
+    }
+
+    private MaintenanceBudget createBudget() {
+        DirectRuntime direct = new DirectRuntime();
+        ShardRuntime runtime = new ShardRuntime(1, 1, 0, 1, clock, direct, direct, direct, new SplittableRandom(1));
+        return new MaintenanceBudget(bucket, runtime, raftLog);
+    }
+
+    private void recordClientRequests() {
+        budget.recordForegroundWork();
+        simulator.schedule(MILLISECOND, this::recordClientRequests);
+    }
+
+    /** Copies at up to 2,000 MiB/s. */
+    private void copyChunks(MaintenanceBudget shardBudget, MaintenancePriority priority) {
+        copiedBytes.merge(priority, MIB, Long::sum);
+        simulator.schedule(
+                MILLISECOND / 2,
+                () -> shardBudget.paceWrite(priority, store, MIB, 0, () -> copyChunks(shardBudget, priority)));
+    }
+
+    private long measureBytesPerSecond(MaintenancePriority priority) {
+        simulator.runFor(Duration.ofSeconds(5));
+        copiedBytes.clear();
+        simulator.runFor(Duration.ofSeconds(2));
+        copiedBytes.replaceAll((_, byteCount) -> byteCount / 2);
+        return copiedBytes.getOrDefault(priority, 0L);
+    }
+
+    private final class DirectRuntime implements EventLoop, WorkerPool {
+        @Override
+        public void execute(Runnable task) {
+            simulator.schedule(0, task);
+        }
+
+        @Override
+        public void schedule(long delayNanos, Runnable task) {
+            simulator.schedule(delayNanos, task);
+        }
+
+        @Override
+        public void scheduleRepeatedly(long intervalNanos, Runnable task) {
+            throw new UnsupportedOperationException("an idle budget must have no timer");
+        }
+
+        @Override
+        public <T> void submit(Supplier<T> task, Consumer<T> callback) {
+            simulator.schedule(workerDelayNanos, () -> callback.accept(task.get()));
+        }
+    }
+}
