@@ -45,6 +45,22 @@ class DataDirectoryTest {
     }
 
     @Test
+    void refusesUnknownFormatVersion() throws IOException {
+        ByteBuffer identity =
+                ByteBuffer.wrap(Files.readAllBytes(path.resolve("identity"))).putInt(0, 99);
+        int checksumOffset = identity.capacity() - Integer.BYTES;
+        CRC32C checksum = new CRC32C();
+        checksum.update(identity.array(), 0, checksumOffset);
+        Files.write(
+                path.resolve("identity"),
+                identity.putInt(checksumOffset, (int) checksum.getValue()).array());
+
+        assertThatThrownBy(() -> directory.loadIdentity(CLUSTER_ID))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining("format version 99");
+    }
+
+    @Test
     void keepsItsIdentityAndAdmitsOneUserAtATime() {
         assertThatThrownBy(() -> DataDirectory.lockDirectory(path)).hasMessageContaining("in use");
         directory.close();

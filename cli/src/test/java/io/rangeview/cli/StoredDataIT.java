@@ -1,0 +1,109 @@
+package io.rangeview.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.cli.fixture.CommandResult;
+import io.rangeview.cli.fixture.ProcessCluster;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Opens the data directories that {@code scripts/record-stored-data} recorded with a released version. */
+class StoredDataIT {
+    private static final Path RESOURCE_DIRECTORY = Path.of("src/test/resources/stored-data");
+
+    /** A fixture has fixed addresses, so the test runs of one machine take turns. */
+    private static final Path LOCK_FILE = Path.of("/tmp/rangeview-stored-data.lock");
+
+    @ParameterizedTest
+    @ValueSource(strings = "format-1")
+    void servesAllRecordedDataAndAcceptsNewWrites(String fixtureName) throws Exception {
+        Path archive = RESOURCE_DIRECTORY.resolve(fixtureName + ".tar.gz");
+        try (var lockChannel = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                var _ = lockChannel.lock();
+                var cluster = ProcessCluster.startFromArchive("stored-data", archive)) {
+            assertThat(cluster.createClient().getStatus().nodes()).hasSize(3);
+            assertRecordedAnswers(cluster);
+            runAsAdmin(cluster, "repair", "--dry-run").assertSuccess();
+            assertRecordedRole(cluster);
+
+            // The second start reads what the first one has migrated.
+            cluster.runClusterCommand("stop").assertSuccess();
+            cluster.runClusterCommand("start").assertSuccess();
+            cluster.waitUntilHealthy();
+            assertRecordedAnswers(cluster);
+            assertNewWrites(cluster);
+            runAsAdmin(cluster, "repair", "--dry-run").assertSuccess();
+            for (var node : cluster.listNodes()) {
+                assertThat(node.getDataDirectory().resolve("set-aside-1")).doesNotExist();
+            }
+        }
+    }
+
+    private static void assertRecordedAnswers(ProcessCluster cluster) throws Exception {
+        List<String> expectedRows =
+                listJsonRows(Files.readString(cluster.getDirectory().resolve("answers.txt")));
+        CommandResult result = runAsAdmin(cluster, "shell", "-f", RESOURCE_DIRECTORY.resolve("queries.cql"));
+
+        assertThat(expectedRows).hasSizeGreaterThan(100);
+        assertThat(listJsonRows(result.assertSuccess().output())).containsExactlyElementsOf(expectedRows);
+    }
+
+    private static void assertRecordedRole(ProcessCluster cluster) throws Exception {
+        Path passwordFile = Files.writeString(cluster.getDirectory().resolve("reader-password"), "reader-password");
+        CommandResult result = cluster.runCommand(
+                "shell",
+                "--username=reader",
+                "--password-file=" + passwordFile,
+                "--trusted-certificate=" + cluster.getClusterDirectory().resolve("ca.crt"),
+                "--execute=SELECT JSON code FROM k.codes WHERE id = 2; DELETE FROM k.codes WHERE id = 2");
+
+        assertThat(listJsonRows(result.output())).containsExactly("{\"code\": \"no TTL\"}");
+        assertThat(result.assertExitCode(1).errorOutput()).contains("reader");
+    }
+
+    /** The first write must lose to a recorded tombstone, whose timestamp is in the future. */
+    private static void assertNewWrites(ProcessCluster cluster) throws Exception {
+        CommandResult result = runAsAdmin(cluster, "shell", "-k", "k", "-e", """
+                CONSISTENCY SERIAL;
+                UPDATE parcels USING TIMESTAMP 3999999999999999 SET depot = 'new' WHERE route = 11 AND id = 1;
+                UPDATE parcels SET depot = 'new', events = events + ['new'] WHERE route = 1 AND id = 3;
+                UPDATE parcels SET depot = 'new', sender = {name: 'di'} WHERE route = 3 AND id = 1 IF depot = 'bergen';
+                BEGIN BATCH
+                  INSERT INTO parcels (route, id, depot) VALUES (4, 1, 'new');
+                  DELETE FROM parcels WHERE route = 2;
+                APPLY BATCH;
+                SELECT JSON route, id FROM by_depot WHERE depot = 'new';
+                SELECT JSON route, id FROM by_depot WHERE depot = 'bergen';
+                SELECT JSON route, id FROM by_sender WHERE route = 3 AND sender = {name: 'di'};
+                SELECT JSON events FROM parcels WHERE route = 1 AND id = 3;
+                """);
+
+        assertThat(listJsonRows(result.assertSuccess().output()))
+                .containsExactly(
+                        "{\"route\": 1, \"id\": 3}",
+                        "{\"route\": 3, \"id\": 1}",
+                        "{\"route\": 4, \"id\": 1}",
+                        "{\"route\": 3, \"id\": 1}",
+                        "{\"events\": [\"booked\", \"moved\", \"new\"]}");
+    }
+
+    private static CommandResult runAsAdmin(ProcessCluster cluster, Object... arguments) throws Exception {
+        Object[] allArguments = Arrays.copyOf(arguments, arguments.length + 1);
+        allArguments[arguments.length] = "--cluster-directory=" + cluster.getClusterDirectory();
+        return cluster.runCommand(allArguments);
+    }
+
+    private static List<String> listJsonRows(String shellOutput) {
+        return shellOutput
+                .lines()
+                .map(String::strip)
+                .filter(line -> line.startsWith("{"))
+                .toList();
+    }
+}
