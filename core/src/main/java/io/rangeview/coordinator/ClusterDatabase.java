@@ -152,6 +152,11 @@ public final class ClusterDatabase implements Database {
     }
 
     @Override
+    public CompletableFuture<Void> awaitSchemaInAllRanges() {
+        return schemaChanger.awaitSchema(getMetadata().schema().version());
+    }
+
+    @Override
     public CompletableFuture<CommandResult> submitRoleCommand(MetadataCommand command) {
         return SchemaChanger.translateTimeout(metadataService.submit(command), RequestException.Kind.TIMEOUT);
     }

@@ -76,6 +76,11 @@ public interface Database {
      */
     CompletableFuture<Boolean> changeSchema(UnaryOperator<Schema> change);
 
+    /** Completes once every range has applied this node's schema, and so refuses the plans that it outdates. */
+    default CompletableFuture<Void> awaitSchemaInAllRanges() {
+        return CompletableFuture.completedFuture(null);
+    }
+
     /** Commits a command that changes roles. If it is accepted, {@link #getMetadata} shows it on completion. */
     CompletableFuture<CommandResult> submitRoleCommand(MetadataCommand command);
 }

@@ -53,7 +53,10 @@ final class RequestHandler {
             case RangeRequest.BaseRead(ReadRequest read) ->
                 admitRead(callback, done -> withReplica(range, done, replica -> readBase(replica, read, done)));
             case RangeRequest.ViewRead(ReadRequest read, boolean isRecentProofRequired) ->
-                admitRead(callback, done -> viewReader.readView(read, range, isRecentProofRequired, done));
+                admitRead(
+                        callback,
+                        done -> viewReader.readView(
+                                read, range, isRecentProofRequired, reply -> done.accept(checkViewPlan(read, reply))));
             case RangeRequest.SchemaBarrier(long version) ->
                 withReplica(
                         range,
@@ -99,6 +102,13 @@ final class RequestHandler {
         });
     }
 
+    /** A source proves freshness only to a node that knows the view's plan version, so the node's schema is as fresh. */
+    private Reply checkViewPlan(ReadRequest read, Reply reply) {
+        return context.getMetadata().schema().isPlanStale(read.tableId(), read.schemaVersion())
+                ? new Reply.Failure(RequestException.createStaleSchema(read.tableId()))
+                : reply;
+    }
+
     private void readBase(BaseReplica replica, ReadRequest read, Consumer<Reply> callback) {
         replica.confirmFreshness(isConfirmed -> {
             if (!isConfirmed) {
@@ -110,7 +120,7 @@ final class RequestHandler {
                     throttledRead, snapshot -> throttledRead.readRows(snapshot, read, List.of()), result -> {
                         if (result == null) {
                             callback.accept(Reply.createUnavailable("its replica stopped serving during the read"));
-                        } else if (replica.isDropped(read.tableId())) {
+                        } else if (replica.isPlanStale(read.tableId(), read.schemaVersion())) {
                             callback.accept(new Reply.Failure(RequestException.createStaleSchema(read.tableId())));
                         } else {
                             callback.accept(new Reply.Success(result));

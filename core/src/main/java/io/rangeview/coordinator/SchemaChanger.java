@@ -4,13 +4,11 @@ import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.request.RequestException;
 import io.rangeview.schema.Schema;
-import io.rangeview.schema.Table;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /** Commits schema changes through the metadata group, by compare-and-set on the schema version. */
 final class SchemaChanger {
@@ -61,25 +59,23 @@ final class SchemaChanger {
     }
 
     /**
-     * Until its log has the new schema, a range would still acknowledge writes to a dropped or truncated table, or to a
-     * dropped column. Once all ranges have it, so has every node that leads one, and those nodes plan with it.
+     * Until its log has the new schema, a range would still serve requests that were planned with a dropped, truncated
+     * or altered table. Options are no part of a plan, so {@code max_staleness} can be raised while a range has no
+     * majority.
      */
     private CompletableFuture<Void> awaitRanges(Schema oldSchema, Schema newSchema) {
-        if (oldSchema.tables().stream().allMatch(table -> hasSamePlans(table, newSchema.findTable(table.id())))) {
-            return CompletableFuture.completedFuture(null);
-        }
-        return barrier.apply(newSchema.version())
+        return oldSchema.tables().stream().anyMatch(table -> newSchema.isPlanStale(table.id(), oldSchema.version()))
+                ? awaitSchema(newSchema.version())
+                : CompletableFuture.completedFuture(null);
+    }
+
+    /** Completes once every range has committed {@code schemaVersion}. */
+    CompletableFuture<Void> awaitSchema(long schemaVersion) {
+        return barrier.apply(schemaVersion)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(new RequestException(
                         RequestException.Kind.TIMEOUT,
                         "The schema change is committed, but not every range has applied it yet. "
                                 + Objects.requireNonNullElse(failure.getCause(), failure)
                                         .getMessage())));
-    }
-
-    /** Options are not compared, so that {@code max_staleness} can be raised while a range has no majority. */
-    private static boolean hasSamePlans(Table oldTable, @Nullable Table newTable) {
-        return newTable != null
-                && oldTable.getColumns().equals(newTable.getColumns())
-                && oldTable.defaultTtlSeconds() == newTable.defaultTtlSeconds();
     }
 }

@@ -12,7 +12,7 @@ public final class RequestException extends RuntimeException {
     public enum Kind {
         /** The request is not valid and a retry cannot succeed. */
         INVALID,
-        /** The table was dropped or truncated. Refresh the metadata and plan the statement again. */
+        /** The table was dropped, truncated or altered. Refresh the metadata and plan the statement again. */
         STALE_SCHEMA,
         /** No replica can serve the request now. */
         UNAVAILABLE,
@@ -30,7 +30,8 @@ public final class RequestException extends RuntimeException {
     }
 
     public static RequestException createStaleSchema(int tableId) {
-        return new RequestException(Kind.STALE_SCHEMA, "the table with id " + tableId + " was dropped or truncated");
+        return new RequestException(
+                Kind.STALE_SCHEMA, "the table with id " + tableId + " was dropped, truncated or altered");
     }
 
     public static void writeNullable(@Nullable RequestException failure, ByteWriter writer) {

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One immutable version of all keyspaces, tables and views. It is a class rather than a record because it holds
  * indexes, which make the lookups constant-time. Table ids start at 1 and are never reused.
+ *
+ * <p>A request names the version that it was planned with. The <em>plan version</em> of a table is the version that last
+ * changed what a plan takes from it, and replicas refuse an older plan.
  */
 public final class Schema {
     public static final Schema EMPTY = new Schema(0, List.of(), List.of(), 1);
@@ -21,6 +24,8 @@ public final class Schema {
     private final List<Keyspace> keyspaces;
     private final List<Table> tables;
     private final int nextTableId;
+    /** By table id. A table that was never altered has no entry. */
+    private final Map<Integer, Long> planVersions;
 
     private final transient List<Table> views;
     private final transient Map<String, Keyspace> keyspacesByName = new HashMap<>();
@@ -28,16 +33,24 @@ public final class Schema {
     private final transient Int2ObjectHashMap<Table> tablesById = new Int2ObjectHashMap<>();
     private final transient Int2ObjectHashMap<List<Table>> viewsByBaseTableId = new Int2ObjectHashMap<>();
 
+    /** Creates a schema whose tables were never altered. */
+    public Schema(long version, List<Keyspace> keyspaces, List<Table> tables, int nextTableId) {
+        this(version, keyspaces, tables, nextTableId, Map.of());
+    }
+
+    /** {@code planVersions} is null in the JSON of release 0.1.0. */
     @JsonCreator
-    public Schema(
+    private Schema(
             @JsonProperty("version") long version,
             @JsonProperty("keyspaces") List<Keyspace> keyspaces,
             @JsonProperty("tables") List<Table> tables,
-            @JsonProperty("next_table_id") int nextTableId) {
+            @JsonProperty("next_table_id") int nextTableId,
+            @JsonProperty("plan_versions") @Nullable Map<Integer, Long> planVersions) {
         this.version = version;
         this.keyspaces = List.copyOf(keyspaces);
         this.tables = List.copyOf(tables);
         this.nextTableId = nextTableId;
+        this.planVersions = planVersions == null ? Map.of() : Map.copyOf(planVersions);
         this.views = tables.stream().filter(Table::isView).toList();
         for (Keyspace keyspace : keyspaces) {
             keyspacesByName.put(keyspace.name(), keyspace);
@@ -75,6 +88,16 @@ public final class Schema {
     public @Nullable Table findTable(String keyspace, String name) {
         Map<String, Table> tablesByName = tablesByKeyspace.get(keyspace);
         return tablesByName == null ? null : tablesByName.get(name);
+    }
+
+    /** Returns the oldest schema version with which a request to the table may be planned. */
+    public long getPlanVersion(int tableId) {
+        return planVersions.getOrDefault(tableId, 0L);
+    }
+
+    /** Returns whether the table was dropped, or was altered after {@code plannedVersion}. */
+    public boolean isPlanStale(int tableId, long plannedVersion) {
+        return (tableId < nextTableId && findTable(tableId) == null) || plannedVersion < getPlanVersion(tableId);
     }
 
     public List<Table> getViews() {
@@ -121,10 +144,22 @@ public final class Schema {
     /** Returns the next version, whose {@link #nextTableId} is above every id in {@code newTables}. */
     public Schema withContent(List<Keyspace> newKeyspaces, List<Table> newTables) {
         int newNextTableId = nextTableId;
+        Map<Integer, Long> newPlanVersions = new HashMap<>();
         for (Table table : newTables) {
             newNextTableId = Math.max(newNextTableId, table.id() + 1);
+            Table oldTable = findTable(table.id());
+            if (oldTable != null && !oldTable.hasSamePlans(table)) {
+                newPlanVersions.put(table.id(), version + 1);
+            } else if (planVersions.containsKey(table.id())) {
+                newPlanVersions.put(table.id(), getPlanVersion(table.id()));
+            }
         }
-        return new Schema(version + 1, newKeyspaces, newTables, newNextTableId);
+        return new Schema(version + 1, newKeyspaces, newTables, newNextTableId, newPlanVersions);
+    }
+
+    /** Returns the same content with a higher version and a higher next table id. */
+    public Schema withGaps(long versionGap, int tableIdGap) {
+        return new Schema(version + versionGap, keyspaces, tables, nextTableId + tableIdGap, planVersions);
     }
 
     @Override
@@ -132,6 +167,7 @@ public final class Schema {
         return other instanceof Schema schema
                 && version == schema.version
                 && nextTableId == schema.nextTableId
+                && planVersions.equals(schema.planVersions)
                 && keyspaces.equals(schema.keyspaces)
                 && tables.equals(schema.tables);
     }

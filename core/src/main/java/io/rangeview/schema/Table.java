@@ -113,6 +113,11 @@ public record Table(
         return null;
     }
 
+    /** Returns whether a statement has the same plan on this table and on {@code other}, a version of it. */
+    boolean hasSamePlans(Table other) {
+        return getColumns().equals(other.getColumns()) && defaultTtlSeconds == other.defaultTtlSeconds;
+    }
+
     public Table withId(int newId) {
         return copyTable(draft -> draft.id = newId);
     }

@@ -39,7 +39,7 @@ import java.util.function.Supplier;
  * other failure is a bug.
  *
  * <p>A statement is authorized and planned against this node's metadata. If that lacks the table or grant, or a replica
- * reports that the table is gone, the metadata is refreshed and the statement starts again.
+ * reports that the table is gone or altered, the metadata is refreshed and the statement starts again.
  */
 public final class QueryProcessor {
     /** More than one, because the table may be truncated again while the metadata is refreshed. */

@@ -54,6 +54,7 @@ final class InMemoryDatabase implements Database {
     int maxRowsPerRead = 3;
     int maxPendingCount;
     int refreshCount;
+    int schemaBarrierCount;
     boolean isMetadataGroupDown;
 
     private final AppliedRange range = new AppliedRange();
@@ -155,6 +156,12 @@ final class InMemoryDatabase implements Database {
     }
 
     @Override
+    public CompletableFuture<Void> awaitSchemaInAllRanges() {
+        schemaBarrierCount++;
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
     public CompletableFuture<CommandResult> submitRoleCommand(MetadataCommand command) {
         roleCommands.add(command);
         boolean isAccepted = switch (command) {
@@ -228,6 +235,9 @@ final class InMemoryDatabase implements Database {
 
     private ReadResult readRows(ReadRequest request) {
         Table table = getTable(request.tableId());
+        if (schema.isPlanStale(table.id(), request.schemaVersion())) {
+            throw RequestException.createStaleSchema(table.id());
+        }
         KeyRange keys = request.keys();
         RangeLayout layout = localMetadata.getLayout();
         KeyRange tokenRange = RowKeys.getKeyRange(table.id(), layout, layout.getRange(RowKeys.getToken(keys.start())));

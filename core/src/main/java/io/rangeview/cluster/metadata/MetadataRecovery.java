@@ -79,12 +79,7 @@ public final class MetadataRecovery {
                         old.move(),
                         old.preferredLeaderId()))
                 .toList();
-        Schema oldSchema = metadata.schema();
-        Schema schema = new Schema(
-                oldSchema.version() + VERSION_GAP,
-                oldSchema.keyspaces(),
-                oldSchema.tables(),
-                oldSchema.nextTableId() + TABLE_ID_GAP);
+        Schema schema = metadata.schema().withGaps(VERSION_GAP, TABLE_ID_GAP);
         return new ClusterMetadata(
                 metadata.version() + VERSION_GAP,
                 metadata.identity(),

@@ -13,8 +13,10 @@ final class BaseTable {
     private final List<ViewFunction> views;
     private final @Nullable Column[] columnsById;
     private final int droppedColumnCount;
+    private final long planVersion;
 
-    BaseTable(Table table, List<ViewFunction> views) {
+    BaseTable(Table table, long planVersion, List<ViewFunction> views) {
+        this.planVersion = planVersion;
         this.table = table;
         this.views = views;
         this.columnsById = new Column[table.nextColumnId()];
@@ -35,6 +37,10 @@ final class BaseTable {
     @Nullable
     Column findColumn(int columnId) {
         return columnId < columnsById.length ? columnsById[columnId] : null;
+    }
+
+    long getPlanVersion() {
+        return planVersion;
     }
 
     int getDroppedColumnCount() {

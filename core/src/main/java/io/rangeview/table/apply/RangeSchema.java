@@ -34,7 +34,8 @@ public final class RangeSchema {
         }
         for (Table table : schema.tables()) {
             if (!table.isView()) {
-                baseTablesById.put(table.id(), new BaseTable(table, getViewsOf(table.id())));
+                baseTablesById.put(
+                        table.id(), new BaseTable(table, schema.getPlanVersion(table.id()), getViewsOf(table.id())));
             }
         }
     }

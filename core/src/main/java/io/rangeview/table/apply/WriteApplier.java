@@ -144,7 +144,9 @@ final class WriteApplier {
     private @Nullable WriteOutcome editPartition(Command.Write command) {
         PartitionWrite write = command.write();
         BaseTable table = state.getSchema().findBaseTable(write.tableId());
-        if (table == null) {
+        boolean isLoggedPart = command.kind() == WriteKind.BATCH_PART;
+        // The check of a logged part passed before the table was altered, so its batch precedes that change.
+        if (table == null || (!isLoggedPart && write.schemaVersion() < table.getPlanVersion())) {
             throw RequestException.createStaleSchema(write.tableId());
         }
         byte[] partitionPrefix = RowKeys.encodePartitionPrefix(table.getTable(), write.partitionKey());
@@ -155,7 +157,6 @@ final class WriteApplier {
                 return new WriteOutcome(command.id(), null, currentRows);
             }
         }
-        boolean isLoggedPart = command.kind() == WriteKind.BATCH_PART;
         PartitionEditor partition = new PartitionEditor(buffer, table, partitionPrefix, command.leaderTimeMicros());
         partition.applyWrite(write, isLoggedPart);
         if (!isLoggedPart) {

@@ -4,7 +4,6 @@ import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.runtime.WorkerPool;
-import io.rangeview.schema.Schema;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.StoreSnapshot;
@@ -104,8 +103,12 @@ public final class BaseReplica {
 
     /** Returns whether the table or view was dropped in the store, or is about to be. Any thread may call this. */
     public boolean isDropped(int tableId) {
-        Schema latestSchema = state.getSchema().getSchema();
-        return tableId < latestSchema.nextTableId() && latestSchema.findTable(tableId) == null;
+        return isPlanStale(tableId, Long.MAX_VALUE);
+    }
+
+    /** As {@link #isDropped}, and also true if the table or view was altered after {@code plannedVersion}. */
+    public boolean isPlanStale(int tableId, long plannedVersion) {
+        return state.getSchema().getSchema().isPlanStale(tableId, plannedVersion);
     }
 
     /** Returns the columns of the table that have held a large cell up to the applied index, or later. */

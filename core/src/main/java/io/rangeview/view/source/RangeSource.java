@@ -146,7 +146,9 @@ final class RangeSource {
         replica.confirmFreshness(isConfirmed -> {
             for (int index = 0; isConfirmed && index < provenFeeds.size(); index++) {
                 OutgoingFeed feed = provenFeeds.get(index);
-                if (feed.getStage() == OutgoingFeed.Stage.LIVE) {
+                if (feed.getStage() == OutgoingFeed.Stage.LIVE
+                        && !replica.isPlanStale(
+                                feed.getViewId(), stamps.get(index).schemaVersion())) {
                     FeedPosition position =
                             feed.getPosition().cursor() < released.cursor() ? released : feed.getPosition();
                     feed.sendLiveFrame(position, List.of(), stamps.get(index), isUrgent);

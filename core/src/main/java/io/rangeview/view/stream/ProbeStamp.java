@@ -6,8 +6,20 @@ import io.rangeview.codec.Encodable;
 import io.rangeview.runtime.Clock;
 import java.util.concurrent.TimeUnit;
 
-/** A view node's own clocks when it sent a probe. A source only returns it, so no two machines' clocks are compared. */
-public record ProbeStamp(long monotonicNanos, long wallClockMicros) implements Encodable {
+/**
+ * A view node's own clocks when it sent a probe. A source only returns them, so no two machines' clocks are compared.
+ *
+ * @param schemaVersion the node's at that time, or 0. A source returns no stamp that predates a change of the view's columns
+ */
+public record ProbeStamp(long monotonicNanos, long wallClockMicros, long schemaVersion) implements Encodable {
+    public ProbeStamp(long monotonicNanos, long wallClockMicros) {
+        this(monotonicNanos, wallClockMicros, 0);
+    }
+
+    public ProbeStamp withSchemaVersion(long newSchemaVersion) {
+        return new ProbeStamp(monotonicNanos, wallClockMicros, newSchemaVersion);
+    }
+
     public static ProbeStamp readClock(Clock clock) {
         return new ProbeStamp(clock.getMonotonicNanos(), clock.getWallClockMicros());
     }
@@ -31,10 +43,10 @@ public record ProbeStamp(long monotonicNanos, long wallClockMicros) implements E
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeLong(monotonicNanos).writeLong(wallClockMicros);
+        writer.writeLong(monotonicNanos).writeLong(wallClockMicros).writeVarLong(schemaVersion);
     }
 
     static ProbeStamp readFrom(ByteReader reader) {
-        return new ProbeStamp(reader.readLong(), reader.readLong());
+        return new ProbeStamp(reader.readLong(), reader.readLong(), reader.readVarLong());
     }
 }

@@ -296,7 +296,8 @@ final class SubscriptionManager {
     }
 
     private ProbeStamp readStamp() {
-        return ProbeStamp.readClock(context.getRuntime().clock());
+        return ProbeStamp.readClock(context.getRuntime().clock())
+                .withSchemaVersion(context.getMetadata().schema().version());
     }
 
     private void send(long sourceId, SourceMessage message) {

@@ -16,6 +16,7 @@ import io.rangeview.schema.Values;
 import io.rangeview.simulation.Simulator;
 import io.rangeview.simulation.model.AccountHistory;
 import io.rangeview.simulation.model.AccountHistory.Append;
+import io.rangeview.simulation.model.AlterationHistory;
 import io.rangeview.simulation.model.LeaseHistory;
 import io.rangeview.simulation.model.Ledger;
 import io.rangeview.simulation.model.LedgerRow;
@@ -30,12 +31,14 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The workload on the {@link Ledger} tables: list appends, conditional writes, logged batches, TTLs, added and dropped
- * columns, and reads of all of them. It runs beside the {@link Clients}, and sends through them.
+ * columns, and reads of all of them. Some requests are planned with the schema before the latest column change, as on a
+ * coordinator that missed it. It runs beside the {@link Clients}, and sends through them.
  */
 final class LedgerClients {
     private static final long MEAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final int MAX_TTL_SECONDS = 6;
     private static final int RECENT_LEASE_COUNT = 40;
+    private static final int REQUESTS_PER_STALE_PLAN = 20;
 
     private final SimulatedCluster cluster;
     private final Simulator simulator;
@@ -47,6 +50,8 @@ final class LedgerClients {
     private final int[] lastSeenHeads = new int[Ledger.ACCOUNT_COUNT];
     private final int[] lastSentHeads = new int[Ledger.ACCOUNT_COUNT];
     private final ArrayDeque<Integer> renewableLeases = new ArrayDeque<>();
+    private final AlterationHistory alterations = new AlterationHistory();
+    private Schema schemaBeforeAlteration = Schema.EMPTY;
     private boolean isStopped;
 
     LedgerClients(SimulatedCluster cluster, Clients clients) {
@@ -81,14 +86,19 @@ final class LedgerClients {
     }
 
     private void sendRequest(Machine machine) {
-        Schema schema = machine.getMetadata().schema();
+        Schema schema = random.nextInt(REQUESTS_PER_STALE_PLAN) == 0
+                ? schemaBeforeAlteration
+                : machine.getMetadata().schema();
         if (!clients.canSend(machine) || Ledger.findAccounts(schema) == null) {
             return;
         }
         int choice = random.nextInt(200);
         int account = random.nextInt(Ledger.ACCOUNT_COUNT);
         if (choice < 2) {
-            operator.changeSchema(Ledger::addOrDropColumn);
+            operator.changeSchema(Ledger::addOrDropColumn, version -> {
+                schemaBeforeAlteration = schema;
+                alterations.addAlteration(version, simulator.getNowNanos());
+            });
         } else if (choice < 3) {
             int tableId = (random.nextBoolean() ? Ledger.findAccounts(schema) : Ledger.findLeases(schema)).id();
             operator.changeSchema(latest -> Ledger.createOrDropView(latest, tableId));
@@ -122,8 +132,11 @@ final class LedgerClients {
                 table.id(),
                 append.toString(),
                 database -> database.writeBatch(writes),
-                _ -> recordApplied(append, writes.size() == 1 ? "list_append" : "logged_batch"),
-                failure -> recordFailure(append.request(), failure));
+                _ -> {
+                    checkPlan(schema, append);
+                    recordApplied(append, writes.size() == 1 ? "list_append" : "logged_batch");
+                },
+                failure -> recordFailure(append.request(), failure) || isStalePlan(failure, schema, table));
     }
 
     private void sendConditionalAppend(Machine machine, Schema schema, int account) {
@@ -148,6 +161,7 @@ final class LedgerClients {
                 append.toString(),
                 database -> database.writeIf(write),
                 result -> {
+                    checkPlan(schema, append);
                     if (result.isApplied()) {
                         recordApplied(append, "applied_condition");
                         return;
@@ -159,7 +173,7 @@ final class LedgerClients {
                                     : result.rows().getFirst().getFirst());
                     accounts.addFailedCondition(append, lastSeenHeads[account], simulator.getNowNanos());
                 },
-                failure -> recordFailure(append.request(), failure));
+                failure -> recordFailure(append.request(), failure) || isStalePlan(failure, schema, table));
     }
 
     private void writeLease(Machine machine, Schema schema) {
@@ -193,6 +207,7 @@ final class LedgerClients {
         Table table = drawTableOrView(schema, Ledger.findAccounts(schema));
         int keyValue = table.isView() ? account % Ledger.OWNER_COUNT : account;
         sendRead(machine, schema, table, keyValue, (rows, stalenessNanos, startNanos, source) -> {
+            alterations.checkPlan(schema.version(), startNanos - stalenessNanos, source);
             int extraColumnId = Ledger.getExtraColumnId(table);
             boolean isDropped =
                     Ledger.findAccounts(cluster.getLatestMetadata().schema()).findColumn(extraColumnId) == null;
@@ -239,7 +254,20 @@ final class LedgerClients {
                         handler.handleRows(Ledger.decodeRows(request, result), stalenessNanos, startNanos, source);
                     }
                 },
-                failure -> clients.isCausedByDrop(failure, table));
+                failure -> isStalePlan(failure, schema, table));
+    }
+
+    private void checkPlan(Schema schema, Append append) {
+        alterations.checkPlan(schema.version(), append.request().getStartNanos(), append.toString());
+    }
+
+    private boolean isStalePlan(RequestException failure, Schema plannedSchema, Table table) {
+        boolean isStale = failure.getKind() == RequestException.Kind.STALE_SCHEMA
+                && cluster.getLatestMetadata().schema().isPlanStale(table.id(), plannedSchema.version());
+        if (isStale) {
+            cluster.countEvent("stale_plan");
+        }
+        return isStale;
     }
 
     private Table drawTableOrView(Schema schema, Table baseTable) {

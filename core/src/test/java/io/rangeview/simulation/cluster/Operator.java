@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 
 /** Changes the schema, starts jobs and removes nodes through random nodes. A request to a failed node is lost. */
@@ -131,10 +132,17 @@ final class Operator {
     }
 
     void changeSchema(UnaryOperator<Schema> change) {
+        changeSchema(change, _ -> {});
+    }
+
+    /** Passes the new version to {@code callback} if the change is acknowledged. */
+    void changeSchema(UnaryOperator<Schema> change, LongConsumer callback) {
+        AtomicLong newVersion = new AtomicLong();
         cluster.logEvent("request a schema change");
         List<Table> droppedTables = new ArrayList<>();
         UnaryOperator<Schema> recordingChange = schema -> {
             Schema newSchema = change.apply(schema);
+            newVersion.set(newSchema.version());
             droppedTables.clear();
             droppedTables.addAll(schema.tables());
             droppedTables.removeIf(table -> newSchema.findTable(table.id()) != null);
@@ -145,6 +153,7 @@ final class Operator {
                         .changeSchema(recordingChange)
                         .thenRun(() -> {
                             droppedTables.forEach(table -> cluster.recordDrop(table.id()));
+                            callback.accept(newVersion.get());
                             logTables();
                         }));
     }

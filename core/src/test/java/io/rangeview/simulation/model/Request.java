@@ -15,7 +15,7 @@ public final class Request {
         endNanos = nowNanos;
     }
 
-    long getStartNanos() {
+    public long getStartNanos() {
         return startNanos;
     }
 

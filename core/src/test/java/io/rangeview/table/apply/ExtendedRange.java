@@ -186,7 +186,8 @@ final class ExtendedRange {
     }
 
     static PartitionWrite createWrite(WriteTimestamp timestamp, RowOperation... operations) {
-        return new PartitionWrite(TestRange.TABLE_ID, 1, TestRange.ROUTE, List.of(operations), timestamp, true);
+        return new PartitionWrite(
+                TestRange.TABLE_ID, TestRange.PLANNED_VERSION, TestRange.ROUTE, List.of(operations), timestamp, true);
     }
 
     static RowOperation.Upsert assign(int stop, int columnId, byte[] value) {

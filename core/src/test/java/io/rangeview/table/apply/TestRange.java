@@ -42,6 +42,9 @@ import java.util.TreeMap;
 
 /** A one-range base store with a table {@code (route, stop, depot, note)} and a view by depot, driven without Raft. */
 public final class TestRange {
+    /** Above every schema version of these tests, so that no write is refused as stale. */
+    static final long PLANNED_VERSION = 100;
+
     public static final int TABLE_ID = 1;
     public static final int VIEW_ID = 2;
     public static final int DEPOT = 2;
@@ -109,7 +112,8 @@ public final class TestRange {
     }
 
     public byte[] encodeWrite(WriteTimestamp timestamp, RowOperation... operations) {
-        PartitionWrite write = new PartitionWrite(TABLE_ID, 1, ROUTE, List.of(operations), timestamp, true);
+        PartitionWrite write =
+                new PartitionWrite(TABLE_ID, PLANNED_VERSION, ROUTE, List.of(operations), timestamp, true);
         return Command.encodeWrite(
                 NOW_MICROS, new WriteId(1, writeCount++, 0), EncodedWrite.create(WriteKind.PLAIN, write));
     }

@@ -41,7 +41,18 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
         return execution
                 .database()
                 .changeSchema(schema -> checkLimits(applyTo(schema)))
-                .thenApply(isChanged -> isChanged ? describeChange(nodeCount) : QueryResult.Empty.INSTANCE);
+                .thenCompose(isChanged -> isChanged
+                        ? CompletableFuture.completedFuture(describeChange(nodeCount))
+                        : awaitEarlierAttempt(execution).thenApply(_ -> QueryResult.Empty.INSTANCE));
+    }
+
+    /** A statement without effect may be the retry of one that was committed, but timed out on a range. */
+    private CompletableFuture<Void> awaitEarlierAttempt(Execution execution) {
+        return switch (statement) {
+            case AlterTable _, AlterType _, DropTable _, DropKeyspace _ ->
+                execution.database().awaitSchemaInAllRanges();
+            default -> CompletableFuture.completedFuture(null);
+        };
     }
 
     /** Returns the next version of {@code schema}, or {@code schema} itself if the statement changes nothing. */

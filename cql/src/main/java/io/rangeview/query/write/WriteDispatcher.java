@@ -38,14 +38,32 @@ final class WriteDispatcher {
                 .map(database::write)
                 .toList();
         return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
-                .exceptionallyCompose(_ -> CompletableFuture.failedFuture(combineFailures(futures, startIndex, writes)))
+                .exceptionallyCompose(_ -> failWindow(database, futures, startIndex, writes))
                 .thenCompose(_ -> sendWindow(database, writes, endIndex));
+    }
+
+    /** A table that no longer exists has taken the applied writes with it, so the statement can start again. */
+    private static CompletableFuture<Void> failWindow(
+            Database database, List<CompletableFuture<Void>> futures, int earlierCount, List<PartitionWrite> writes) {
+        Throwable failure = combineFailures(futures, earlierCount, writes);
+        boolean hasStalePlan = futures.stream()
+                .anyMatch(future -> future.isCompletedExceptionally() && Failures.isStaleSchema(future.exceptionNow()));
+        if (!hasStalePlan || Failures.isStaleSchema(failure)) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        return database.refreshMetadata()
+                .thenApply(metadata ->
+                        writes.stream().allMatch(write -> metadata.schema().findTable(write.tableId()) == null))
+                .exceptionally(_ -> false)
+                .thenCompose(areTablesDropped -> CompletableFuture.failedFuture(
+                        areTablesDropped
+                                ? RequestException.createStaleSchema(
+                                        writes.getFirst().tableId())
+                                : failure));
     }
 
     private static Throwable combineFailures(
             List<CompletableFuture<Void>> futures, int earlierCount, List<PartitionWrite> writes) {
-        boolean isOneTable = writes.stream()
-                .allMatch(write -> write.tableId() == writes.getFirst().tableId());
         int appliedCount = earlierCount;
         boolean areAllRefusals = true;
         Throwable lastFailure = null;
@@ -55,10 +73,6 @@ final class WriteDispatcher {
                 continue;
             }
             lastFailure = future.exceptionNow();
-            if (isOneTable && Failures.isStaleSchema(lastFailure)) {
-                // The other writes went to a table that no longer exists, so the statement can start again.
-                return lastFailure;
-            }
             areAllRefusals &= lastFailure instanceof RequestException exception
                     && exception.getKind() != RequestException.Kind.TIMEOUT;
         }
