@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import io.rangeview.table.changelog.ColumnMask;
 
 /** Turns edited rows into store writes, change log entries and view deltas, for one batch of entries. */
 final class ChangeRecorder {
@@ -113,32 +114,33 @@ final class ChangeRecorder {
             if (!Arrays.equals(oldRow.record(), newRow.record())) {
                 RowMutation update =
                         RowMutation.createUpdate(newRow.key(), newRow.record(), oldRow.cells(), newRow.cells(), loader);
-                changes.add(recordDelta(viewId, update, newRow.computeHash() - oldRow.computeHash()));
+                changes.add(recordDelta(viewId, SegmentChange.Kind.UPDATE, update, newRow.computeHash() - oldRow.computeHash()));
             }
             return;
         }
         if (oldRow != null) {
             RowMutation delete = RowMutation.createDelete(oldRow.key(), LargeCells.listColumnIds(oldRow.cells()));
-            changes.add(recordDelta(viewId, delete, -oldRow.computeHash()));
+            changes.add(recordDelta(viewId, SegmentChange.Kind.DELETE, delete, -oldRow.computeHash()));
         }
         if (newRow != null) {
-            changes.add(recordDelta(viewId, RowMutation.createPut(newRow, List.of(), loader), newRow.computeHash()));
+            RowMutation insert = RowMutation.createPut(newRow, List.of(), loader);
+            changes.add(recordDelta(viewId, SegmentChange.Kind.INSERT, insert, newRow.computeHash()));
         }
     }
 
-    private SegmentChange recordDelta(int viewId, RowMutation mutation, long digestDelta) {
+    private SegmentChange recordDelta(int viewId, SegmentChange.Kind kind, RowMutation mutation, long digestDelta) {
         int viewRange = layout.getRange(RowKeys.getToken(mutation.key()));
         deltas.add(new ViewDelta(index, viewId, viewRange, mutation));
         deltaBytes += mutation.getByteCount();
 
-        return new SegmentChange(viewId, viewRange, digestDelta, mutation.record() == null ? mutation.key() : null);
+        return new SegmentChange(viewId, viewRange, digestDelta, kind, mutation.record() == null ? mutation.key() : null);
     }
 
     private void recordMutation(RowMutation mutation, byte @Nullable [] oldRecord, List<SegmentChange> segmentChanges) {
 
         byte[] key = mutation.key();
         long digestDelta = Hashes.hashRow(key, mutation.record()) - Hashes.hashRow(key, oldRecord);
-        rowChanges.add(new RowChange(key, digestDelta, segmentChanges));
+        rowChanges.add(new RowChange(key, digestDelta, ColumnMask.fromMutation(mutation), segmentChanges));
         buffer.addMutation(mutation);
         for (RowMutation.LargeValue largeValue : mutation.largeValues()) {
             state.addLargeColumn(RowKeys.getTableId(key), largeValue.columnId());

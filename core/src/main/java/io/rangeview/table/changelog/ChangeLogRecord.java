@@ -4,10 +4,14 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 import java.util.List;
+import io.rangeview.codec.DecodingException;
 
 /**
  * The changes of consecutive log entries that were applied in one store write. The last record of a range is also its
  * applied index.
+ *
+ * <p>A record starts with a zero byte and its format version. One of format 1 starts with {@code firstIndex}, which is never
+ * zero, and does not say which changes wrote large cells or inserted view rows.
  *
  * @param previousChain the delta chain at {@code firstIndex - 1}
  * @param leaderTimeMicros the leader's time in the latest command up to this record's end
@@ -22,6 +26,8 @@ public record ChangeLogRecord(
         long byteOffset,
         List<EntryChanges> entries)
         implements Encodable {
+    private static final int FORMAT_VERSION = 2;
+
 
     public long getLastIndex() {
         return firstIndex + entries.size() - 1;
@@ -42,18 +48,29 @@ public record ChangeLogRecord(
 
     @Override
     public void writeTo(ByteWriter writer) {
+        writer.writeByte(0).writeByte(FORMAT_VERSION);
         writer.writeVarLong(firstIndex).writeLong(previousChain).writeVarLong(lastTerm);
         writer.writeLong(leaderTimeMicros).writeVarLong(byteOffset).writeList(entries, EntryChanges::writeTo);
     }
 
     public static ChangeLogRecord decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
+        int formatVersion = bytes.length > 0 && bytes[0] == 0 ? readFormatVersion(reader) : 1;
         return new ChangeLogRecord(
                 reader.readVarLong(),
                 reader.readLong(),
                 reader.readVarLong(),
                 reader.readLong(),
                 reader.readVarLong(),
-                reader.readList(EntryChanges::readFrom));
+                reader.readList(input -> EntryChanges.readFrom(input, formatVersion)));
+    }
+
+    private static int readFormatVersion(ByteReader reader) {
+        reader.readByte();
+        int formatVersion = reader.readByte();
+        if (formatVersion != FORMAT_VERSION) {
+            throw new DecodingException("a change log record must have format 1 or 2, got " + formatVersion);
+        }
+        return formatVersion;
     }
 }

@@ -41,10 +41,10 @@ public record EntryChanges(long chain, @Nullable WriteOutcome outcome, List<RowC
         writer.writeList(rowChanges, RowChange::writeTo);
     }
 
-    static EntryChanges readFrom(ByteReader reader) {
+    static EntryChanges readFrom(ByteReader reader, int formatVersion) {
         return new EntryChanges(
                 reader.readLong(),
                 reader.readBoolean() ? WriteOutcome.readFrom(reader) : null,
-                reader.readList(RowChange::readFrom));
+                reader.readList(input -> RowChange.readFrom(input, formatVersion)));
     }
 }

@@ -6,22 +6,40 @@ import io.rangeview.codec.Encodable;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The effect of one base row change on one segment.
+ * The effect of one base row change on one segment. A row that changes its view key has two: a delete, then an insert.
  *
- * @param removedKey the view key that the row left, or null if it was inserted or updated in place
+ * @param removedKey the deleted view key if {@code kind} is {@code DELETE}, and otherwise null
  */
-public record SegmentChange(int viewId, int viewRange, long digestDelta, byte @Nullable [] removedKey)
+public record SegmentChange(int viewId, int viewRange, long digestDelta, Kind kind, byte @Nullable [] removedKey)
         implements Encodable {
-    @Override
-    public void writeTo(ByteWriter writer) {
-        writer.writeVarLong(viewId)
-                .writeVarLong(viewRange)
-                .writeLong(digestDelta)
-                .writeNullableBytes(removedKey);
+    private static final Kind[] KINDS = Kind.values();
+
+    /** What happened under one view key. The ordinals are stored. */
+    public enum Kind {
+        INSERT,
+        /** In format 1, which has no column masks, this also stands for an insert. */
+        UPDATE,
+        DELETE
     }
 
-    static SegmentChange readFrom(ByteReader reader) {
-        return new SegmentChange(
-                reader.readVarInt(), reader.readVarInt(), reader.readLong(), reader.readNullableBytes());
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeVarLong(viewId).writeVarLong(viewRange).writeLong(digestDelta).writeEnum(kind);
+        if (removedKey != null) {
+            writer.writeBytes(removedKey);
+        }
+    }
+
+    static SegmentChange readFrom(ByteReader reader, int formatVersion) {
+        int viewId = reader.readVarInt();
+        int viewRange = reader.readVarInt();
+        long digestDelta = reader.readLong();
+        if (formatVersion == 1) {
+            byte[] removedKey = reader.readNullableBytes();
+            Kind kind = removedKey == null ? Kind.UPDATE : Kind.DELETE;
+            return new SegmentChange(viewId, viewRange, digestDelta, kind, removedKey);
+        }
+        Kind kind = reader.readEnum(KINDS);
+        return new SegmentChange(viewId, viewRange, digestDelta, kind, kind == Kind.DELETE ? reader.readBytes() : null);
     }
 }

@@ -4,6 +4,8 @@ import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.table.changelog.ChangeLog;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * Deletes the old end of one range's change log. A pin is not replicated state: the source of a rebuild repeats it, and
@@ -13,8 +15,10 @@ final class ChangeLogTrimmer {
     private static final long PIN_LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(5);
 
     private final ShardRuntime runtime;
-    private long pinnedIndex = Long.MAX_VALUE;
-    private long pinExpiryNanos;
+
+    /** A higher index expires later, because a pin replaces those above it. */
+    private final NavigableMap<Long, Long> expiryNanosByPinnedIndex = new TreeMap<>();
+
     private boolean isTrimming;
 
     ChangeLogTrimmer(ShardRuntime runtime) {
@@ -22,10 +26,8 @@ final class ChangeLogTrimmer {
     }
 
     void pinIndex(long index) {
-        if (index <= getPinnedIndex()) {
-            pinnedIndex = index;
-            pinExpiryNanos = runtime.getNowNanos() + PIN_LIFETIME_NANOS;
-        }
+        expiryNanosByPinnedIndex.tailMap(index, true).clear();
+        expiryNanosByPinnedIndex.put(index, runtime.getNowNanos() + PIN_LIFETIME_NANOS);
     }
 
     /** Deletes the records that are older than {@code retention} or not among the latest {@code maxBytes}. */
@@ -50,7 +52,9 @@ final class ChangeLogTrimmer {
                         });
     }
 
-    private long getPinnedIndex() {
-        return runtime.getNowNanos() - pinExpiryNanos < 0 ? pinnedIndex : Long.MAX_VALUE;
+    /** Returns the lowest index whose pin has not expired, or {@code Long.MAX_VALUE}. */
+    long getPinnedIndex() {
+        expiryNanosByPinnedIndex.values().removeIf(expiryNanos -> runtime.getNowNanos() - expiryNanos >= 0);
+        return expiryNanosByPinnedIndex.isEmpty() ? Long.MAX_VALUE : expiryNanosByPinnedIndex.firstKey();
     }
 }

@@ -16,17 +16,24 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.Map;
+import io.rangeview.table.changelog.ColumnMask;
 
 /** Divides one store snapshot of a base range into chunks. One worker uses it at a time. */
 public final class SnapshotChunker {
     public static final int CHUNK_BYTES = 512 << 10;
     private static final int CHECKED_BYTES_PER_CHUNK = 16 << 20;
 
+    /** An incremental snapshot merges the changes of up to this many rows, in about 30 MB, before it sends any. */
+    private static final int MAX_CHANGED_ROWS = 250_000;
+
     private final RangeScan scan;
     private final SnapshotMessage.Request request;
     private final int chunkBytes;
-    /** The rows that the change log records sent so far name. */
-    private final NavigableSet<byte[]> changedRows = new TreeSet<>(Arrays::compareUnsigned);
+    /** The unsent rows that the change log records sent so far name, and their changed large cells. */
+    private final NavigableMap<byte[], ColumnMask> changedRows = new TreeMap<>(Arrays::compareUnsigned);
 
     private Stage stage = Stage.STARTING;
     private boolean isIncremental;
@@ -55,10 +62,11 @@ public final class SnapshotChunker {
             case CHECKING -> checkRows();
             case ROWS -> readRows(rows);
             case CHANGE_LOG -> {
-                if (changedRows.isEmpty() && !readChangeLog(records)) {
+                if (changedRows.size() >= MAX_CHANGED_ROWS) {
+                    readChangedRows(rows);
+                } else if (!readChangeLog(records)) {
                     stage = Stage.LAST_CHANGED_ROWS;
                 }
-                readChangedRows(rows);
             }
             case LAST_CHANGED_ROWS -> readChangedRows(rows);
         }
@@ -126,7 +134,7 @@ public final class SnapshotChunker {
     private void collectChangedRows(ChangeLogRecord record) {
         for (EntryChanges changes : record.entries()) {
             for (RowChange change : changes.rowChanges()) {
-                changedRows.add(change.rowKey());
+                changedRows.merge(change.rowKey(), change.largeColumns(), ColumnMask::addColumns);
             }
         }
     }
@@ -134,15 +142,13 @@ public final class SnapshotChunker {
     private void readChangedRows(List<RowMutation> rows) {
         long byteCount = 0;
         while (byteCount < chunkBytes && !changedRows.isEmpty()) {
-            byte[] key = changedRows.removeFirst();
+            Map.Entry<byte[], ColumnMask> changedRow = changedRows.pollFirstEntry();
+            byte[] key = changedRow.getKey();
             byte[] record = scan.getSnapshot().get(Family.ROWS, key);
             List<Cell> cells = BaseRow.decodeLiveCells(record).cells();
-            rows.add(RowMutation.createReplacement(
-                    key,
-                    record,
-                    scan.getState().getLargeColumns().getColumnIds(RowKeys.getTableId(key)),
-                    cells,
-                    ValueLoader.forStoredRow(scan.getSnapshot(), key)));
+            List<Integer> largeColumnIds = scan.getState().getLargeColumns().getColumnIds(RowKeys.getTableId(key));
+            ValueLoader loader = ValueLoader.forStoredRow(scan.getSnapshot(), key);
+            rows.add(changedRow.getValue().createMutation(key, record, cells, largeColumnIds, loader));
             byteCount += rows.getLast().getByteCount();
         }
     }

@@ -5,10 +5,7 @@ import io.rangeview.storage.StoreReader;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.RangeKeyspace;
-import io.rangeview.table.changelog.RowChange;
-import io.rangeview.table.changelog.SegmentChange;
 import io.rangeview.table.row.BaseRow;
-import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.ValueLoader;
 import io.rangeview.table.row.ViewFunction;
@@ -19,118 +16,130 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one catch-up chunk from a store snapshot. The change log names the base rows that changed after the cursor and
- * the view keys that they left. The chunk holds each row's view row as of the snapshot, and a delete of each left key.
+ * Reads the catch-up chunks of one feed, each from a new store snapshot. One worker uses it at a time.
+ *
+ * <p>Before it reads a row, it merges the whole change log from the cursor to the snapshot into {@link PendingRows}. So a
+ * row is sent once however often it changed, and its large cells only if live frames would have sent them (invariant I17).
+ * Each entry is decoded once. The reader is only a cache: a new one can continue from any position that it has returned.
  */
 final class CatchUpReader {
-    static final int MAX_CHANGED_ROWS = 1024;
-    private static final int MAX_ENTRIES = 50_000;
+    static final int MAX_CHUNK_ROWS = 1024;
     private static final long MAX_CHUNK_BYTES = 4 << 20;
+    private static final int SCANNED_ENTRIES_PER_CHUNK_ROW = 32;
+
+    /** At about 200 bytes a pending row, a reader holds up to 13 MB. */
+    private static final int PENDING_ROWS_PER_CHUNK_ROW = 64;
 
     private final RangeKeyspace keyspace;
     private final ViewFunction view;
     private final BitSet viewRanges;
-    /** The large cells that a subscriber may hold of any row. */
-    private final List<Integer> largeColumnIds;
+    private final int maxChunkRows;
+    private PendingRows pendingRows;
+    private FeedPosition position;
 
-    private final long cursor;
-    private final int maxChangedRows;
-    private final Map<byte[], ChangedRow> changedRows = new TreeMap<>(Arrays::compareUnsigned);
-    private long newCursor;
-    private long byteCount;
+    /** The outcome of one read. */
+    sealed interface Result {}
 
     /** The mutations that bring a feed to {@code position}. */
-    record Chunk(FeedPosition position, List<RowMutation> mutations) {}
+    record Chunk(FeedPosition position, List<RowMutation> mutations) implements Result {}
 
-    /**
-     * One base row that changed after the cursor.
-     *
-     * @param viewRow its view row in the snapshot, or null if it has none in the subscribed view ranges
-     * @param leftKeys the view keys under which a subscriber may hold it
-     */
-    private record ChangedRow(@Nullable ViewRow viewRow, ValueLoader loader, Set<byte[]> leftKeys) {}
+    /** Why a read returned no chunk. */
+    enum NoChunk implements Result {
+        /** The scan of the change log has not reached the snapshot's index. The next read continues it. */
+        SCANNING,
+        CHANGE_LOG_TRIMMED
+    }
 
-    /** Creates the reader of one chunk. */
     CatchUpReader(
-            RangeKeyspace keyspace,
-            ViewFunction view,
-            BitSet viewRanges,
-            List<Integer> baseLargeColumnIds,
-            long cursor,
-            int maxChangedRows) {
+            RangeKeyspace keyspace, ViewFunction view, BitSet viewRanges, FeedPosition position, int maxChunkRows) {
         this.keyspace = keyspace;
         this.view = view;
-        this.viewRanges = viewRanges;
-        this.largeColumnIds =
-                baseLargeColumnIds.stream().filter(view::isSelectedColumn).toList();
-        this.cursor = cursor;
-        this.maxChangedRows = maxChangedRows;
-        this.newCursor = cursor;
+        this.viewRanges = (BitSet) viewRanges.clone();
+        this.maxChunkRows = maxChunkRows;
+        this.position = position;
+        this.pendingRows = createPendingRows();
     }
 
-    /** Returns the chunk, unless the change log does not reach back to the cursor. A chunk ends between two entries. */
-    Optional<Chunk> readChunk(StoreReader snapshot) {
+    /** Returns whether the next chunk is the right one for a feed of {@code feedViewRanges} at {@code feedPosition}. */
+    boolean continuesFrom(BitSet feedViewRanges, FeedPosition feedPosition) {
+        return viewRanges.equals(feedViewRanges)
+                && position.cursor() == feedPosition.cursor()
+                && position.highWaterMark() == feedPosition.highWaterMark();
+    }
+
+    /**
+     * Reads the next chunk, which always moves the cursor if any entry follows it.
+     *
+     * @param baseLargeColumnIds the base table's columns that have held a large cell up to the feed's high-water mark
+     */
+    Result readChunk(StoreReader snapshot, List<Integer> baseLargeColumnIds) {
         ChangeLog changeLog = new ChangeLog(snapshot, keyspace);
         ChangeLogRecord lastRecord = changeLog.findLastRecord();
-        boolean isReachable = changeLog.visitEntries(cursor, (index, changes) -> {
-            changes.rowChanges().forEach(change -> collectChange(snapshot, change));
-            newCursor = index;
-            return changedRows.size() < maxChangedRows && byteCount < MAX_CHUNK_BYTES && index - cursor < MAX_ENTRIES;
+        long endIndex = pendingRows.getScannedIndex() + (long) maxChunkRows * SCANNED_ENTRIES_PER_CHUNK_ROW;
+        boolean isReachable = changeLog.visitEntries(pendingRows.getScannedIndex(), (index, changes) -> {
+            pendingRows.addEntry(index, changes);
+            return index < endIndex;
         });
         if (!isReachable || lastRecord == null) {
-            return Optional.empty();
+            return NoChunk.CHANGE_LOG_TRIMMED;
         }
+        if (pendingRows.getScannedIndex() < lastRecord.getLastIndex()) {
+            return NoChunk.SCANNING;
+        }
+        List<Integer> largeColumnIds = baseLargeColumnIds.stream().filter(view::isSelectedColumn).toList();
+        List<RowMutation> mutations = readRows(snapshot, largeColumnIds);
+        position = new FeedPosition(
+                SegmentState.COMPLETE,
+                pendingRows.getCursor(),
+                lastRecord.getLastIndex(),
+                lastRecord.getLastChain(),
+                null);
+        if (pendingRows.isEmpty()) {
+            pendingRows = createPendingRows();
+        }
+        return new Chunk(position, mutations);
+    }
+
+    private PendingRows createPendingRows() {
+        return new PendingRows(view.getView().id(), viewRanges, position, maxChunkRows * PENDING_ROWS_PER_CHUNK_ROW);
+    }
+
+    /** Ends between two entries, since the cursor cannot name a part of one. */
+    private List<RowMutation> readRows(StoreReader snapshot, List<Integer> largeColumnIds) {
         List<RowMutation> mutations = new ArrayList<>();
-        changedRows.values().forEach(row -> addMutations(row, mutations));
-        FeedPosition position = new FeedPosition(
-                SegmentState.COMPLETE, newCursor, lastRecord.getLastIndex(), lastRecord.getLastChain(), null);
-        return Optional.of(new Chunk(position, mutations));
-    }
-
-    private void collectChange(StoreReader snapshot, RowChange change) {
-        for (SegmentChange segmentChange : change.segmentChanges()) {
-            if (segmentChange.viewId() == view.getView().id() && viewRanges.get(segmentChange.viewRange())) {
-                ChangedRow row = changedRows.computeIfAbsent(change.rowKey(), rowKey -> readRow(snapshot, rowKey));
-
-                byte[] removedKey = segmentChange.removedKey();
-                if (removedKey != null && row.leftKeys().add(removedKey)) {
-                    byteCount += removedKey.length;
-                }
+        long byteCount = 0;
+        int rowCount = 0;
+        while (!pendingRows.isEmpty()) {
+            PendingRows.Row row = pendingRows.removeFirstRow();
+            for (RowMutation mutation : readRow(snapshot, row, largeColumnIds)) {
+                mutations.add(mutation);
+                byteCount += mutation.getByteCount();
+            }
+            boolean isFull = ++rowCount >= maxChunkRows || byteCount >= MAX_CHUNK_BYTES;
+            if (isFull && pendingRows.getCursor() >= row.firstIndex) {
+                break;
             }
         }
+        return mutations;
     }
 
-    private ChangedRow readRow(StoreReader snapshot, byte[] rowKey) {
-        ValueLoader loader = ValueLoader.forStoredRow(snapshot, rowKey);
-        ViewRow row = view.deriveRow(rowKey, BaseRow.decodeLiveCells(snapshot.get(Family.ROWS, rowKey)), loader);
-        ViewRow subscribedRow = row != null && viewRanges.get(row.getViewRange(keyspace.layout())) ? row : null;
-        if (subscribedRow != null) {
-            byteCount += subscribedRow.key().length;
-            for (Cell cell : subscribedRow.cells()) {
-                byteCount += cell.getValueLength();
+    private List<RowMutation> readRow(StoreReader snapshot, PendingRows.Row row, List<Integer> largeColumnIds) {
+        ValueLoader loader = ValueLoader.forStoredRow(snapshot, row.baseKey);
+        ViewRow viewRow = row.isPresent
+                ? view.deriveRow(row.baseKey, BaseRow.decodeLiveCells(snapshot.get(Family.ROWS, row.baseKey)), loader)
+                : null;
+        List<RowMutation> mutations = new ArrayList<>(row.removedKeys.size() + 1);
+        for (byte[] removedKey : row.removedKeys) {
+            if (viewRow == null || !Arrays.equals(removedKey, viewRow.key())) {
+                mutations.add(RowMutation.createDelete(removedKey, largeColumnIds));
             }
         }
-        return new ChangedRow(subscribedRow, loader, new TreeSet<>(Arrays::compareUnsigned));
-    }
-
-    private void addMutations(ChangedRow changedRow, List<RowMutation> mutations) {
-        ViewRow row = changedRow.viewRow();
-
-        for (byte[] leftKey : changedRow.leftKeys()) {
-            if (row == null || !Arrays.equals(leftKey, row.key())) {
-                mutations.add(RowMutation.createDelete(leftKey, largeColumnIds));
-            }
+        if (viewRow != null && viewRanges.get(viewRow.getViewRange(keyspace.layout()))) {
+            mutations.add(row.largeColumns.createMutation(
+                    viewRow.key(), viewRow.record(), viewRow.cells(), largeColumnIds, loader));
         }
-        if (row != null) {
-            mutations.add(RowMutation.createPut(row, largeColumnIds, changedRow.loader()));
-        }
+        return mutations;
     }
 }

@@ -19,6 +19,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.LinkedHashMap;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the feeds of one shard that are catching up, one chunk at a time each, the least behind first. A feed costs less
@@ -31,11 +35,17 @@ final class CatchUpScheduler {
     /** A smaller chunk needs too little memory to count as running while it waits for the other voters. */
     private static final long SMALL_CHUNK_BYTES = 32 << 10;
 
+    /** Bounds the memory of the readers' pending rows. */
+    private static final int MAX_READERS = 8;
+
+    private static final long STALLED_READER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private final ShardContext context;
     private final FeedSource host;
     private final NavigableMap<Priority, OutgoingFeed> waitingFeeds = new TreeMap<>(
             Comparator.comparingLong(Priority::missingEntryCount).thenComparingLong(Priority::arrivalNumber));
     private final Map<OutgoingFeed, Priority> prioritiesByFeed = new HashMap<>();
+    private final Map<OutgoingFeed, CatchUpReader> readersByFeed = new LinkedHashMap<>();
     private final CoalescedTask dispatcher;
     private int runningChunkCount;
     private long arrivalCount;
@@ -49,19 +59,17 @@ final class CatchUpScheduler {
     }
 
     void addFeed(OutgoingFeed feed) {
-        removeFeed(feed);
-        long missingEntryCount = feed.getSource().getReplica().getAppliedIndex()
-                - feed.getPosition().cursor();
-        Priority priority = new Priority(missingEntryCount, arrivalCount++);
+        dequeueFeed(feed);
+        Priority priority = new Priority(countMissingEntries(feed), arrivalCount++);
         waitingFeeds.put(priority, feed);
         prioritiesByFeed.put(feed, priority);
         requestDispatch();
     }
 
     void removeFeed(OutgoingFeed feed) {
-        Priority priority = prioritiesByFeed.remove(feed);
-        if (priority != null) {
-            waitingFeeds.remove(priority);
+        dequeueFeed(feed);
+        if (readersByFeed.remove(feed) != null) {
+            requestDispatch();
         }
     }
 
@@ -71,11 +79,22 @@ final class CatchUpScheduler {
         }
     }
 
+    private void dequeueFeed(OutgoingFeed feed) {
+        Priority priority = prioritiesByFeed.remove(feed);
+        if (priority != null) {
+            waitingFeeds.remove(priority);
+        }
+    }
+
+    private static long countMissingEntries(OutgoingFeed feed) {
+        return feed.getSource().getReplica().getAppliedIndex() - feed.getPosition().cursor();
+    }
+
     private void startReads() {
         Iterator<OutgoingFeed> feeds = waitingFeeds.values().iterator();
         while (runningChunkCount < MAX_RUNNING_CHUNKS && feeds.hasNext()) {
             OutgoingFeed feed = feeds.next();
-            if (feed.hasCredit()) {
+            if (feed.hasCredit() && (readersByFeed.containsKey(feed) || reserveReader(feed))) {
                 feeds.remove();
                 prioritiesByFeed.remove(feed);
                 startRead(feed);
@@ -83,26 +102,59 @@ final class CatchUpScheduler {
         }
     }
 
+    /** At the limit, discards the reader of a feed that is stalled or far more behind, so that it delays no other. */
+    private boolean reserveReader(OutgoingFeed feed) {
+        if (readersByFeed.size() < MAX_READERS) {
+            return true;
+        }
+        Optional<OutgoingFeed> evictedFeed = readersByFeed.keySet().stream()
+                .filter(other -> other.hasLackedCreditFor(STALLED_READER_TIMEOUT_NANOS)
+                        || countMissingEntries(other) > 2 * countMissingEntries(feed))
+                .max(Comparator.comparingLong(CatchUpScheduler::countMissingEntries));
+        evictedFeed.ifPresent(readersByFeed::remove);
+        return evictedFeed.isPresent();
+    }
+
     private void startRead(OutgoingFeed feed) {
         BaseReplica replica = feed.getSource().getReplica();
         ViewFunction view = requireNonNull(replica.getSchema().findView(feed.getViewId()));
-        CatchUpReader reader = new CatchUpReader(
-                replica.getKeyspace(),
-                view,
-                feed.getViewRanges(),
-                replica.getLargeColumnIds(view.getBaseTableId()),
-                feed.getPosition().cursor(),
-                context.getFaults().getChunkSize(CatchUpReader.MAX_CHANGED_ROWS));
+        CatchUpReader reader = getOrCreateReader(feed, view);
+        List<Integer> largeColumnIds = replica.getLargeColumnIds(view.getBaseTableId());
         runningChunkCount++;
-        replica.readSnapshot(context.getRuntime().foregroundWorkers(), reader::readChunk, chunk -> {
-            if (chunk == null) {
-                rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE);
-            } else if (chunk.isEmpty()) {
-                rejectFeed(feed, SubscriberMessage.RejectionCause.CHANGE_LOG_TRIMMED);
-            } else {
-                sendOnceVerified(feed, chunk.get());
+        replica.readSnapshot(
+                context.getRuntime().foregroundWorkers(),
+                snapshot -> reader.readChunk(snapshot, largeColumnIds),
+                result -> handleResult(feed, result));
+    }
+
+    private CatchUpReader getOrCreateReader(OutgoingFeed feed, ViewFunction view) {
+        CatchUpReader reader = readersByFeed.get(feed);
+        if (reader == null || !reader.continuesFrom(feed.getViewRanges(), feed.getPosition())) {
+            reader = new CatchUpReader(
+                    feed.getSource().getReplica().getKeyspace(),
+                    view,
+                    feed.getViewRanges(),
+                    feed.getPosition(),
+                    context.getFaults().getChunkSize(CatchUpReader.MAX_CHUNK_ROWS));
+            readersByFeed.put(feed, reader);
+        }
+        return reader;
+    }
+
+    private void handleResult(OutgoingFeed feed, CatchUpReader.@Nullable Result result) {
+        if (result instanceof CatchUpReader.Chunk chunk) {
+            if (chunk.position().isExact()) {
+                readersByFeed.remove(feed);
             }
-        });
+            sendOnceVerified(feed, chunk);
+        } else if (result == CatchUpReader.NoChunk.CHANGE_LOG_TRIMMED) {
+            rejectFeed(feed, SubscriberMessage.RejectionCause.CHANGE_LOG_TRIMMED);
+        } else if (result == null || feed.getStage() == OutgoingFeed.Stage.CLOSED) {
+            rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE);
+        } else {
+            addFeed(feed);
+            finishChunk();
+        }
     }
 
     private void sendOnceVerified(OutgoingFeed feed, CatchUpReader.Chunk chunk) {

@@ -40,7 +40,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
-/** A one-range base store with a table {@code (route, stop, depot, note)} and a view by depot, driven without Raft. */
+/** A one-range base store with a table {@code (route, stop, depot, note, status)} and a view by depot, driven without Raft. */
 public final class TestRange {
     /** Above every schema version of these tests, so that no write is refused as stale. */
     static final long PLANNED_VERSION = 100;
@@ -49,6 +49,7 @@ public final class TestRange {
     public static final int VIEW_ID = 2;
     public static final int DEPOT = 2;
     public static final int NOTE = 3;
+    public static final int STATUS = 4;
     public static final long NOW_MICROS = 1_000_000_000_000L;
     public static final RangeKeyspace KEYSPACE = new RangeKeyspace(new RangeLayout(1), 0);
     public static final Table TABLE = new Table(
@@ -59,7 +60,8 @@ public final class TestRange {
             List.of(createColumn(1, ScalarType.INT, ColumnKind.CLUSTERING)),
             List.of(
                     createColumn(DEPOT, ScalarType.TEXT, ColumnKind.REGULAR),
-                    createColumn(NOTE, ScalarType.TEXT, ColumnKind.REGULAR)),
+                    createColumn(NOTE, ScalarType.TEXT, ColumnKind.REGULAR),
+                    createColumn(STATUS, ScalarType.TEXT, ColumnKind.REGULAR)),
             Map.of(),
             null);
     public static final Table VIEW = new Table(
@@ -70,7 +72,7 @@ public final class TestRange {
             List.of(
                     createColumn(0, ScalarType.INT, ColumnKind.CLUSTERING),
                     createColumn(1, ScalarType.INT, ColumnKind.CLUSTERING)),
-            List.of(createColumn(NOTE, ScalarType.TEXT, ColumnKind.REGULAR)),
+            List.of(createColumn(NOTE, ScalarType.TEXT, ColumnKind.REGULAR), createColumn(STATUS, ScalarType.TEXT, ColumnKind.REGULAR)),
             Map.of(),
             new ViewDefinition(TABLE_ID, List.of(), "", true, 8000));
     public static final List<byte[]> ROUTE = List.of(Values.encodeInt(7));

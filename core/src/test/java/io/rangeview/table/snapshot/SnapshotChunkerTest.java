@@ -12,9 +12,47 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import io.rangeview.request.WriteTimestamp;
+import io.rangeview.simulation.SimulatedStore;
+import io.rangeview.table.row.RowMutation;
 
 final class SnapshotChunkerTest {
     private static final int MAX_CHUNK_COUNT = 100;
+
+    @Test
+    void sendsEachChangedRowOnceAndNoUnchangedLargeCellToAReplicaThatIsBehind() {
+        TestRange range = new TestRange();
+        for (int stop = 0; stop < 20; stop++) {
+            range.write(WriteTimestamp.NONE, TestRange.update(stop, TestRange.NOTE, "x".repeat(6400)));
+        }
+        range.baseStore.flush();
+        SimulatedStore laggingStore = range.baseStore.copy();
+        RangeState laggingState = RangeState.load(laggingStore, TestRange.KEYSPACE);
+        for (int number = 0; number < 200; number++) {
+            range.write(WriteTimestamp.NONE, TestRange.update(number % 20, TestRange.DEPOT, "depot" + number));
+        }
+        range.write(WriteTimestamp.NONE, TestRange.update(0, TestRange.NOTE, "y".repeat(6400)));
+        range.write(WriteTimestamp.NONE, TestRange.update(1, TestRange.NOTE, null));
+
+        List<RowMutation> rows = new ArrayList<>();
+        var base = new SnapshotMessage.Base(laggingState.getPosition().index(), laggingState.getChain());
+        try (RangeScan scan = RangeScan.open(range.baseStore, TestRange.KEYSPACE).orElseThrow()) {
+            var chunker = new SnapshotChunker(scan, new SnapshotMessage.Request(1, 0, 0, 1, false, base), 1000);
+            SnapshotMessage.Chunk chunk;
+            do {
+                chunk = chunker.readChunk();
+                rows.addAll(chunk.rows());
+            } while (!chunk.isLast());
+        }
+        WriteSet writes = new WriteSet();
+        rows.forEach(row -> row.addTo(writes));
+        laggingStore.write(writes);
+
+        assertThat(rows).hasSize(20).flatMap(RowMutation::largeValues).hasSize(1);
+        for (Family family : List.of(Family.ROWS, Family.LARGE_CELLS)) {
+            assertThat(TestRange.dumpFamily(laggingStore, family)).isEqualTo(TestRange.dumpFamily(range.baseStore, family));
+        }
+    }
 
     @Test
     void sendsEachOfTwoOverlappingChangeLogRecordsOnce() {

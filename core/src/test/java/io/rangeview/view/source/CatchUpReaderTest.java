@@ -9,56 +9,129 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.apply.TestRange;
 import io.rangeview.table.changelog.ChangeLog;
+import io.rangeview.table.changelog.FormatOneChangeLog;
+import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.ViewFunction;
+import io.rangeview.view.stream.FeedPosition;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class CatchUpReaderTest {
+    private static final String LARGE_NOTE = "x".repeat(6400);
+
     private final TestRange range = new TestRange();
     private final Random random = new Random(3);
+    private final List<RowMutation> sentMutations = new ArrayList<>();
+    private SimulatedStore laggingStore;
+    private FeedPosition position;
 
     @Test
-    void bringsViewFromAnyEarlierIndexToTheResultOfLiveFrames() {
-        for (int round = 0; round < 100; round++) {
-            range.viewStore.flush();
-            SimulatedStore laggingStore = range.viewStore.copy();
-            long cursor = range.getAppliedIndex();
-            applyRandomWrites(1 + random.nextInt(40));
-            CatchUpReader.Chunk chunk = readChunk(cursor).orElseThrow();
-            WriteSet writes = new WriteSet();
-            chunk.mutations().forEach(mutation -> mutation.addTo(writes));
-            laggingStore.write(writes);
-            assertThat(chunk.position().cursor()).isEqualTo(range.getAppliedIndex());
-            assertThat(dumpFamily(laggingStore, Family.ROWS)).isEqualTo(dumpFamily(range.viewStore, Family.ROWS));
-            assertThat(dumpFamily(laggingStore, Family.LARGE_CELLS))
-                    .isEqualTo(dumpFamily(range.viewStore, Family.LARGE_CELLS));
+    void reachesTheResultOfLiveFramesDespiteConcurrentWritesAndNewReaders() {
+        for (int round = 0; round < 300; round++) {
+            detachSubscriber();
+            applyRandomWrites(1 + random.nextInt(100));
+            int maxChunkRows = 1 + random.nextInt(4);
+            CatchUpReader reader = createReader(maxChunkRows);
+            do {
+                applyChunk(reader);
+                if (!position.isExact()) {
+                    applyRandomWrites(random.nextInt(2));
+                    reader = random.nextInt(4) == 0 ? createReader(maxChunkRows) : reader;
+                }
+            } while (!position.isExact());
+            assertSubscriberIsCurrent();
         }
     }
 
     @Test
-    void deletesLargeCellThatRowLostInAnEarlierChunkThanItsMove() {
-        range.write(WriteTimestamp.NONE, TestRange.update(1, TestRange.DEPOT, "north"));
-        range.write(WriteTimestamp.NONE, TestRange.update(1, TestRange.NOTE, "x".repeat(2000)));
-        SimulatedStore laggingStore = range.viewStore.copy();
-        long cursor = range.getAppliedIndex();
-        range.write(WriteTimestamp.NONE, TestRange.update(1, TestRange.NOTE, "x"));
-        range.write(WriteTimestamp.NONE, TestRange.update(1, TestRange.DEPOT, "south"));
-
-        WriteSet writes = new WriteSet();
-        for (long index = cursor; index < range.getAppliedIndex(); index++) {
-            readChunk(index, 1).orElseThrow().mutations().forEach(mutation -> mutation.addTo(writes));
+    void catchesUpFromRecordsOfFormatOne() {
+        for (int round = 0; round < 30; round++) {
+            detachSubscriber();
+            applyRandomWrites(30);
+            FormatOneChangeLog.rewriteRecords(range.baseStore, TestRange.KEYSPACE);
+            applyRandomWrites(random.nextInt(5));
+            catchUp(2);
         }
-        laggingStore.write(writes);
+    }
 
-        assertThat(dumpFamily(laggingStore, Family.LARGE_CELLS)).isEmpty();
+    @Test
+    void sendsEachRowOnceAndNoUnchangedLargeCell() {
+        insertLargeRows(50);
+        detachSubscriber();
+        for (int number = 0; number < 500; number++) {
+            update(number % 50, TestRange.STATUS, "status" + number);
+        }
+
+        catchUp(8);
+
+        assertThat(sentMutations).hasSize(50).allMatch(mutation -> mutation.largeValues().isEmpty());
+    }
+
+    @Test
+    void sendsOneDeleteAndOneLargeCellForManyMovesOfARow() {
+        insertLargeRows(10);
+        detachSubscriber();
+        for (int number = 0; number < 200; number++) {
+            update(number % 10, TestRange.DEPOT, "depot" + number);
+        }
+
+        catchUp(1);
+
+        assertThat(sentMutations).hasSize(20);
+        assertThat(sentMutations).flatMap(RowMutation::largeValues).hasSize(10);
+    }
+
+    @Test
+    void sendsOnlyTheLargeCellThatChanged() {
+        insertLargeRows(1);
+        detachSubscriber();
+        update(0, TestRange.STATUS, LARGE_NOTE);
+
+        catchUp(1);
+
+        assertThat(sentMutations)
+                .flatMap(RowMutation::largeValues)
+                .extracting(RowMutation.LargeValue::columnId)
+                .containsExactly(TestRange.STATUS);
+    }
+
+    @Test
+    void sendsNothingForRowsThatWereInsertedAndDeletedMeanwhile() {
+        detachSubscriber();
+        insertLargeRows(10);
+        for (int stop = 0; stop < 10; stop++) {
+            update(stop, TestRange.DEPOT, null);
+        }
+
+        catchUp(1);
+
+        assertThat(sentMutations).isEmpty();
+    }
+
+    /** A reader of one row a chunk holds 64 pending rows. */
+    @Test
+    void sendsLargeCellOfALateMoveWhenTheSpanHasMoreRowsThanAReaderHolds() {
+        insertLargeRows(200);
+        detachSubscriber();
+        for (int stop = 0; stop < 200; stop++) {
+            update(stop, TestRange.STATUS, "loaded");
+        }
+        update(0, TestRange.DEPOT, "south");
+
+        CatchUpReader reader = createReader(1);
+        applyChunk(reader);
+
+        assertThat(sentMutations).flatMap(RowMutation::largeValues).hasSize(1);
+        catchUp(1);
     }
 
     @Test
     void limitsTheBytesOfAChunkOfLargeRows() {
-        long cursor = range.getAppliedIndex();
+        detachSubscriber();
+        long cursor = position.cursor();
         for (int stop = 0; stop < 20; stop++) {
             range.write(
                     WriteTimestamp.NONE,
@@ -66,40 +139,85 @@ class CatchUpReaderTest {
                     TestRange.update(stop, TestRange.NOTE, "x".repeat(1 << 20)));
         }
 
-        CatchUpReader.Chunk chunk = readChunk(cursor).orElseThrow();
+        applyChunk(createReader(CatchUpReader.MAX_CHUNK_ROWS));
 
-        assertThat(chunk.mutations()).hasSizeBetween(1, 5);
-        assertThat(chunk.position().cursor())
-                .isEqualTo(cursor + chunk.mutations().size());
+        assertThat(sentMutations).hasSizeBetween(1, 5);
+        assertThat(position.cursor()).isEqualTo(cursor + sentMutations.size());
     }
 
     @Test
-    void returnsNothingWhenChangeLogIsTrimmedPastTheCursor() {
+    void reportsThatTheChangeLogIsTrimmedPastTheCursor() {
         applyRandomWrites(10);
         range.baseStore.write(new ChangeLog(range.baseStore, TestRange.KEYSPACE).planTrim(6, Long.MAX_VALUE, 0));
-        assertThat(readChunk(4)).isEmpty();
-        assertThat(readChunk(5)).isPresent();
+
+        position = FeedPosition.createExact(4, 0);
+        assertThat(readChunk(createReader(10))).isEqualTo(CatchUpReader.NoChunk.CHANGE_LOG_TRIMMED);
+        position = FeedPosition.createExact(5, 0);
+        assertThat(readChunk(createReader(10))).isInstanceOf(CatchUpReader.Chunk.class);
+    }
+
+    private void insertLargeRows(int rowCount) {
+        for (int stop = 0; stop < rowCount; stop++) {
+            update(stop, TestRange.NOTE, LARGE_NOTE);
+            update(stop, TestRange.DEPOT, "north");
+        }
+    }
+
+    private void update(int stop, int columnId, String value) {
+        range.write(WriteTimestamp.NONE, TestRange.update(stop, columnId, value));
     }
 
     private void applyRandomWrites(int writeCount) {
         for (int count = 0; count < writeCount; count++) {
-            range.apply(range.encodeRandomWrite(random));
+            if (random.nextInt(3) == 0) {
+                update(random.nextInt(12), TestRange.STATUS, "status" + count);
+            } else {
+                range.apply(range.encodeRandomWrite(random));
+            }
         }
     }
 
-    private Optional<CatchUpReader.Chunk> readChunk(long cursor) {
-        return readChunk(cursor, CatchUpReader.MAX_CHANGED_ROWS);
+    private void detachSubscriber() {
+        range.viewStore.flush();
+        laggingStore = range.viewStore.copy();
+        position = FeedPosition.createExact(range.getAppliedIndex(), 0);
     }
 
-    private Optional<CatchUpReader.Chunk> readChunk(long cursor, int maxChangedRows) {
-        BitSet allRanges = BitSet.valueOf(new long[] {1});
-        return new CatchUpReader(
-                        TestRange.KEYSPACE,
-                        new ViewFunction(TestRange.TABLE, TestRange.VIEW),
-                        allRanges,
-                        List.of(TestRange.NOTE),
-                        cursor,
-                        maxChangedRows)
-                .readChunk(range.baseStore);
+    private void catchUp(int maxChunkRows) {
+        CatchUpReader reader = createReader(maxChunkRows);
+        do {
+            applyChunk(reader);
+        } while (!position.isExact());
+        assertSubscriberIsCurrent();
+    }
+
+    private void assertSubscriberIsCurrent() {
+        assertThat(position.cursor()).isEqualTo(range.getAppliedIndex());
+        for (Family family : List.of(Family.ROWS, Family.LARGE_CELLS)) {
+            assertThat(dumpFamily(laggingStore, family)).isEqualTo(dumpFamily(range.viewStore, family));
+        }
+    }
+
+    private void applyChunk(CatchUpReader reader) {
+        CatchUpReader.Result result = readChunk(reader);
+        while (result == CatchUpReader.NoChunk.SCANNING) {
+            result = readChunk(reader);
+        }
+        CatchUpReader.Chunk chunk = (CatchUpReader.Chunk) result;
+        assertThat(chunk.position().cursor()).isGreaterThan(position.cursor());
+        WriteSet writes = new WriteSet();
+        chunk.mutations().forEach(mutation -> mutation.addTo(writes));
+        laggingStore.write(writes);
+        sentMutations.addAll(chunk.mutations());
+        position = chunk.position();
+    }
+
+    private CatchUpReader.Result readChunk(CatchUpReader reader) {
+        return reader.readChunk(range.baseStore, List.of(TestRange.NOTE, TestRange.STATUS));
+    }
+
+    private CatchUpReader createReader(int maxChunkRows) {
+        ViewFunction view = new ViewFunction(TestRange.TABLE, TestRange.VIEW);
+        return new CatchUpReader(TestRange.KEYSPACE, view, BitSet.valueOf(new long[] {1}), position, maxChunkRows);
     }
 }
