@@ -2,6 +2,7 @@ package io.rangeview.table.apply;
 
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
+import io.rangeview.table.changelog.ColumnMask;
 import io.rangeview.table.changelog.RowChange;
 import io.rangeview.table.changelog.SegmentChange;
 import io.rangeview.table.internal.ExpiryIndex;
@@ -17,7 +18,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.rangeview.table.changelog.ColumnMask;
 
 /** Turns edited rows into store writes, change log entries and view deltas, for one batch of entries. */
 final class ChangeRecorder {
@@ -114,7 +114,8 @@ final class ChangeRecorder {
             if (!Arrays.equals(oldRow.record(), newRow.record())) {
                 RowMutation update =
                         RowMutation.createUpdate(newRow.key(), newRow.record(), oldRow.cells(), newRow.cells(), loader);
-                changes.add(recordDelta(viewId, SegmentChange.Kind.UPDATE, update, newRow.computeHash() - oldRow.computeHash()));
+                changes.add(recordDelta(
+                        viewId, SegmentChange.Kind.UPDATE, update, newRow.computeHash() - oldRow.computeHash()));
             }
             return;
         }
@@ -133,7 +134,8 @@ final class ChangeRecorder {
         deltas.add(new ViewDelta(index, viewId, viewRange, mutation));
         deltaBytes += mutation.getByteCount();
 
-        return new SegmentChange(viewId, viewRange, digestDelta, kind, mutation.record() == null ? mutation.key() : null);
+        return new SegmentChange(
+                viewId, viewRange, digestDelta, kind, mutation.record() == null ? mutation.key() : null);
     }
 
     private void recordMutation(RowMutation mutation, byte @Nullable [] oldRecord, List<SegmentChange> segmentChanges) {

@@ -2,9 +2,9 @@ package io.rangeview.table.changelog;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
 import java.util.List;
-import io.rangeview.codec.DecodingException;
 
 /**
  * The changes of consecutive log entries that were applied in one store write. The last record of a range is also its
@@ -27,7 +27,6 @@ public record ChangeLogRecord(
         List<EntryChanges> entries)
         implements Encodable {
     private static final int FORMAT_VERSION = 2;
-
 
     public long getLastIndex() {
         return firstIndex + entries.size() - 1;

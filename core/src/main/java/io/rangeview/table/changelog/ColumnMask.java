@@ -37,8 +37,10 @@ public record ColumnMask(long bits) {
      */
     public RowMutation createMutation(
             byte[] key, byte @Nullable [] record, List<Cell> cells, List<Integer> largeColumnIds, ValueLoader loader) {
-        List<Integer> changedColumnIds = largeColumnIds.stream().filter(this::containsColumn).toList();
-        List<Cell> changedCells = cells.stream().filter(cell -> containsColumn(cell.columnId())).toList();
+        List<Integer> changedColumnIds =
+                largeColumnIds.stream().filter(this::containsColumn).toList();
+        List<Cell> changedCells =
+                cells.stream().filter(cell -> containsColumn(cell.columnId())).toList();
         return RowMutation.createReplacement(key, record, changedColumnIds, changedCells, loader);
     }
 

@@ -10,8 +10,7 @@ import java.util.List;
  *
  * @param largeColumns includes each column whose large cell the change wrote or removed
  */
-public record RowChange(
-        byte[] rowKey, long digestDelta, ColumnMask largeColumns, List<SegmentChange> segmentChanges)
+public record RowChange(byte[] rowKey, long digestDelta, ColumnMask largeColumns, List<SegmentChange> segmentChanges)
         implements Encodable {
     @Override
     public void writeTo(ByteWriter writer) {

@@ -24,7 +24,10 @@ public record SegmentChange(int viewId, int viewRange, long digestDelta, Kind ki
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeVarLong(viewId).writeVarLong(viewRange).writeLong(digestDelta).writeEnum(kind);
+        writer.writeVarLong(viewId)
+                .writeVarLong(viewRange)
+                .writeLong(digestDelta)
+                .writeEnum(kind);
         if (removedKey != null) {
             writer.writeBytes(removedKey);
         }

@@ -3,9 +3,9 @@ package io.rangeview.table.replica;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.table.changelog.ChangeLog;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Deletes the old end of one range's change log. A pin is not replicated state: the source of a rebuild repeats it, and

@@ -4,6 +4,7 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.table.changelog.ChangeLogRecord;
+import io.rangeview.table.changelog.ColumnMask;
 import io.rangeview.table.changelog.EntryChanges;
 import io.rangeview.table.changelog.RowChange;
 import io.rangeview.table.row.BaseRow;
@@ -13,13 +14,10 @@ import io.rangeview.table.row.ValueLoader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.Objects;
-import java.util.TreeSet;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.Map;
-import io.rangeview.table.changelog.ColumnMask;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /** Divides one store snapshot of a base range into chunks. One worker uses it at a time. */
 public final class SnapshotChunker {

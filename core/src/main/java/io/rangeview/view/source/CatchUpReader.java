@@ -88,7 +88,8 @@ final class CatchUpReader {
         if (pendingRows.getScannedIndex() < lastRecord.getLastIndex()) {
             return NoChunk.SCANNING;
         }
-        List<Integer> largeColumnIds = baseLargeColumnIds.stream().filter(view::isSelectedColumn).toList();
+        List<Integer> largeColumnIds =
+                baseLargeColumnIds.stream().filter(view::isSelectedColumn).toList();
         List<RowMutation> mutations = readRows(snapshot, largeColumnIds);
         position = new FeedPosition(
                 SegmentState.COMPLETE,

@@ -15,12 +15,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.LinkedHashMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +87,8 @@ final class CatchUpScheduler {
     }
 
     private static long countMissingEntries(OutgoingFeed feed) {
-        return feed.getSource().getReplica().getAppliedIndex() - feed.getPosition().cursor();
+        return feed.getSource().getReplica().getAppliedIndex()
+                - feed.getPosition().cursor();
     }
 
     private void startReads() {

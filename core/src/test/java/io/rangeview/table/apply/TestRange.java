@@ -72,7 +72,9 @@ public final class TestRange {
             List.of(
                     createColumn(0, ScalarType.INT, ColumnKind.CLUSTERING),
                     createColumn(1, ScalarType.INT, ColumnKind.CLUSTERING)),
-            List.of(createColumn(NOTE, ScalarType.TEXT, ColumnKind.REGULAR), createColumn(STATUS, ScalarType.TEXT, ColumnKind.REGULAR)),
+            List.of(
+                    createColumn(NOTE, ScalarType.TEXT, ColumnKind.REGULAR),
+                    createColumn(STATUS, ScalarType.TEXT, ColumnKind.REGULAR)),
             Map.of(),
             new ViewDefinition(TABLE_ID, List.of(), "", true, 8000));
     public static final List<byte[]> ROUTE = List.of(Values.encodeInt(7));

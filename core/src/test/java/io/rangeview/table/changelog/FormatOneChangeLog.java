@@ -15,7 +15,8 @@ public final class FormatOneChangeLog {
         WriteSet writes = new WriteSet();
         try (StoreIterator records = new ChangeLog(store, keyspace).openIterator(0, false)) {
             while (records.next()) {
-                writes.put(Family.CHANGE_LOG, records.getKey(), encodeRecord(ChangeLogRecord.decode(records.getValue())));
+                writes.put(
+                        Family.CHANGE_LOG, records.getKey(), encodeRecord(ChangeLogRecord.decode(records.getValue())));
             }
         }
         store.write(writes);
@@ -23,9 +24,12 @@ public final class FormatOneChangeLog {
 
     private static byte[] encodeRecord(ChangeLogRecord record) {
         ByteWriter writer = new ByteWriter();
-        writer.writeVarLong(record.firstIndex()).writeLong(record.previousChain()).writeVarLong(record.lastTerm());
+        writer.writeVarLong(record.firstIndex())
+                .writeLong(record.previousChain())
+                .writeVarLong(record.lastTerm());
         writer.writeLong(record.leaderTimeMicros()).writeVarLong(record.byteOffset());
-        return writer.writeList(record.entries(), FormatOneChangeLog::writeEntry).toByteArray();
+        return writer.writeList(record.entries(), FormatOneChangeLog::writeEntry)
+                .toByteArray();
     }
 
     private static void writeEntry(EntryChanges changes, ByteWriter writer) {

@@ -2,19 +2,19 @@ package io.rangeview.table.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.request.WriteTimestamp;
+import io.rangeview.simulation.SimulatedStore;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.apply.TestRange;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
+import io.rangeview.table.row.RowMutation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import io.rangeview.request.WriteTimestamp;
-import io.rangeview.simulation.SimulatedStore;
-import io.rangeview.table.row.RowMutation;
 
 final class SnapshotChunkerTest {
     private static final int MAX_CHUNK_COUNT = 100;
@@ -36,7 +36,8 @@ final class SnapshotChunkerTest {
 
         List<RowMutation> rows = new ArrayList<>();
         var base = new SnapshotMessage.Base(laggingState.getPosition().index(), laggingState.getChain());
-        try (RangeScan scan = RangeScan.open(range.baseStore, TestRange.KEYSPACE).orElseThrow()) {
+        try (RangeScan scan =
+                RangeScan.open(range.baseStore, TestRange.KEYSPACE).orElseThrow()) {
             var chunker = new SnapshotChunker(scan, new SnapshotMessage.Request(1, 0, 0, 1, false, base), 1000);
             SnapshotMessage.Chunk chunk;
             do {
@@ -50,7 +51,8 @@ final class SnapshotChunkerTest {
 
         assertThat(rows).hasSize(20).flatMap(RowMutation::largeValues).hasSize(1);
         for (Family family : List.of(Family.ROWS, Family.LARGE_CELLS)) {
-            assertThat(TestRange.dumpFamily(laggingStore, family)).isEqualTo(TestRange.dumpFamily(range.baseStore, family));
+            assertThat(TestRange.dumpFamily(laggingStore, family))
+                    .isEqualTo(TestRange.dumpFamily(range.baseStore, family));
         }
     }
 

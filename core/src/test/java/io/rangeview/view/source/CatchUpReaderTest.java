@@ -67,7 +67,9 @@ class CatchUpReaderTest {
 
         catchUp(8);
 
-        assertThat(sentMutations).hasSize(50).allMatch(mutation -> mutation.largeValues().isEmpty());
+        assertThat(sentMutations)
+                .hasSize(50)
+                .allMatch(mutation -> mutation.largeValues().isEmpty());
     }
 
     @Test
