@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * How to reach the cluster.
  *
+ * @param excludedNodes nodes that get no requests, so that a run measures what the other coordinators see
  * @param credentials the login, or null for none
  * @param sslContext enables TLS, or null for plain text
  * @param sessionCount driver sessions, each with one generator thread and its own share of the rows
  */
 public record ConnectionOptions(
         List<InetSocketAddress> contactPoints,
+        List<InetSocketAddress> excludedNodes,
         @Nullable Credentials credentials,
         @Nullable SSLContext sslContext,
         Duration requestTimeout,
@@ -31,6 +33,7 @@ public record ConnectionOptions(
 
     public ConnectionOptions {
         contactPoints = List.copyOf(contactPoints);
+        excludedNodes = List.copyOf(excludedNodes);
         if (contactPoints.isEmpty()) {
             throw new IllegalArgumentException("contactPoints must not be empty");
         }
@@ -45,6 +48,6 @@ public record ConnectionOptions(
 
     /** Returns options for one plain-text session without a login. */
     public static ConnectionOptions of(List<InetSocketAddress> contactPoints) {
-        return new ConnectionOptions(contactPoints, null, null, DEFAULT_REQUEST_TIMEOUT, 1);
+        return new ConnectionOptions(contactPoints, List.of(), null, null, DEFAULT_REQUEST_TIMEOUT, 1);
     }
 }

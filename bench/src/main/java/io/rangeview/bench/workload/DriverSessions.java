@@ -5,6 +5,7 @@ import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
+import com.datastax.oss.driver.api.core.loadbalancing.NodeDistance;
 import io.rangeview.bench.history.WorkloadException;
 import io.rangeview.bench.report.RequestErrors;
 import java.time.Duration;
@@ -21,6 +22,8 @@ public final class DriverSessions {
     public static CqlSession openSession(ConnectionOptions options, String keyspace) {
         CqlSessionBuilder builder = CqlSession.builder()
                 .addContactPoints(options.contactPoints())
+                .withNodeDistanceEvaluator((node, _) ->
+                        options.excludedNodes().contains(node.getEndPoint().resolve()) ? NodeDistance.IGNORED : null)
                 .withConfigLoader(createConfiguration(options, keyspace));
         ConnectionOptions.Credentials credentials = options.credentials();
         if (credentials != null) {

@@ -7,6 +7,7 @@ import io.rangeview.cli.command.LoginArguments;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,6 +30,9 @@ final class BenchTargetArguments {
             defaultValue = "127.0.0.1:9042",
             description = "Nodes to connect to first.")
     List<String> contactPoints;
+
+    @Option(names = "--excluded-nodes", split = ",", paramLabel = "H:P", description = "Nodes to send no requests to.")
+    List<String> excludedNodes = new ArrayList<>();
 
     @Option(
             names = "--sessions",
@@ -64,7 +68,10 @@ final class BenchTargetArguments {
         ClientCredentials credentials = login.readCredentials();
         return new ConnectionOptions(
                 contactPoints.stream()
-                        .map(BenchTargetArguments::resolveContactPoint)
+                        .map(text -> resolveNode("--contact-points", text))
+                        .toList(),
+                excludedNodes.stream()
+                        .map(text -> resolveNode("--excluded-nodes", text))
                         .toList(),
                 credentials == null
                         ? null
@@ -76,10 +83,10 @@ final class BenchTargetArguments {
                         : sessionCount);
     }
 
-    private static InetSocketAddress resolveContactPoint(String text) {
+    private static InetSocketAddress resolveNode(String optionName, String text) {
         Matcher matcher = CONTACT_POINT.matcher(text);
         if (!matcher.matches()) {
-            throw new IllegalArgumentException("--contact-points needs HOST or HOST:PORT, got '" + text + "'");
+            throw new IllegalArgumentException(optionName + " needs HOST or HOST:PORT, got '" + text + "'");
         }
         int port = matcher.group(2) == null ? DEFAULT_CQL_PORT : Integer.parseInt(matcher.group(2));
         var address = new InetSocketAddress(matcher.group(1), port);
