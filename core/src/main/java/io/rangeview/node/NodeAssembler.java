@@ -91,12 +91,13 @@ final class NodeAssembler implements ViewReplicaControl {
         ShardContext context = shards.getFirst().getContext();
         List<RepairShard> repairShards =
                 shards.stream().map(Shard::getRepairShard).toList();
-        JobRunner jobRunner = new JobRunner(new JobEnvironment(context, repairShards, gate, environment.viewStore()));
+        JobRunner jobRunner = new JobRunner(new JobEnvironment(context, repairShards, gate, sharedState.viewStorage()));
         shards.getFirst().addMetadataListener(jobRunner::handleMetadataChange);
         List<RestoreShard> restoreShards =
                 shards.stream().map(Shard::getRestoreShard).toList();
         for (Shard shard : shards) {
-            var shardEnvironment = new JobEnvironment(shard.getContext(), repairShards, gate, environment.viewStore());
+            var shardEnvironment =
+                    new JobEnvironment(shard.getContext(), repairShards, gate, sharedState.viewStorage());
             shard.getLoop()
                     .execute(() -> shard.addMetadataListener(shard.getRestoreShard()
                             .startPeerCopies(shardEnvironment, shard.getViews().getTargetSegments(), restoreShards)));

@@ -14,12 +14,16 @@ import io.rangeview.schema.Table;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.CellSection;
 import io.rangeview.table.row.LargeCells;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.ValueLoader;
+import io.rangeview.table.row.ViewRow;
+import io.rangeview.view.segment.FeedGenerations;
+import io.rangeview.view.segment.ViewGenerations;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,9 +42,19 @@ public final class DriftInjector {
             Store baseStore, Store viewStore, ClusterMetadata metadata, Table table, DriftKind kind, int rowCount) {
         Store store = table.isView() ? viewStore : baseStore;
         WriteSet writes = new WriteSet();
-        List<Row> rows = selectRows(store, metadata.getLayout(), table, kind, rowCount);
+        RangeLayout layout = metadata.getLayout();
+        StoreReader visibleRows = table.isView()
+                ? ViewGenerations.loadGenerations(store, layout, table.id()).skipHiddenRows(store)
+                : store;
+        List<Row> rows = selectRows(visibleRows, layout, table, kind, rowCount);
         for (Row row : rows) {
-            damageRow(store, table, row, kind).addTo(writes);
+            RowMutation damage = damageRow(store, table, row, kind);
+            if (table.isView()) {
+                int baseRange = layout.getRange(ViewRow.getBaseToken(row.record()));
+                damage = FeedGenerations.loadGenerations(store, layout, table.id(), baseRange)
+                        .tagMutation(damage, layout);
+            }
+            damage.addTo(writes);
         }
         store.write(writes);
         store.flush();
@@ -50,7 +64,8 @@ public final class DriftInjector {
     private record Row(byte[] key, byte[] record, List<Cell> cells) {}
 
     /** Takes the first row of each range, then the second of each, and so on. */
-    private static List<Row> selectRows(Store store, RangeLayout layout, Table table, DriftKind kind, int rowCount) {
+    private static List<Row> selectRows(
+            StoreReader store, RangeLayout layout, Table table, DriftKind kind, int rowCount) {
         ArrayDeque<KeyRange> remainingKeys = new ArrayDeque<>();
         for (int range = 0; range < layout.rangeCount(); range++) {
             remainingKeys.add(RowKeys.getKeyRange(table.id(), layout, range));

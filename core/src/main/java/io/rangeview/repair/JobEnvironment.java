@@ -7,6 +7,7 @@ import io.rangeview.schema.Table;
 import io.rangeview.storage.Store;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.view.gate.ViewGate;
+import io.rangeview.view.subscriber.ViewStorage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -19,7 +20,11 @@ import java.util.function.IntPredicate;
  *
  * @param context that of the calling shard, which also runs the callbacks
  */
-public record JobEnvironment(ShardContext context, List<RepairShard> shards, ViewGate gate, Store viewStore) {
+public record JobEnvironment(ShardContext context, List<RepairShard> shards, ViewGate gate, ViewStorage viewStorage) {
+    public Store viewStore() {
+        return viewStorage.getStore();
+    }
+
     /** An asynchronous call on a shard's loop. */
     @FunctionalInterface
     public interface ShardCall<T> {

@@ -1,71 +1,113 @@
 package io.rangeview.repair;
 
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.metrics.PartitionSizeCollector;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.storage.Family;
-import io.rangeview.storage.Store;
-import io.rangeview.storage.StoreSnapshot;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.StoreReader;
 import io.rangeview.table.row.Cell;
-import io.rangeview.table.row.DriftException;
-import io.rangeview.table.row.RowScanner;
+import io.rangeview.table.row.Hashes;
+import io.rangeview.table.row.LargeCells;
+import io.rangeview.table.row.RowStorage;
 import io.rangeview.table.row.ViewRow;
-import io.rangeview.view.subscriber.IncomingFeed;
+import io.rangeview.view.segment.GenerationTag;
+import io.rangeview.view.segment.ViewGenerations;
 import io.rangeview.view.subscriber.ViewRangeId;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Hashes the rows that one store snapshot holds in one view range, per base range. One worker uses it at a time. */
-final class ViewRangeScan implements AutoCloseable {
-    private final StoreSnapshot snapshot;
+/**
+ * Hashes the visible rows that a store snapshot holds in one view range, per base range. One worker uses it at a time.
+ *
+ * <p>A record contains the hashes of its large cells, so the digests do not need the cells. A scan that checks them reads
+ * both families in one pass, because they have the same order.
+ */
+public final class ViewRangeScan implements AutoCloseable {
+    /** An iterator keeps the files and memtables that it started with, so a long scan replaces it. */
+    private static final long MAX_BYTES_PER_ITERATOR = 32 << 20;
+
+    private final StoreReader snapshot;
     private final RangeLayout layout;
-    private final List<IncomingFeed> feeds;
+    private final int viewRange;
+    private final ViewGenerations generations;
+    private final boolean checksLargeCells;
     private final long[] digests;
     private final long[] rowCounts;
     private final BitSet damagedSegments = new BitSet();
     private final PartitionSizeCollector partitionSizes = new PartitionSizeCollector();
-    private final RowScanner rows;
-    private long scannedBytes;
+    private final KeyRange keys;
+    private List<HiddenRowCollector.Candidate> garbage = new ArrayList<>();
+    private @Nullable StoreIterator rows;
+    private @Nullable StoreIterator cells;
+    private byte @Nullable [] lastRowKey;
 
-    /** Opens a snapshot and reads its segments' positions. It blocks on the disk. */
-    ViewRangeScan(Store store, RangeLayout layout, ViewRangeId id) {
-        this.snapshot = store.openSnapshot();
+    /** The key at which {@code cells} stands or will be opened; null after the last cell. */
+    private byte @Nullable [] cellKey;
+
+    private long scannedBytes;
+    private long iteratorEndBytes;
+
+    /** Reads the generations from the STATE family of {@code snapshot}, which stays the caller's. It blocks on the disk. */
+    public ViewRangeScan(StoreReader snapshot, RangeLayout layout, ViewRangeId id, boolean checksLargeCells) {
+        this.snapshot = snapshot;
         this.layout = layout;
-        this.feeds = IncomingFeed.loadFeeds(snapshot, layout, id.viewId(), id.viewId());
+        this.viewRange = id.range();
+        this.generations = ViewGenerations.loadGenerations(snapshot, layout, id.viewId());
+        this.checksLargeCells = checksLargeCells;
         this.digests = new long[layout.rangeCount()];
         this.rowCounts = new long[layout.rangeCount()];
-        this.rows = new RowScanner(snapshot, id.getKeys(layout), true);
-        List<KeyRange> keys = List.of(id.getKeys(layout));
-        snapshot.narrowTo(Map.of(Family.ROWS, keys, Family.LARGE_CELLS, keys));
+        this.keys = id.getKeys(layout);
+        this.cellKey = checksLargeCells ? keys.start() : null;
     }
 
-    /** Returns the view's feeds as they are in the snapshot. */
-    List<IncomingFeed> getFeeds() {
-        return feeds;
-    }
-
-    /** Hashes the next rows, and returns whether more remain. */
-    boolean scanChunk(int chunkBytes) {
+    /** Hashes about {@code chunkBytes} more, and returns whether rows may remain. */
+    public boolean scanChunk(int chunkBytes) {
+        garbage = new ArrayList<>();
+        if (rows == null || scannedBytes >= iteratorEndBytes) {
+            openIterators();
+        }
+        StoreIterator iterator = requireNonNull(rows);
         long endBytes = scannedBytes + chunkBytes;
-        while (rows.next()) {
-            long startBytes = scannedBytes;
-            addRecord(rows.getKey(), rows.getRecord());
-            partitionSizes.addRow(rows.getKey(), scannedBytes - startBytes);
+        while (iterator.next()) {
+            lastRowKey = iterator.getKey();
+            scanRow(lastRowKey, iterator.getValue());
             if (scannedBytes >= endBytes) {
                 return true;
             }
         }
+        skipUnreferencedCells(keys.end());
+        close();
         return false;
     }
 
-    boolean matchesDigest(int baseRange, long expectedDigest) {
-        return digests[baseRange] == expectedDigest && !damagedSegments.get(baseRange);
+    public ViewGenerations getGenerations() {
+        return generations;
+    }
+
+    public long getDigest(int baseRange) {
+        return digests[baseRange];
+    }
+
+    /** Returns whether the segment has a malformed record, or a large cell that does not match its hash. */
+    boolean isDamaged(int baseRange) {
+        return damagedSegments.get(baseRange);
     }
 
     long getRowCount(int baseRange) {
         return rowCounts[baseRange];
+    }
+
+    /** Returns the last chunk's hidden rows, and its large cells that no visible row refers to. */
+    List<HiddenRowCollector.Candidate> getGarbage() {
+        return garbage;
     }
 
     PartitionSizeCollector getPartitionSizes() {
@@ -76,33 +118,85 @@ final class ViewRangeScan implements AutoCloseable {
         return scannedBytes;
     }
 
+    /** Releases the iterators. */
     @Override
     public void close() {
-        rows.close();
-        snapshot.close();
+        if (rows != null) {
+            rows.close();
+        }
+        if (cells != null) {
+            cells.close();
+        }
+        rows = null;
+        cells = null;
     }
 
-    private void addRecord(byte[] key, byte[] record) {
-        try {
-            addRow(ViewRow.decode(key, record));
-        } catch (DecodingException _) {
-            // A malformed record does not say which segment it belongs to.
-            damagedSegments.set(0, layout.rangeCount());
-            scannedBytes += key.length + record.length;
+    private void openIterators() {
+        close();
+        iteratorEndBytes = scannedBytes + MAX_BYTES_PER_ITERATOR;
+        rows = RowStorage.scanRows(
+                snapshot, lastRowKey == null ? keys : keys.withStart(KeyRange.getSuccessor(lastRowKey)));
+        if (cellKey != null) {
+            cells = snapshot.openIterator(Family.LARGE_CELLS, cellKey, keys.end(), false, true);
+            advanceCell();
         }
     }
 
-    private void addRow(ViewRow row) {
-        int baseRange = layout.getRange(ViewRow.getBaseToken(row.record()));
-        digests[baseRange] += row.computeHash();
+    private void scanRow(byte[] key, byte[] storedRecord) {
+        skipUnreferencedCells(key);
+        long startBytes = scannedBytes;
+        scannedBytes += key.length + storedRecord.length;
+        if (!generations.isVisible(viewRange, new ByteReader(storedRecord))) {
+            garbage.add(new HiddenRowCollector.Candidate(Family.ROWS, key));
+            return;
+        }
+        // If the token is damaged, the row is extra in one segment and missing from another, so both differ.
+        byte[] record = GenerationTag.removeTag(storedRecord);
+        int baseRange = layout.getRange(ViewRow.getBaseToken(record));
+        digests[baseRange] += Hashes.hashRow(key, record);
         rowCounts[baseRange]++;
-        scannedBytes += row.key().length + row.record().length;
-        try {
-            for (Cell cell : row.cells()) {
-                scannedBytes += cell.isLarge() ? rows.loadValue(cell).length : 0;
-            }
-        } catch (DriftException _) {
+        if (checksLargeCells && !areLargeCellsIntact(key, record)) {
             damagedSegments.set(baseRange);
         }
+        partitionSizes.addRow(key, scannedBytes - startBytes);
+    }
+
+    private boolean areLargeCellsIntact(byte[] key, byte[] record) {
+        try {
+            for (Cell cell : ViewRow.listLargeCells(record)) {
+                byte[] value = readCell(LargeCells.encodeKey(key, cell.columnId()));
+                if (value == null || !LargeCells.isValueOf(cell, value)) {
+                    return false;
+                }
+                scannedBytes += value.length;
+            }
+            return true;
+        } catch (DecodingException _) {
+            return false;
+        }
+    }
+
+    private byte @Nullable [] readCell(byte[] key) {
+        skipUnreferencedCells(key);
+        if (!Arrays.equals(cellKey, key)) {
+            // If one row key is a prefix of another, their cells are not in the order of the rows.
+            return snapshot.get(Family.LARGE_CELLS, key);
+        }
+        byte[] value = requireNonNull(cells).getValue();
+        advanceCell();
+        return value;
+    }
+
+    private void skipUnreferencedCells(byte[] endKey) {
+        while (cellKey != null && Arrays.compareUnsigned(cellKey, endKey) < 0) {
+            garbage.add(new HiddenRowCollector.Candidate(Family.LARGE_CELLS, cellKey));
+            scannedBytes += requireNonNull(cells).borrowValue().getRemaining();
+            advanceCell();
+        }
+    }
+
+    private void advanceCell() {
+        StoreIterator iterator = requireNonNull(cells);
+        cellKey = iterator.next() ? iterator.getKey() : null;
     }
 }

@@ -2,7 +2,6 @@ package io.rangeview.repair;
 
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.runtime.WorkerPool;
-import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.Table;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.subscriber.IncomingFeed;
@@ -57,10 +56,9 @@ final class ViewRepairUnit implements RepairUnit {
             finishAttempt.run();
             return;
         }
-        RangeLayout layout = environment.context().getLayout();
         getWorkers()
                 .submit(
-                        () -> new ViewRangeScan(environment.viewStore(), layout, id),
+                        () -> new ViewScrub(environment.viewStorage(), environment.gate(), id, options.isDryRun()),
                         scan -> requestDigests(scan, expectedDigests -> {
                             if (expectedDigests.isEmpty()) {
                                 scan.close();
@@ -72,7 +70,7 @@ final class ViewRepairUnit implements RepairUnit {
     }
 
     /** Obtains the digests of the unchecked segments that equal the base at one index; the others are retried later. */
-    private void requestDigests(ViewRangeScan scan, Consumer<Map<Integer, Long>> callback) {
+    private void requestDigests(ViewScrub scan, Consumer<Map<Integer, Long>> callback) {
         List<DigestMessage.Request> requests = new ArrayList<>();
         for (IncomingFeed feed : scan.getFeeds()) {
             FeedPosition position = feed.findPosition(id.range());
@@ -104,7 +102,7 @@ final class ViewRepairUnit implements RepairUnit {
         }
     }
 
-    private void scanChunks(ViewRangeScan scan, Runnable callback) {
+    private void scanChunks(ViewScrub scan, Runnable callback) {
         int chunkBytes = environment.context().getFaults().getChunkSize(ScrubOptions.CHUNK_BYTES);
         getWorkers().submit(() -> scan.scanChunk(chunkBytes), hasMore -> {
             if (hasMore) {
@@ -115,13 +113,14 @@ final class ViewRepairUnit implements RepairUnit {
                         .context()
                         .getStatistics()
                         .getLargestPartitions()
-                        .recordScan(id.range(), List.of(id.viewId()), scan.getPartitionSizes());
+                        .recordScan(
+                                id.range(), List.of(id.viewId()), scan.getScan().getPartitionSizes());
                 callback.run();
             }
         });
     }
 
-    private void compareDigests(ViewRangeScan scan, Map<Integer, Long> expectedDigests, Runnable callback) {
+    private void compareDigests(ViewScrub scan, Map<Integer, Long> expectedDigests, Runnable callback) {
         BitSet driftedSegments = new BitSet();
         long rebuiltRowCount = 0;
         for (Map.Entry<Integer, Long> expected : expectedDigests.entrySet()) {
@@ -129,9 +128,11 @@ final class ViewRepairUnit implements RepairUnit {
             boolean isMatching = scan.matchesDigest(baseRange, expected.getValue());
             driftedSegments.set(baseRange, !isMatching);
             uncheckedSegments.set(baseRange, !isMatching && !options.isDryRun());
-            rebuiltRowCount += isMatching && rebuiltSegments.get(baseRange) ? scan.getRowCount(baseRange) : 0;
+            rebuiltRowCount += isMatching && rebuiltSegments.get(baseRange)
+                    ? scan.getScan().getRowCount(baseRange)
+                    : 0;
         }
-        findings.addScannedBytes(scan.getScannedBytes());
+        findings.addScannedBytes(scan.getScan().getScannedBytes());
         findings.addSegments(
                 (int) driftedSegments.stream()
                         .filter(baseRange -> !rebuiltSegments.get(baseRange))

@@ -2,17 +2,15 @@ package io.rangeview.restore;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.repair.ViewRangeScan;
 import io.rangeview.restore.PeerCopyMessage.HashedSegment;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
-import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreSnapshot;
-import io.rangeview.table.row.Hashes;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.RowScanner;
-import io.rangeview.table.row.RowStorage;
 import io.rangeview.table.row.ViewRow;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.subscriber.CopiedSegment;
@@ -31,8 +29,7 @@ final class PeerSnapshot implements AutoCloseable {
     private final RangeLayout layout;
     private final ViewRangeId id;
     private final List<IncomingFeed> feeds;
-    private final long[] digests;
-    private KeyRange unhashedKeys;
+    private final ViewRangeScan hashingScan;
     private @Nullable RowScanner scanner;
 
     /** Rows in key order, and the key at which the next chunk starts. */
@@ -42,28 +39,15 @@ final class PeerSnapshot implements AutoCloseable {
         this.snapshot = store.openSnapshot();
         this.layout = layout;
         this.id = id;
-        this.digests = new long[layout.rangeCount()];
-        this.unhashedKeys = id.getKeys(layout);
+        this.hashingScan = new ViewRangeScan(snapshot, layout, id, false);
         this.feeds = IncomingFeed.loadFeeds(snapshot, layout, id.viewId(), id.viewId());
-        snapshot.narrowTo(Map.of(Family.ROWS, List.of(unhashedKeys), Family.LARGE_CELLS, List.of(unhashedKeys)));
+        List<KeyRange> keys = List.of(id.getKeys(layout));
+        snapshot.narrowTo(Map.of(Family.ROWS, keys, Family.LARGE_CELLS, keys));
     }
 
     /** Hashes about {@code maxBytes} of rows, which hold the hashes of their large cells. Returns whether more remain. */
     boolean hashRows(int maxBytes) {
-        long byteCount = 0;
-        try (StoreIterator rows = RowStorage.scanRows(snapshot, unhashedKeys)) {
-            while (rows.next()) {
-                byte[] key = rows.getKey();
-                if (byteCount >= maxBytes) {
-                    unhashedKeys = unhashedKeys.withStart(key);
-                    return true;
-                }
-                byte[] record = rows.getValue();
-                digests[layout.getRange(ViewRow.getBaseToken(record))] += Hashes.hashRow(key, record);
-                byteCount += key.length + record.length;
-            }
-        }
-        return false;
+        return hashingScan.scanChunk(maxBytes);
     }
 
     /** Returns one element for each base range, once all rows are hashed. */
@@ -74,7 +58,8 @@ final class PeerSnapshot implements AutoCloseable {
             FeedPosition position = feed.findPosition(id.range());
             if (position != null && position.isExact()) {
                 CopiedSegment segment = new CopiedSegment(feed.getEpoch(), position);
-                segments.set(feed.getBaseRange(), new HashedSegment(segment, digests[feed.getBaseRange()]));
+                segments.set(
+                        feed.getBaseRange(), new HashedSegment(segment, hashingScan.getDigest(feed.getBaseRange())));
             }
         }
         return segments;
@@ -83,7 +68,8 @@ final class PeerSnapshot implements AutoCloseable {
     /** Sets the key from which {@link #readRows} reads. */
     void seekTo(byte[] startKey) {
         KeyRange keys = id.getKeys(layout);
-        scanner = new RowScanner(snapshot, keys.intersect(keys.withStart(startKey)), true);
+        scanner = new RowScanner(
+                hashingScan.getGenerations().skipHiddenRows(snapshot), keys.intersect(keys.withStart(startKey)), true);
     }
 
     /**
@@ -114,6 +100,7 @@ final class PeerSnapshot implements AutoCloseable {
         if (scanner != null) {
             scanner.close();
         }
+        hashingScan.close();
         snapshot.close();
     }
 }

@@ -26,6 +26,8 @@ public final class SimulatedStore implements Store {
     private Consumer<WriteSet> writeListener = _ -> {};
     private boolean isNearWriteStall;
     private long flushCount;
+    private long readBytes;
+    private long writtenBytes;
     private int openHandleCount;
 
     public SimulatedStore(SplittableRandom random) {
@@ -48,6 +50,7 @@ public final class SimulatedStore implements Store {
             }
         }
         trees = updated;
+        writtenBytes += writes.getByteCount();
         if (random.nextDouble() < automaticFlushProbability) {
             durableTrees = trees;
         }
@@ -125,6 +128,16 @@ public final class SimulatedStore implements Store {
         return flushCount;
     }
 
+    /** Returns the length of the keys and values that point reads and iterators have found. */
+    public long getReadBytes() {
+        return readBytes;
+    }
+
+    /** Returns the length of the keys and values of all writes. */
+    public long getWrittenBytes() {
+        return writtenBytes;
+    }
+
     /** Returns the number of snapshots and iterators that are not closed. */
     public int getOpenHandleCount() {
         return openHandleCount;
@@ -138,9 +151,13 @@ public final class SimulatedStore implements Store {
         return (int) ((hash * 0x9E3779B97F4A7C15L) >>> 32);
     }
 
-    private static byte @Nullable [] findValue(@Nullable PersistentTree tree, byte[] key) {
+    private byte @Nullable [] findValue(@Nullable PersistentTree tree, byte[] key) {
         PersistentTree node = PersistentTree.findAbove(tree, key, true);
-        return node != null && Arrays.equals(node.key(), key) ? node.value().clone() : null;
+        if (node == null || !Arrays.equals(node.key(), key)) {
+            return null;
+        }
+        readBytes += key.length + node.value().length;
+        return node.value().clone();
     }
 
     private abstract class Handle implements AutoCloseable {
@@ -230,6 +247,7 @@ public final class SimulatedStore implements Store {
             isExhausted = current == null
                     || Arrays.compareUnsigned(current.key(), start) < 0
                     || Arrays.compareUnsigned(current.key(), end) >= 0;
+            readBytes += isExhausted ? 0 : current.key().length + current.value().length;
             return !isExhausted;
         }
 

@@ -5,6 +5,7 @@ import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,12 +32,37 @@ public record ViewRow(byte[] key, byte[] record, List<Cell> cells) {
         return new ViewRow(key, record, cells);
     }
 
+    /** Returns the large cells of {@code record}, without copying the other cells. */
+    public static List<Cell> listLargeCells(byte[] record) {
+        ByteReader reader = new ByteReader(record);
+        int header = reader.readVarInt();
+        CellSection.skipExpiry(header, reader);
+        List<Cell> largeCells = new ArrayList<>(0);
+        for (int remainingCount = CellSection.getCellCount(header); remainingCount > 0; remainingCount--) {
+            int columnId = reader.readVarInt();
+            int cellHeader = reader.readVarInt();
+            int payloadLength = CellSection.getPayloadLength(cellHeader);
+            if (CellSection.getKind(cellHeader) == Cell.Kind.LARGE) {
+                largeCells.add(new Cell(columnId, Cell.Kind.LARGE, reader.readRaw(payloadLength), Stamp.NONE));
+            } else {
+                reader.skip(payloadLength);
+            }
+        }
+        return largeCells;
+    }
+
     /** Returns a token in the same range as the base row of {@code record}, or any token if that is malformed. */
     public static long getBaseToken(byte[] record) {
-        if (record.length < Integer.BYTES) {
+        return getBaseToken(new ByteReader(record));
+    }
+
+    /** As {@link #getBaseToken(byte[])}, for the remaining bytes of {@code record}, which it does not advance. */
+    public static long getBaseToken(ByteReader record) {
+        if (record.getRemaining() < Integer.BYTES) {
             return 0;
         }
-        return (long) new ByteReader(record, record.length - Integer.BYTES, Integer.BYTES).readInt() << Integer.SIZE;
+        int offset = record.getPosition() + record.getRemaining() - Integer.BYTES;
+        return (long) new ByteReader(record.getArray(), offset, Integer.BYTES).readInt() << Integer.SIZE;
     }
 
     public int getViewRange(RangeLayout layout) {

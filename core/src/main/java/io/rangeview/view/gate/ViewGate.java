@@ -1,7 +1,11 @@
 package io.rangeview.view.gate;
 
+import io.rangeview.schema.RangeLayout;
+import io.rangeview.view.segment.FeedGenerations;
+import io.rangeview.view.segment.ViewGenerations;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,6 +23,7 @@ import java.util.stream.IntStream;
 public final class ViewGate {
     private final int shardCount;
     private final Map<Integer, AtomicReferenceArray<GateState>> statesByViewId = new ConcurrentHashMap<>();
+    private final Map<Integer, ViewGenerations> generationsByViewId = new ConcurrentHashMap<>();
     private final AtomicLong closeCount = new AtomicLong();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
 
@@ -47,6 +52,23 @@ public final class ViewGate {
     public void publishState(int viewId, int shardIndex, GateState state) {
         setState(viewId, shardIndex, state);
         listeners.forEach(Runnable::run);
+    }
+
+    /**
+     * Returns the view's generations. They change only in closed ranges, so they cover a snapshot if the status does and
+     * they were read between the two.
+     */
+    public ViewGenerations getGenerations(int viewId) {
+        return generationsByViewId.getOrDefault(viewId, ViewGenerations.NONE);
+    }
+
+    /** Publishes a feed's generations once the store holds them, and before any state that opens their view ranges. */
+    public void publishGenerations(RangeLayout layout, int viewId, int baseRange, FeedGenerations generations) {
+        generationsByViewId.compute(viewId, (_, current) -> {
+            ViewGenerations updated =
+                    Objects.requireNonNullElse(current, ViewGenerations.NONE).withFeed(layout, baseRange, generations);
+            return updated.isEmpty() ? null : updated;
+        });
     }
 
     long getCloseCount() {

@@ -11,6 +11,7 @@ import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.table.replica.CheckedRead;
 import io.rangeview.table.replica.ShardContext;
+import io.rangeview.view.segment.ViewGenerations;
 import io.rangeview.view.stream.ProbeStamp;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -140,10 +141,12 @@ public final class ViewReader {
                     && (read.request().isSerial() || !status.isFresh(clock, read.maxProofAgeNanos()))) {
                 return createRefusal(status);
             }
+            ViewGenerations generations = gate.getGenerations(read.request().tableId());
             try (StoreSnapshot snapshot = store.openSnapshot()) {
                 if (gate.getCloseCount() == closeCount) {
                     List<String> warnings = isProvenAfterArrival ? List.of() : createWarnings(read, status);
-                    return new Reply.Success(throttledRead.readRows(snapshot, read.request(), warnings));
+                    return new Reply.Success(
+                            throttledRead.readRows(generations.maskHiddenRows(snapshot), read.request(), warnings));
                 }
             }
         }

@@ -4,7 +4,7 @@ package io.rangeview.view.stream;
 public enum SegmentState {
     /** Its view range is new on this node, and a peer copy is the only writer. It has no source, and may skip states. */
     AWAITING_PEER,
-    /** Its rows are being deleted. It has no source. */
+    /** The write that gives it a new generation, and so hides its rows, is not in the store yet. It has no source. */
     CLEARING,
     /** It holds the view rows of the base rows below its checkpoint key. */
     COPYING,

@@ -9,6 +9,7 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
+import io.rangeview.view.segment.FeedGenerations;
 import io.rangeview.view.stream.FeedPosition;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -30,12 +31,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class IncomingFeed {
     private static final Logger LOGGER = LoggerFactory.getLogger(IncomingFeed.class);
-    private static final int KEY_BYTES = Integer.BYTES + 2 * Long.BYTES;
+    public static final int KEY_BYTES = Integer.BYTES + 2 * Long.BYTES;
 
     private final int viewId;
     private final int baseRange;
     private final byte[] key;
     private final List<SegmentGroup> groups = new ArrayList<>(1);
+    private FeedGenerations generations = FeedGenerations.NONE;
     private int epoch;
     private long rebuildNumber;
     private long copiedRowCount;
@@ -58,7 +60,9 @@ public final class IncomingFeed {
                 Family.STATE, Values.encodeInt(firstViewId), Values.encodeInt(lastViewId + 1), false, false)) {
             while (records.next()) {
                 if (records.getKey().length == KEY_BYTES) {
-                    feeds.add(decode(records.getKey(), records.getValue(), layout));
+                    IncomingFeed feed = decode(records.getKey(), records.getValue(), layout);
+                    feed.loadGenerations(store, layout);
+                    feeds.add(feed);
                 }
             }
         }
@@ -84,6 +88,14 @@ public final class IncomingFeed {
                 .map(SegmentGroup::getPosition)
                 .findFirst()
                 .orElse(null);
+    }
+
+    FeedGenerations getGenerations() {
+        return generations;
+    }
+
+    void setGenerations(FeedGenerations newGenerations) {
+        generations = newGenerations;
     }
 
     List<SegmentGroup> getGroups() {
@@ -153,16 +165,28 @@ public final class IncomingFeed {
         try {
             feed.readRecord(new ByteReader(record), layout);
         } catch (DecodingException exception) {
-            // Without groups, the feed's segments are cleared and copied again.
-            LOGGER.warn(
-                    "View {}: the checkpoint of base range {} is invalid; rebuilding its segments: {}",
-                    feed.viewId,
-                    feed.baseRange,
-                    exception.getMessage());
-            feed.groups.clear();
-            feed.rebuildNumber = 0;
+            feed.discardCheckpoint(exception);
         }
         return feed;
+    }
+
+    private void loadGenerations(StoreReader store, RangeLayout layout) {
+        try {
+            generations = FeedGenerations.loadGenerations(store, layout, viewId, baseRange);
+        } catch (DecodingException exception) {
+            discardCheckpoint(exception);
+        }
+    }
+
+    /** Without groups, the feed's segments are cleared and copied again. */
+    private void discardCheckpoint(DecodingException cause) {
+        LOGGER.warn(
+                "View {}: the checkpoint of base range {} is invalid; rebuilding its segments: {}",
+                viewId,
+                baseRange,
+                cause.getMessage());
+        groups.clear();
+        rebuildNumber = 0;
     }
 
     private void readRecord(ByteReader reader, RangeLayout layout) {

@@ -31,7 +31,6 @@ final class SegmentLifecycle {
     private final ViewWriter writer;
     private final BuildCheckpointer checkpointer;
     private final SubscriptionManager subscriptions;
-    private final SegmentCleaner cleaner;
 
     SegmentLifecycle(
             ShardContext context,
@@ -46,18 +45,17 @@ final class SegmentLifecycle {
         this.writer = writer;
         this.checkpointer = checkpointer;
         this.subscriptions = new SubscriptionManager(context, registry, this, writer, maxQueuedBytes);
-        this.cleaner = new SegmentCleaner(context, store, this, writer);
     }
 
     SubscriptionManager getSubscriptions() {
         return subscriptions;
     }
 
-    /** Continues the clearing that a restart interrupted. */
+    /** Repeats the clearing that a restart interrupted. In store format 1, that state did not imply a new generation. */
     void resumeClearing() {
         for (SegmentGroup group : registry.listGroups()) {
             if (group.getState() == SegmentState.CLEARING) {
-                cleaner.addGroup(group);
+                clearGroup(group);
             }
         }
     }
@@ -101,7 +99,7 @@ final class SegmentLifecycle {
             markGateImproved(feed);
         }
         group.applyFrame(frame);
-        writer.addMutations(frame.mutations());
+        writer.addMutations(feed, frame.mutations());
         if (isLive) {
             context.getStatistics().recordViewWrites(frame.mutations(), RowMutation::key);
         }
@@ -113,12 +111,6 @@ final class SegmentLifecycle {
         } else if (frame.proof() != null && feed.getGroups().size() > 1) {
             mergeGroups(group);
         }
-    }
-
-    void finishClearing(SegmentGroup group) {
-        group.finishClearing();
-        writer.markFeedChanged(group.getFeed());
-        subscriptions.renewSubscription(group);
     }
 
     void rebuildDriftedGroup(SegmentGroup group) {
@@ -160,9 +152,17 @@ final class SegmentLifecycle {
         return addClearingGroup(feed, viewRanges, feed.computeHighWaterMark());
     }
 
-    /** Adds segments that wait for a peer copy. */
+    /** Adds segments of which the store has never held a row, so that they keep generation 0. */
+    void addEmptyGroup(IncomingFeed feed, BitSet viewRanges) {
+        if (!viewRanges.isEmpty()) {
+            addGroup(feed, viewRanges, FeedPosition.createUnbuilt(SegmentState.COPYING, 0));
+        }
+    }
+
+    /** Adds segments that wait for a peer copy. They have generation 0, because the copy first deletes the range's rows. */
     void addAwaitingGroup(IncomingFeed feed, BitSet viewRanges) {
         if (!viewRanges.isEmpty()) {
+            writer.setGeneration(feed, viewRanges, 0);
             addGroup(
                     feed,
                     viewRanges,
@@ -195,7 +195,7 @@ final class SegmentLifecycle {
         }
         // Joining the segments that were rejected just before spares the source a subscription for each view range.
         for (SegmentGroup group : List.copyOf(feed.getGroups())) {
-            if (cleaner.isWaiting(group) && !group.hasUnreportedDrift()) {
+            if (group.getState() == SegmentState.CLEARING && !group.hasUnreportedDrift()) {
                 viewRange.or(group.getViewRanges());
                 removeGroup(group);
             }
@@ -203,12 +203,11 @@ final class SegmentLifecycle {
         addClearingGroup(feed, viewRange, Math.max(position.highWaterMark(), feed.computeHighWaterMark()));
     }
 
-    /** Returns whether deletions of the view range's rows may still be on their way to the store. */
-    boolean isScanning(ViewRangeId id) {
-        return cleaner.isScanning(id);
-    }
-
+    /** Removes the feed's segments in {@code viewRanges}. Whoever adds one of them again must deal with its stored rows. */
     void removeSegments(IncomingFeed feed, BitSet viewRanges) {
+        if (!viewRanges.isEmpty()) {
+            writer.setGeneration(feed, viewRanges, 0);
+        }
         for (SegmentGroup group : List.copyOf(feed.getGroups())) {
             if (group.getViewRanges().intersects(viewRanges)) {
                 group.getViewRanges().andNot(viewRanges);
@@ -225,8 +224,21 @@ final class SegmentLifecycle {
     private SegmentGroup addClearingGroup(IncomingFeed feed, BitSet viewRanges, long highWaterMark) {
         SegmentGroup group =
                 addGroup(feed, viewRanges, FeedPosition.createUnbuilt(SegmentState.CLEARING, highWaterMark));
-        cleaner.addGroup(group);
+        clearGroup(group);
         return group;
+    }
+
+    /** Hides the group's stored rows, and starts its copy once the gate is closed and the store holds the generation. */
+    private void clearGroup(SegmentGroup group) {
+        long generation = context.getRuntime().random().nextLong() | 1;
+        writer.setGeneration(group.getFeed(), group.getViewRanges(), generation);
+        writer.runAfterWrite(() -> {
+            if (!group.isRemoved()) {
+                group.finishClearing();
+                writer.markFeedChanged(group.getFeed());
+                subscriptions.renewSubscription(group);
+            }
+        });
     }
 
     private SegmentGroup addGroup(IncomingFeed feed, BitSet viewRanges, FeedPosition position) {

@@ -31,7 +31,7 @@ public final class TargetSegments {
     /** Whether a peer copy may write to a view range, from best to worst. */
     public enum Access {
         EXCLUSIVE,
-        /** The shard does not hold the range yet, or is still deleting rows of an earlier replica. */
+        /** The shard does not hold the range yet. */
         PENDING,
         /** Some segments have a feed. */
         SHARED
@@ -83,7 +83,7 @@ public final class TargetSegments {
 
     /** Passes the access that this shard allows to {@code callback}, once its earlier writes are in the store. */
     public void checkAccess(ViewRangeId id, Consumer<Access> callback) {
-        boolean isPending = context.getMetadata().schema().findTable(id.viewId()) == null || segments.isScanning(id);
+        boolean isPending = context.getMetadata().schema().findTable(id.viewId()) == null;
         boolean isShared = false;
         for (IncomingFeed feed : registry.listFeeds(id.viewId(), _ -> true)) {
             FeedPosition position = feed.findPosition(id.range());

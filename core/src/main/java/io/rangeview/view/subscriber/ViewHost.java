@@ -61,13 +61,20 @@ public final class ViewHost {
     public ViewHost(ShardContext context, ViewStorage storage, ViewGate gate, long maxQueuedBytes) {
         this.context = context;
         this.storage = storage;
-        this.writer = new ViewWriter(context.getRuntime(), storage.getStore(), gate, registry::computeGateState);
+        this.writer = new ViewWriter(context.getRuntime(), storage, gate, registry::computeGateState);
         this.checkpointer = new BuildCheckpointer(context.getRuntime(), storage.getStore(), writer);
         this.segments =
                 new SegmentLifecycle(context, storage.getStore(), registry, writer, checkpointer, maxQueuedBytes);
         this.subscriptions = segments.getSubscriptions();
         this.targetSegments = new TargetSegments(context, storage, registry, segments, writer, checkpointer);
-        registry.addStoredFeeds(storage.claimFeeds(context.getRuntime().shardIndex()));
+        List<IncomingFeed> storedFeeds = storage.claimFeeds(context.getRuntime().shardIndex());
+        for (IncomingFeed feed : storedFeeds) {
+            if (!feed.getGenerations().isEmpty()) {
+                gate.publishGenerations(
+                        storage.getLayout(), feed.getViewId(), feed.getBaseRange(), feed.getGenerations());
+            }
+        }
+        registry.addStoredFeeds(storedFeeds);
         segments.resumeClearing();
         context.getRuntime().loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
     }
@@ -184,10 +191,12 @@ public final class ViewHost {
         writer.markGateChanged(viewId);
         for (int baseRange = 0; baseRange < context.getLayout().rangeCount(); baseRange++) {
             if (context.getRuntime().ownsRange(baseRange)) {
-                if (view.findFeed(baseRange) == null) {
+                boolean isNew = view.findFeed(baseRange) == null;
+                if (isNew) {
                     view.addFeed(new IncomingFeed(viewId, baseRange, context.getLayout()));
                 }
-                reconcileFeed(requireNonNull(view.findFeed(baseRange)), heldRanges, targetRanges);
+                boolean isEmpty = isNew && !storage.wasViewLoaded(viewId);
+                reconcileFeed(requireNonNull(view.findFeed(baseRange)), isEmpty, heldRanges, targetRanges);
             }
         }
         if (!releasedRanges.isEmpty()) {
@@ -197,7 +206,8 @@ public final class ViewHost {
         }
     }
 
-    private void reconcileFeed(IncomingFeed feed, BitSet heldRanges, BitSet targetRanges) {
+    /** @param isEmpty whether the store is known to hold no row of {@code feed} */
+    private void reconcileFeed(IncomingFeed feed, boolean isEmpty, BitSet heldRanges, BitSet targetRanges) {
         int epoch = context.getMetadata().ranges().get(feed.getBaseRange()).epoch();
         if (feed.getEpoch() != epoch) {
             // Indexes of different epochs are not comparable, so no high-water mark carries over.
@@ -209,7 +219,11 @@ public final class ViewHost {
         BitSet newRanges = subtract(heldRanges, currentRanges);
         BitSet builtRanges = subtract(newRanges, targetRanges);
         segments.addAwaitingGroup(feed, subtract(newRanges, builtRanges));
-        segments.addClearingGroup(feed, builtRanges);
+        if (isEmpty) {
+            segments.addEmptyGroup(feed, builtRanges);
+        } else {
+            segments.addClearingGroup(feed, builtRanges);
+        }
     }
 
     private void handleTick() {

@@ -10,7 +10,12 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Supplier;
 
 /**
  * A node's view store, and which shards have segments in each view range. All shards write to a view range, so its rows
@@ -22,6 +27,8 @@ public final class ViewStorage {
     private final int shardCount;
     private final Map<ViewRangeId, Integer> holderCounts = new HashMap<>();
     private final List<IncomingFeed> unclaimedFeeds;
+    private final Set<Integer> loadedViewIds;
+    private final ReadWriteLock writerLock = new ReentrantReadWriteLock();
 
     /** Loads the stored feeds, and deletes rows that a crash left without any. It blocks on the disk. */
     public ViewStorage(Store store, RangeLayout layout, int shardCount) {
@@ -29,6 +36,7 @@ public final class ViewStorage {
         this.layout = layout;
         this.shardCount = shardCount;
         this.unclaimedFeeds = IncomingFeed.loadFeeds(store, layout, 1, Integer.MAX_VALUE - 1);
+        this.loadedViewIds = computeHeldRanges(unclaimedFeeds).keySet();
         for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
             computeHeldRanges(listFeeds(shardIndex)).forEach(this::acquireRanges);
         }
@@ -37,6 +45,25 @@ public final class ViewStorage {
 
     public Store getStore() {
         return store;
+    }
+
+    public RangeLayout getLayout() {
+        return layout;
+    }
+
+    /** Applies a shard's batch. Shards write concurrently. It blocks on the disk. */
+    public void writeRows(WriteSet writes) {
+        writeUnderLock(writerLock.readLock(), () -> writes);
+    }
+
+    /** Applies the writes that {@code planner} returns. No call of {@link #writeRows} overlaps the two steps. */
+    public void writeExclusively(Supplier<WriteSet> planner) {
+        writeUnderLock(writerLock.writeLock(), planner);
+    }
+
+    /** Returns whether the store may hold rows of the view from before the node started. */
+    boolean wasViewLoaded(int viewId) {
+        return loadedViewIds.contains(viewId);
     }
 
     /** Hands a shard its stored feeds, whose view ranges are already acquired for it. */
@@ -68,6 +95,15 @@ public final class ViewStorage {
             }
         });
         store.write(writes);
+    }
+
+    private void writeUnderLock(Lock lock, Supplier<WriteSet> planner) {
+        lock.lock();
+        try {
+            store.write(planner.get());
+        } finally {
+            lock.unlock();
+        }
     }
 
     private List<IncomingFeed> listFeeds(int shardIndex) {

@@ -3,12 +3,14 @@ package io.rangeview.view.subscriber;
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.Urgency;
-import io.rangeview.storage.Store;
+import io.rangeview.schema.RangeLayout;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.gate.GateState;
 import io.rangeview.view.gate.ViewGate;
+import io.rangeview.view.segment.FeedGenerations;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,7 +31,7 @@ final class ViewWriter {
     private static final long MAX_GATE_DELAY_NANOS = 250_000_000;
 
     private final ShardRuntime runtime;
-    private final Store store;
+    private final ViewStorage storage;
     private final ViewGate gate;
     private final IntFunction<GateState> gateStateSupplier;
     private final CoalescedTask dispatcher;
@@ -37,24 +39,39 @@ final class ViewWriter {
     private final Set<Integer> changedGateViewIds = new TreeSet<>();
     private final Set<IncomingFeed> advancedFeeds = new LinkedHashSet<>();
     private final Set<Integer> improvedGateViewIds = new TreeSet<>();
+    private final Set<IncomingFeed> changedGenerationFeeds = new LinkedHashSet<>();
     private WriteSet writes = new WriteSet();
     private List<Runnable> callbacks = new ArrayList<>();
     private boolean isWriting;
     private long writeStartNanos;
 
-    ViewWriter(ShardRuntime runtime, Store store, ViewGate gate, IntFunction<GateState> gateStateSupplier) {
+    ViewWriter(ShardRuntime runtime, ViewStorage storage, ViewGate gate, IntFunction<GateState> gateStateSupplier) {
         this.runtime = runtime;
-        this.store = store;
+        this.storage = storage;
         this.gate = gate;
         this.gateStateSupplier = gateStateSupplier;
         this.dispatcher = new CoalescedTask(runtime.loop(), this::startWrite);
     }
 
-    void addMutations(List<RowMutation> mutations) {
+    /** Stores each row with the current generation of its segment of {@code feed}. */
+    void addMutations(IncomingFeed feed, List<RowMutation> mutations) {
         for (RowMutation mutation : mutations) {
-            mutation.addTo(writes);
+            feed.getGenerations().tagMutation(mutation, storage.getLayout()).addTo(writes);
         }
         dispatcher.requestRun();
+    }
+
+    /**
+     * Gives the feed's segments in {@code viewRanges} another generation, and so hides their stored rows. The caller must
+     * have removed their groups, and may give them a source only after this write, which closes their gate.
+     */
+    void setGeneration(IncomingFeed feed, BitSet viewRanges, long generation) {
+        if (generation != 0 || !feed.getGenerations().isEmpty()) {
+            feed.setGenerations(feed.getGenerations().withGeneration(viewRanges, generation));
+            changedGenerationFeeds.add(feed);
+            markFeedChanged(feed);
+            markGateChanged(feed.getViewId());
+        }
     }
 
     /** Stores the feed's record with the next batch. */
@@ -126,6 +143,7 @@ final class ViewWriter {
         callbacks = new ArrayList<>();
         changedFeeds.forEach(feed -> feed.writeRecord(batch));
         changedFeeds.clear();
+        batchCallbacks.addAll(0, writeGenerations(batch));
         Map<Integer, GateState> gateStates = prepareGateStates();
         isWriting = true;
         writeStartNanos = runtime.getNowNanos();
@@ -134,8 +152,21 @@ final class ViewWriter {
         } else {
             runtime.foregroundWorkers()
                     .withUrgency(Urgency.LOW)
-                    .run(() -> store.write(batch), () -> finishWrite(gateStates, batchCallbacks));
+                    .run(() -> storage.writeRows(batch), () -> finishWrite(gateStates, batchCallbacks));
         }
+    }
+
+    /** Adds the changed generations to {@code batch}, and returns the actions that publish them after its write. */
+    private List<Runnable> writeGenerations(WriteSet batch) {
+        RangeLayout layout = storage.getLayout();
+        List<Runnable> publications = new ArrayList<>(0);
+        for (IncomingFeed feed : changedGenerationFeeds) {
+            FeedGenerations generations = feed.getGenerations();
+            generations.writeRecord(layout, feed.getViewId(), feed.getBaseRange(), batch);
+            publications.add(() -> gate.publishGenerations(layout, feed.getViewId(), feed.getBaseRange(), generations));
+        }
+        changedGenerationFeeds.clear();
+        return publications;
     }
 
     private Map<Integer, GateState> prepareGateStates() {

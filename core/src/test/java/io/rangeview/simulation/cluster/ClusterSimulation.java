@@ -148,6 +148,17 @@ final class ClusterSimulation {
         StoredRows.addToHistory(cluster);
         StoredRows.checkReplicasAreEqual(cluster);
         StoredRows.checkChangeLogsAreComplete(cluster);
+        checkGarbageCollection();
+    }
+
+    /** Requires that a repair deletes what cleared segments have left, and no visible row. */
+    private void checkGarbageCollection() {
+        if (StoredRows.findGarbage(cluster) != null) {
+            new Operator(cluster).repairEverything(() -> {});
+            waitUntilSolved("garbage collection", RECOVERY_TIMEOUT, () -> StoredRows.findGarbage(cluster));
+            StoredRows.addToHistory(cluster);
+            StoredRows.checkReplicasAreEqual(cluster);
+        }
     }
 
     private void checkLedger(LedgerClients ledger) {

@@ -259,9 +259,8 @@ final class ShipmentCluster {
     }
 
     List<ModelRow> listStoredRows(Machine machine, Table table, int range) {
-        StoreReader store = table.isView()
-                ? machine.getDisk().getViewStore()
-                : machine.getDisk().getBaseStore();
+        StoreReader store =
+                StoredRows.getVisibleRows(machine, cluster.getLatestMetadata().getLayout(), table);
         List<ModelRow> rows = new ArrayList<>();
         for (KeyRange keys = getKeys(table, range); keys != null; ) {
             ReadResult result = RowReader.readRows(store, createRequest(table, keys, false), List.of());

@@ -11,6 +11,7 @@ import io.rangeview.simulation.model.Ledger;
 import io.rangeview.simulation.model.LedgerRow;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.StoreReader;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.read.RowReader;
 import io.rangeview.table.row.BaseRow;
@@ -34,11 +35,14 @@ final class StoredLedger {
                 SimulatedClock.START_WALL_CLOCK_MICROS + cluster.getSimulator().getNowNanos() / 1_000;
         long dueSeconds = TimeUnit.MICROSECONDS.toSeconds(nowMicros) + EXPIRY_MARGIN_SECONDS;
         for (Machine machine : cluster.getMachines()) {
-            if (!listRows(machine, InternalTables.BATCH_LOG_ID, false).isEmpty()) {
+            Store baseStore = StoredRows.getStore(machine, false);
+            if (!listRows(baseStore, InternalTables.BATCH_LOG_ID, false).isEmpty()) {
                 return machine + " keeps a logged batch";
             }
             for (Table table : Ledger.listTables(cluster.getLatestMetadata().schema())) {
-                List<BaseRow> rows = listRows(machine, table.id(), table.isView());
+                StoreReader visibleRows = StoredRows.getVisibleRows(
+                        machine, cluster.getLatestMetadata().getLayout(), table);
+                List<BaseRow> rows = listRows(visibleRows, table.id(), table.isView());
                 if (rows.stream()
                         .flatMap(row -> row.cells().stream())
                         .anyMatch(cell -> !cell.isTombstone() && table.findColumn(cell.columnId()) == null)) {
@@ -52,7 +56,7 @@ final class StoredLedger {
                     return machine + " keeps an expired row of " + table.name();
                 }
                 int indexId = InternalTables.getExpiryIndexId(table.id());
-                if (!table.isView() && listRows(machine, indexId, false).size() != expiries.size()) {
+                if (!table.isView() && listRows(baseStore, indexId, false).size() != expiries.size()) {
                     return machine + " has a wrong expiry index of " + table.name();
                 }
             }
@@ -81,18 +85,18 @@ final class StoredLedger {
         for (int range = 0; range < metadata.ranges().size(); range++) {
             ReadRequest request =
                     Ledger.createRead(table, 0, RowKeys.getKeyRange(table.id(), metadata.getLayout(), range), true);
-            Store store = StoredRows.getStore(
-                    StoredRows.findHolders(cluster, metadata, range).getFirst(), table.isView());
+            StoreReader store = StoredRows.getVisibleRows(
+                    StoredRows.findHolders(cluster, metadata, range).getFirst(), metadata.getLayout(), table);
             rows.addAll(Ledger.decodeRows(request, RowReader.readRows(store, request, List.of())));
         }
         rows.sort(Comparator.comparingInt(LedgerRow::id));
         return rows;
     }
 
-    private static List<BaseRow> listRows(Machine machine, int tableId, boolean isView) {
+    private static List<BaseRow> listRows(StoreReader store, int tableId, boolean isView) {
         KeyRange keys = RowKeys.getTokenKeyRange(tableId, Long.MIN_VALUE, Long.MAX_VALUE);
         List<BaseRow> rows = new ArrayList<>();
-        try (StoreIterator iterator = RowStorage.scanRows(StoredRows.getStore(machine, isView), keys)) {
+        try (StoreIterator iterator = RowStorage.scanRows(store, keys)) {
             while (iterator.next()) {
                 boolean hasStamps = !isView && !InternalTables.isInternal(tableId);
                 rows.add(

@@ -5,8 +5,10 @@ import io.rangeview.node.NodeOptions;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
 import io.rangeview.simulation.SimulatedStore;
 import io.rangeview.simulation.model.ModelRead;
 import io.rangeview.simulation.model.ModelRow;
@@ -14,12 +16,18 @@ import io.rangeview.simulation.model.Shipments;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.StoreReader;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.EntryChanges;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.read.RowReader;
+import io.rangeview.table.row.Cell;
+import io.rangeview.table.row.LargeCells;
+import io.rangeview.table.row.RowStorage;
+import io.rangeview.table.row.ViewRow;
+import io.rangeview.view.segment.ViewGenerations;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,7 +53,8 @@ final class StoredRows {
                 for (Machine machine : findHolders(cluster, metadata, range)) {
                     cluster.getSimulator().runFor(Duration.ofNanos(1_000));
                     long nowNanos = cluster.getSimulator().getNowNanos();
-                    ReadResult result = RowReader.readRows(getStore(machine, table.isView()), request, List.of());
+                    ReadResult result = RowReader.readRows(
+                            getVisibleRows(machine, metadata.getLayout(), table), request, List.of());
                     cluster.getHistory(table)
                             .addRead(ModelRead.ofStore(table, request, result, nowNanos, "the disk of " + machine));
                 }
@@ -53,7 +62,7 @@ final class StoredRows {
         }
     }
 
-    /** Fails unless the replicas of each range of each table hold the same bytes. */
+    /** Fails unless the replicas of each range of each table hold the same bytes, besides garbage that awaits a scrub. */
     static void checkReplicasAreEqual(SimulatedCluster cluster) {
         ClusterMetadata metadata = cluster.getLatestMetadata();
         for (Table table : metadata.schema().tables()) {
@@ -61,7 +70,10 @@ final class StoredRows {
                 KeyRange keys = RowKeys.getKeyRange(table.id(), metadata.getLayout(), range);
                 List<Machine> holders = findHolders(cluster, metadata, range);
                 List<List<String>> contents = holders.stream()
-                        .map(machine -> listRecords(getStore(machine, table.isView()), keys))
+                        .map(machine -> listRecords(
+                                getVisibleRows(machine, metadata.getLayout(), table),
+                                keys,
+                                findGarbage(machine, metadata.getLayout(), table, keys)))
                         .toList();
                 if (contents.stream().distinct().count() > 1) {
                     throw new AssertionError("range " + range + " of " + table.name() + " differs on " + holders + ": "
@@ -167,17 +179,73 @@ final class StoredRows {
                 .toList();
     }
 
-    private static List<String> listRecords(Store store, KeyRange keys) {
+    private static List<String> listRecords(StoreReader store, KeyRange keys, Set<String> garbage) {
         List<String> records = new ArrayList<>();
         for (Family family : ROW_FAMILIES) {
             try (StoreIterator iterator = store.openIterator(family, keys.start(), keys.end(), false, true)) {
                 while (iterator.next()) {
-                    records.add(family + " " + HexFormat.of().formatHex(iterator.getKey()) + " with value hash "
-                            + Arrays.hashCode(iterator.getValue()));
+                    String name = describeKey(family, iterator.getKey());
+                    if (!garbage.contains(name)) {
+                        records.add(name + " with value hash " + Arrays.hashCode(iterator.getValue()));
+                    }
                 }
             }
         }
         return records;
+    }
+
+    /** Describes a hidden view row or an unreferenced large cell that a cleared segment has left, or returns null. */
+    static @Nullable String findGarbage(SimulatedCluster cluster) {
+        ClusterMetadata metadata = cluster.getLatestMetadata();
+        for (Machine machine : cluster.getMachines()) {
+            for (Table view : metadata.schema().getViews()) {
+                KeyRange keys = KeyRange.ofPrefix(Values.encodeInt(view.id()));
+                Set<String> garbage = findGarbage(machine, metadata.getLayout(), view, keys);
+                if (!garbage.isEmpty()) {
+                    return machine + " keeps " + garbage.iterator().next() + " in " + view.name();
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Only a view with a cleared segment may have garbage, so the result is empty for other tables. */
+    private static Set<String> findGarbage(Machine machine, RangeLayout layout, Table table, KeyRange keys) {
+        Set<String> garbage = new TreeSet<>();
+        Store store = getStore(machine, true);
+        if (!table.isView()
+                || ViewGenerations.loadGenerations(store, layout, table.id()).isEmpty()) {
+            return garbage;
+        }
+        for (Family family : ROW_FAMILIES) {
+            try (StoreIterator records = store.openIterator(family, keys.start(), keys.end(), false, true)) {
+                while (records.next()) {
+                    garbage.add(describeKey(family, records.getKey()));
+                }
+            }
+        }
+        try (StoreIterator rows = RowStorage.scanRows(getVisibleRows(machine, layout, table), keys)) {
+            while (rows.next()) {
+                garbage.remove(describeKey(Family.ROWS, rows.getKey()));
+                for (Cell cell : ViewRow.listLargeCells(rows.getValue())) {
+                    byte[] cellKey = LargeCells.encodeKey(rows.getKey(), cell.columnId());
+                    garbage.remove(describeKey(Family.LARGE_CELLS, cellKey));
+                }
+            }
+        }
+        return garbage;
+    }
+
+    private static String describeKey(Family family, byte[] key) {
+        return family + " " + HexFormat.of().formatHex(key);
+    }
+
+    /** Returns the machine's rows of {@code table}; those of a view as its stored generations show them. */
+    static StoreReader getVisibleRows(Machine machine, RangeLayout layout, Table table) {
+        Store store = getStore(machine, table.isView());
+        return table.isView()
+                ? ViewGenerations.loadGenerations(store, layout, table.id()).skipHiddenRows(store)
+                : store;
     }
 
     static SimulatedStore getStore(Machine machine, boolean isView) {

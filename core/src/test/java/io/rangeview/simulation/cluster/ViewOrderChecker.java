@@ -1,20 +1,28 @@
 package io.rangeview.simulation.cluster;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.codec.ByteReader;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.ModelWrite;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.storage.Family;
+import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.read.RowReader;
+import io.rangeview.table.row.ViewRow;
+import io.rangeview.view.segment.FeedGenerations;
+import io.rangeview.view.segment.GenerationTag;
+import io.rangeview.view.segment.ViewGenerations;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.SegmentState;
 import io.rangeview.view.subscriber.IncomingFeed;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -43,8 +51,10 @@ final class ViewOrderChecker {
             if (operation instanceof WriteSet.DeleteRange range && range.family() == Family.ROWS) {
                 lastWritesByKey.subMap(range.start(), range.end()).clear();
             } else if (operation instanceof WriteSet.Put put && put.family() == Family.ROWS) {
-                checkRow(put.key());
-            } else if (operation instanceof WriteSet.Put put && put.family() == Family.STATE) {
+                checkRow(put.key(), put.value());
+            } else if (operation instanceof WriteSet.Put put
+                    && put.family() == Family.STATE
+                    && put.key().length == IncomingFeed.KEY_BYTES) {
                 reportInexactSegment(put);
             }
         }
@@ -67,7 +77,19 @@ final class ViewOrderChecker {
         return view != null && view.keyspace().equals(Shipments.KEYSPACE);
     }
 
-    private void checkRow(byte[] key) {
+    /** Returns the store with the rows of the record's generation, even if the same write has cleared its segment. */
+    private StoreReader showGeneration(byte[] storedRecord) {
+        RangeLayout layout = machine.getMetadata().getLayout();
+        BitSet viewRanges = new BitSet();
+        viewRanges.set(0, layout.rangeCount());
+        long generation = GenerationTag.readGeneration(new ByteReader(storedRecord));
+        int baseRange = layout.getRange(ViewRow.getBaseToken(storedRecord));
+        return ViewGenerations.NONE
+                .withFeed(layout, baseRange, FeedGenerations.NONE.withGeneration(viewRanges, generation))
+                .maskHiddenRows(machine.getDisk().getViewStore());
+    }
+
+    private void checkRow(byte[] key, byte[] storedRecord) {
         Table view = machine.getMetadata().schema().findTable(RowKeys.getTableId(key));
         if (!isModelled(view)) {
             return;
@@ -75,7 +97,7 @@ final class ViewOrderChecker {
         KeyRange keys = new KeyRange(key, KeyRange.getSuccessor(key));
         ReadRequest request = ModelRow.createRequest(view, 0, keys, false, 1, false);
         for (ModelRow row :
-                ModelRow.decodeRows(view, RowReader.readRows(machine.getDisk().getViewStore(), request, List.of()))) {
+                ModelRow.decodeRows(view, RowReader.readRows(showGeneration(storedRecord), request, List.of()))) {
             ModelWrite write = cluster.getHistory(view).findWrite(row.values().getOrDefault(Shipments.VERSION, -1));
             if (write == null) {
                 throw new AssertionError(machine + " stored " + row + " in " + view.name() + ", which nobody wrote");
