@@ -12,10 +12,16 @@ public enum WriteKind {
     BATCH_CHECK,
     /** Stores a {@link LoggedBatch}, and succeeds once every part is applied. */
     BATCH_LOG,
+    /** A {@link #BATCH_PART} in a log of release 0.1.0, which dropped a part that exceeded a limit by half. */
+    VERSION_1_BATCH_PART,
     /** Applies a part of a stored batch, which can no longer be refused. */
     BATCH_PART;
 
     private static final WriteKind[] KINDS = values();
+
+    public boolean isBatchPart() {
+        return this == BATCH_PART || this == VERSION_1_BATCH_PART;
+    }
 
     public static WriteKind readFrom(ByteReader reader) {
         return reader.readEnum(KINDS);

@@ -107,7 +107,8 @@ class BatchTest {
             ``                | DELETE FROM copies WHERE isbn = 2 AND copy = 1 IF EXISTS        | one partition
             ``                | DELETE FROM loans WHERE holder = 'ana' IF EXISTS                | one table
             ``                | INSERT INTO loans (holder) VALUES ('ana') USING TTL -1          | from 0 to 630720000
-            ``                | UPDATE loans SET isbns += [1], isbns -= [1], isbns[0] = 1 WHERE holder = 'ana' | out of bounds
+            ``                | UPDATE loans SET isbns += [1], isbns -= [1], isbns[0] = 1 WHERE holder = 'ana' | list isbns by index
+            ``                | DELETE isbns[0] FROM loans WHERE holder = 'ana'                 | list isbns by index
             ``                | INSERT INTO loans (holder) VALUES (null)                        | null value for holder
             """)
     void refusesWholeBatchBeforeWriting(String using, String statement, String expectedText) {
@@ -117,6 +118,20 @@ class BatchTest {
                 expectedText);
 
         assertThat(fixture.database.writes).isEmpty();
+    }
+
+    @Test
+    void changesAListByIndexInABatchThatIsUnloggedOrHasOnePartition() {
+        String update = "UPDATE loans SET isbns[1] = 9 WHERE holder = 'ana' APPLY BATCH";
+        String unloggedBatch = "BEGIN UNLOGGED BATCH INSERT INTO copies (isbn, copy) VALUES (1, 1); " + update;
+        fixture.assertInvalid(unloggedBatch, "out of bounds");
+        assertThat(fixture.database.writes).isEmpty();
+
+        fixture.executeQuery("UPDATE loans SET isbns = [1, 2] WHERE holder = 'ana'");
+        fixture.executeQuery(unloggedBatch);
+        fixture.executeQuery("BEGIN BATCH " + update.replace("[1]", "[0]"));
+
+        assertThat(fixture.selectValues("SELECT isbns FROM loans")).containsExactly(List.of(9, 9));
     }
 
     private void executeMessage(BatchRequest.Entry... entries) {

@@ -2,6 +2,7 @@ package io.rangeview.bench.differential;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * Two random tables and a sequence of requests on them. The same seed and calls give the same requests.
@@ -17,6 +18,7 @@ public final class Scenario {
     static final int TTL_UNIT_SECONDS = 10_000;
 
     private static final int SHORT_TTL_SECONDS = 1;
+    private static final Pattern ELEMENT_REFERENCE = Pattern.compile("\\w\\[");
 
     private final Choices choices;
     private final List<RandomTable> tables;
@@ -87,6 +89,10 @@ public final class Scenario {
         Step.Kind kind = isBatch
                 ? choices.pickElement(List.of(Step.Kind.LOGGED_BATCH, Step.Kind.UNLOGGED_BATCH))
                 : Step.Kind.STATEMENT;
+        // Rangeview refuses a list index in a logged batch of several partitions.
+        if (kind == Step.Kind.LOGGED_BATCH && statements.stream().anyMatch(ELEMENT_REFERENCE.asPredicate())) {
+            kind = Step.Kind.UNLOGGED_BATCH;
+        }
         if (isBatch && (hasBatchTimestamp || choices.isChosen(50))) {
             String using =
                     hasBatchTimestamp ? "USING TIMESTAMP " + choices.pickNumber(1, MAX_TIMESTAMP_MICROS) + " " : "";

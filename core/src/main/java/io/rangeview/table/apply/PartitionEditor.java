@@ -2,6 +2,7 @@ package io.rangeview.table.apply;
 
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
@@ -31,16 +32,23 @@ final class PartitionEditor {
     /** The change log holds these keys, and a snapshot sends each of its records in one message. */
     private static final long MAX_KEY_BYTES_PER_ENTRY = 16 << 20;
 
+    /**
+     * A logged part has passed the limits, but other writes may have grown its rows since. It waits only where a row or
+     * a change log record would approach the 64 MiB of one message.
+     */
+    private static final int LOGGED_PART_LIMIT_FACTOR = 3;
+
     private final RowBuffer buffer;
     private final BaseTable table;
     private final byte[] partitionPrefix;
     private final long leaderTimeMicros;
     private final NavigableMap<byte[], RowEditor> rows = new TreeMap<>(Arrays::compareUnsigned);
     private final List<PendingDelete.Remainder> unfinishedDeletes = new ArrayList<>(0);
+    private final List<PendingDelete.Remainder> rangeDeletes = new ArrayList<>(0);
     private final List<UpsertedRow> upsertedRows = new ArrayList<>(1);
     private final byte @Nullable [] oldHeaderRecord;
     private PartitionHeader header;
-    private boolean isLoggedPart;
+    private WriteKind kind = WriteKind.PLAIN;
     private int deletedRowCount;
     private long deletedBytes;
     private long namedRowBytes;
@@ -60,12 +68,10 @@ final class PartitionEditor {
     /**
      * Applies the operations of {@code write}.
      *
-     * @param isLoggedPart whether it belongs to a batch that was checked and logged. Rows may have changed since the
-     *     check, so the limits are half as high again, and a list index that no longer exists is skipped
      * @throws RequestException if the write is refused
      */
-    void applyWrite(PartitionWrite write, boolean isLoggedPart) {
-        this.isLoggedPart = isLoggedPart;
+    void applyWrite(PartitionWrite write, WriteKind writeKind) {
+        kind = writeKind;
         WriteOrder order = new WriteOrder(write.timestamp(), leaderTimeMicros, write.isRefusable());
         for (RowOperation operation : write.operations()) {
             // As in Cassandra, a conditional batch can replace a partition or range: its other writes survive the
@@ -146,6 +152,11 @@ final class PartitionEditor {
         return unfinishedDeletes;
     }
 
+    /** Returns the write's range deletes in full, whether or not this entry finished them. */
+    List<PendingDelete.Remainder> getRangeDeletes() {
+        return rangeDeletes;
+    }
+
     byte[] getHeaderKey() {
         return RowKeys.getPartitionHeaderKey(partitionPrefix);
     }
@@ -190,7 +201,7 @@ final class PartitionEditor {
             checkUpsertedBytes(namedRowBytes);
         }
         upsertedRows.add(new UpsertedRow(row, order));
-        if (!isLoggedPart) {
+        if (!kind.isBatchPart()) {
             row.checkListIndexes(upsert.elementUpdates());
         }
         row.applyUpsert(partitionKey, upsert, order, header.listCoveringStamps(row.getKey()));
@@ -202,6 +213,7 @@ final class PartitionEditor {
         }
         deleteRows(keys, order);
         WriteOrder tombstoneOrder = order.withoutRefusal();
+        rangeDeletes.add(new PendingDelete.Remainder(keys, tombstoneOrder));
         List<PartitionHeader.RangeTombstone> tombstones = listUnexpiredTombstones();
         tombstones.removeIf(tombstone -> tombstone.keys().intersect(keys).equals(tombstone.keys())
                 && tombstoneOrder.overrides(tombstone.stamp()));
@@ -270,6 +282,11 @@ final class PartitionEditor {
     }
 
     private void checkLimit(String quantity, long value, long limit) {
-        table.checkLimit(quantity, value, isLoggedPart ? limit + limit / 2 : limit);
+        long limitOfKind = switch (kind) {
+            case BATCH_PART -> limit * LOGGED_PART_LIMIT_FACTOR;
+            case VERSION_1_BATCH_PART -> limit + limit / 2;
+            default -> limit;
+        };
+        table.checkLimit(quantity, value, limitOfKind);
     }
 }

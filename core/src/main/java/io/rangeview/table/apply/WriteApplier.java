@@ -15,12 +15,9 @@ import io.rangeview.table.row.DriftException;
 import io.rangeview.table.row.ViewFunction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Applies clients' writes, and the later steps of those that take several entries, for one batch of entries. */
 final class WriteApplier {
-    private static final Logger LOGGER = LoggerFactory.getLogger(WriteApplier.class);
     private static final int MAX_PENDING_BATCHES = 1024;
 
     private final RangeState state;
@@ -59,8 +56,8 @@ final class WriteApplier {
         try {
             return editPartition(command);
         } catch (RequestException refusal) {
-            return command.kind() == WriteKind.BATCH_PART
-                    ? refusePart(command.id(), refusal)
+            return command.kind().isBatchPart()
+                    ? refusePart(command, refusal)
                     : new WriteOutcome(command.id(), refusal);
         }
     }
@@ -144,7 +141,7 @@ final class WriteApplier {
     private @Nullable WriteOutcome editPartition(Command.Write command) {
         PartitionWrite write = command.write();
         BaseTable table = state.getSchema().findBaseTable(write.tableId());
-        boolean isLoggedPart = command.kind() == WriteKind.BATCH_PART;
+        boolean isLoggedPart = command.kind().isBatchPart();
         // The check of a logged part passed before the table was altered, so its batch precedes that change.
         if (table == null || (!isLoggedPart && write.schemaVersion() < table.getPlanVersion())) {
             throw RequestException.createStaleSchema(write.tableId());
@@ -158,12 +155,12 @@ final class WriteApplier {
             }
         }
         PartitionEditor partition = new PartitionEditor(buffer, table, partitionPrefix, command.leaderTimeMicros());
-        partition.applyWrite(write, isLoggedPart);
+        partition.applyWrite(write, command.kind());
         if (!isLoggedPart) {
             for (RowOperation operation : write.operations()) {
                 checkViewKeys(table, operation);
             }
-            checkOwnDeletes(table, partition);
+            checkOwnDeletes(table, partition, command.kind());
         }
         checkPendingDeletes(table, partition);
         if (command.kind() == WriteKind.BATCH_CHECK) {
@@ -176,17 +173,23 @@ final class WriteApplier {
         return finishStep(command.id(), partition);
     }
 
-    /** A part that must wait for a delete is not recorded as refused, so that its next attempt applies it. */
-    private @Nullable WriteOutcome refusePart(WriteId id, RequestException refusal) {
-        if (refusal.getKind() == RequestException.Kind.OVERLOADED) {
-            unrecordedOutcomes.add(new WriteOutcome(id, refusal));
-            return null;
+    /**
+     * Only the drop of its table ends a part without applying it. Any other refusal is not recorded, so the part is sent
+     * again, and its batch is not acknowledged meanwhile.
+     */
+    private @Nullable WriteOutcome refusePart(Command.Write command, RequestException refusal) {
+        boolean exceedsLimit = refusal.getKind() == RequestException.Kind.INVALID;
+        if (refusal.getKind() == RequestException.Kind.STALE_SCHEMA
+                || (exceedsLimit && command.kind() == WriteKind.VERSION_1_BATCH_PART)) {
+            return new WriteOutcome(command.id(), refusal);
         }
-        if (refusal.getKind() != RequestException.Kind.STALE_SCHEMA) {
+        if (exceedsLimit) {
             counters.increment(Counters.Counter.REFUSED_BATCH_PARTS);
-            LOGGER.error("A logged batch is incomplete. {}", refusal.getMessage());
         }
-        return new WriteOutcome(id, refusal);
+        unrecordedOutcomes.add(new WriteOutcome(
+                command.id(),
+                new RequestException(RequestException.Kind.OVERLOADED, String.valueOf(refusal.getMessage()))));
+        return null;
     }
 
     private @Nullable WriteOutcome finishStep(WriteId id, PartitionEditor partition) {
@@ -198,7 +201,14 @@ final class WriteApplier {
         return null;
     }
 
-    private static void checkOwnDeletes(BaseTable table, PartitionEditor partition) {
+    private static void checkOwnDeletes(BaseTable table, PartitionEditor partition, WriteKind kind) {
+        // The deleted range may grow between the check of a part and its delivery.
+        if (kind == WriteKind.BATCH_CHECK && partition.conflictsWithDeletes(partition.getRangeDeletes(), true)) {
+            throw table.createRefusal(
+                    RequestException.Kind.INVALID,
+                    "a logged batch of several partitions deletes a range and rewrites some of its rows with USING"
+                            + " TIMESTAMP. Give the DELETE a USING TIMESTAMP too");
+        }
         if (partition.conflictsWithDeletes(partition.getUnfinishedDeletes(), true)) {
             throw table.createRefusal(
                     RequestException.Kind.INVALID,

@@ -228,7 +228,7 @@ final class BatchDelivery {
         return delivery.equals(deliveriesByIndex.get(delivery.key.index()));
     }
 
-    /** Returns whether the part's table was dropped, or its range has recorded a refusal that a retry would repeat. */
+    /** Returns whether the part's table was dropped, or release 0.1.0 recorded a refusal that a retry would repeat. */
     private static boolean isFinal(Throwable failure) {
         return failure instanceof RequestException exception
                 && (exception.getKind() == RequestException.Kind.STALE_SCHEMA

@@ -71,14 +71,14 @@ final class BatchLogTest {
     }
 
     @Test
-    void checkRefusesAListIndexThatALoggedPartSkips() {
+    void checkRefusesAListIndexThatAVersion1PartSkips() {
         PartitionWrite write = createWrite(
                 WriteTimestamp.NONE, insert(1), updateElements(1, WAYPOINTS, SET, Values.encodeInt(0), null));
         assertThat(range.write(WriteKind.BATCH_CHECK, write).failure()).isNotNull();
         assertThat(range.write(WriteKind.BATCH_CHECK, APPEND).failure()).isNull();
         assertThat(range.readRows(STOP)).isEmpty();
 
-        range.range.apply(range.encodeWrite(createPartId(5), WriteKind.BATCH_PART, write));
+        range.range.apply(range.encodeWrite(createPartId(5), WriteKind.VERSION_1_BATCH_PART, write));
         assertThat(range.readRows(STOP)).containsExactly("1");
     }
 
@@ -110,6 +110,40 @@ final class BatchLogTest {
                 new RowOperation.Timestamped(range.getNowMicros() + 1, insert(lastStop)));
 
         assertThat(outcome.failure()).hasMessageContaining("Give the DELETE a USING TIMESTAMP too");
+    }
+
+    @Test
+    void checkRefusesThatWriteEvenWhileItsRangeIsSmall() {
+        PartitionWrite write = createWrite(
+                WriteTimestamp.NONE,
+                new RowOperation.DeleteRow(List.of()),
+                new RowOperation.Timestamped(range.getNowMicros() + 1, insert(1)));
+
+        assertThat(range.write(WriteKind.BATCH_CHECK, write).failure()).hasMessageContaining("a logged batch");
+    }
+
+    @Test
+    void appliesAPartWhoseRowOutgrewTheLimitAndDelaysOneThatNoMessageCouldCarry() {
+        assertThat(appendMebibytes(1, WriteKind.BATCH_PART, 25).failure()).isNull();
+        assertThat(appendMebibytes(2, WriteKind.VERSION_1_BATCH_PART, 1)
+                        .failure()
+                        .getKind())
+                .isEqualTo(RequestException.Kind.INVALID);
+        assertThat(appendMebibytes(3, WriteKind.BATCH_PART, 24).failure().getKind())
+                .isEqualTo(RequestException.Kind.OVERLOADED);
+
+        range.write(ExtendedRange.assign(1, WAYPOINTS, null));
+
+        assertThat(appendMebibytes(3, WriteKind.BATCH_PART, 24).failure()).isNull();
+        assertThat(range.readRows(STOP)).containsExactly("1");
+    }
+
+    private WriteOutcome appendMebibytes(long batchIndex, WriteKind kind, int mebibyteCount) {
+        byte[] elements = encodeTexts("a".repeat(mebibyteCount << 20));
+        PartitionWrite part = createWrite(WriteTimestamp.NONE, updateElements(1, WAYPOINTS, ADD, null, elements));
+        return range.range
+                .apply(range.encodeWrite(createPartId(batchIndex), kind, part))
+                .getFirst();
     }
 
     private static WriteId createPartId(long batchIndex) {

@@ -128,12 +128,11 @@ public final class BatchPlan implements Plan {
         if (hashedWrites.size() <= 1) {
             return WriteDispatcher.sendWrites(database, hashedWrites);
         }
+        if (isLogged) {
+            ListIndexCheck.refuseIndexes(hashedWrites, mutations::getTable);
+            return database.writeBatch(hashedWrites).thenApply(_ -> QueryResult.Empty.INSTANCE);
+        }
         return ListIndexCheck.checkAndSend(
-                database,
-                hashedWrites,
-                mutations::getTable,
-                () -> isLogged
-                        ? database.writeBatch(hashedWrites).thenApply(_ -> QueryResult.Empty.INSTANCE)
-                        : WriteDispatcher.sendWrites(database, hashedWrites));
+                database, hashedWrites, mutations::getTable, () -> WriteDispatcher.sendWrites(database, hashedWrites));
     }
 }

@@ -25,7 +25,7 @@ import java.util.function.Supplier;
 
 /**
  * Refuses a write to several partitions before any of it is sent if it names a list index that does not exist. A replica
- * can refuse only its own partition, and no part of a logged batch. The lists are read one after another.
+ * can refuse only its own partition. The lists are read one after another.
  */
 final class ListIndexCheck {
     /** The updates that one statement makes to one list, of which at least one names an index. */
@@ -39,12 +39,7 @@ final class ListIndexCheck {
             List<PartitionWrite> writes,
             IntFunction<Table> tablesById,
             Supplier<CompletableFuture<QueryResult>> sender) {
-        List<IndexUse> uses = new ArrayList<>();
-        for (PartitionWrite write : writes) {
-            for (RowOperation operation : write.operations()) {
-                collectUses(operation, write, tablesById.apply(write.tableId()), uses);
-            }
-        }
+        List<IndexUse> uses = listUses(writes, tablesById);
         if (uses.isEmpty()) {
             return sender.get();
         }
@@ -54,6 +49,27 @@ final class ListIndexCheck {
                     .thenAccept(values -> checkIndexes(use, values));
         }
         return checks.thenCompose(_ -> sender.get());
+    }
+
+    /** Refuses a logged batch that names a list index, which another write could remove once the batch is committed. */
+    static void refuseIndexes(List<PartitionWrite> writes, IntFunction<Table> tablesById) {
+        List<IndexUse> uses = listUses(writes, tablesById);
+        if (!uses.isEmpty()) {
+            throw createInvalid("a logged batch of several partitions cannot change list "
+                    + uses.getFirst().column().name()
+                    + " by index, because a concurrent write may remove that index; assign the whole list, or use an"
+                    + " UNLOGGED batch or a batch of one partition");
+        }
+    }
+
+    private static List<IndexUse> listUses(List<PartitionWrite> writes, IntFunction<Table> tablesById) {
+        List<IndexUse> uses = new ArrayList<>();
+        for (PartitionWrite write : writes) {
+            for (RowOperation operation : write.operations()) {
+                collectUses(operation, write, tablesById.apply(write.tableId()), uses);
+            }
+        }
+        return uses;
     }
 
     private static void collectUses(RowOperation operation, PartitionWrite write, Table table, List<IndexUse> uses) {
