@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  * {@link #runUntil}, so equal seeds give equal runs. An exception in an event escapes from those methods.
  */
 public final class Simulator {
-    /** Every event takes some time, so that a task that requeues itself cannot stop the clock. */
-    private static final long EVENT_DURATION_NANOS = 200;
+    private static final long DEFAULT_EVENT_DURATION_NANOS = 200;
 
     private record Event(long timeNanos, long sequence, Runnable task) implements Comparable<Event> {
         @Override
@@ -25,6 +24,7 @@ public final class Simulator {
 
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final long seed;
+    private final long eventDurationNanos;
     private final SplittableRandom random;
     private long nowNanos;
     private long nextSequence;
@@ -33,6 +33,15 @@ public final class Simulator {
     private @Nullable InetSocketAddress currentAddress;
 
     public Simulator(long seed) {
+        this(seed, DEFAULT_EVENT_DURATION_NANOS);
+    }
+
+    /**
+     * @param eventDurationNanos the time that every event takes, so that a task that requeues itself cannot stop the clock.
+     *     All nodes share that clock, so a large cluster needs a short duration, or the simulator is its bottleneck
+     */
+    public Simulator(long seed, long eventDurationNanos) {
+        this.eventDurationNanos = eventDurationNanos;
         this.seed = seed;
         this.random = new SplittableRandom(seed);
     }
@@ -56,7 +65,7 @@ public final class Simulator {
                 return condition.getAsBoolean();
             }
             events.remove();
-            nowNanos = Math.max(nowNanos + EVENT_DURATION_NANOS, event.timeNanos());
+            nowNanos = Math.max(nowNanos + eventDurationNanos, event.timeNanos());
             eventCount++;
             addToTrace(nowNanos ^ event.sequence());
             event.task().run();

@@ -34,13 +34,13 @@ import java.util.stream.Stream;
  * Counts what one node of a large simulated cluster costs, idle and under writes. {@code scripts/simulate census NODES
  * RANGES VIEWS} runs it. CPU time and memory include the simulator's own network and stores.
  */
-public final class ScaleCensus {
+public final class ScaleProfiler {
     private static final Duration SETTLING_TIME = Duration.ofSeconds(6);
     private static final Duration MEASURED_TIME = Duration.ofSeconds(2);
     private static final int WRITES_PER_SECOND_PER_NODE = 100;
     private static final int ROWS_PER_NODE = 50;
 
-    private final Simulator simulator = new Simulator(1);
+    private final Simulator simulator = new Simulator(1, 1);
     private final SimulatedCluster cluster;
     private final List<Machine> machines;
     private final PrintStream output;
@@ -49,7 +49,7 @@ public final class ScaleCensus {
     private long viewStoreWriteBytes;
     private long acknowledgedWriteCount;
 
-    private ScaleCensus(int nodeCount, int rangeCount, PrintStream output) {
+    private ScaleProfiler(int nodeCount, int rangeCount, PrintStream output) {
         var identity = new ClusterIdentity(new UUID(1, 1), "census", rangeCount, 1, nodeCount);
         var shape = new ClusterShape(identity, NodeOptions.DEFAULT, Duration.ofMinutes(5), Duration.ZERO, 1);
         this.cluster = SimulatedCluster.createWithoutHistory(simulator, shape, SimulatedProcess.SMALL_LOG_OPTIONS);
@@ -61,7 +61,7 @@ public final class ScaleCensus {
         if (arguments.length != 3) {
             throw new IllegalArgumentException("expected NODES RANGES VIEWS, got " + List.of(arguments));
         }
-        var census = new ScaleCensus(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]), System.out);
+        var census = new ScaleProfiler(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]), System.out);
         census.startCluster();
         census.printPlacement();
         census.createViews(Integer.parseInt(arguments[2]));
@@ -146,6 +146,8 @@ public final class ScaleCensus {
         messageBytes = 0;
         viewStoreWriteBytes = 0;
         acknowledgedWriteCount = 0;
+        long startPacketCount = cluster.getNetwork().getPacketCount();
+        long startEventCount = simulator.getEventCount();
         long startCpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         simulator.runFor(MEASURED_TIME);
         long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startCpuNanos;
@@ -153,10 +155,12 @@ public final class ScaleCensus {
         Map<Channel, Long> rates = new TreeMap<>();
         messageCounts.forEach((channel, count) -> rates.put(channel, count / nodeSeconds));
         output.printf(
-                "%s, per node and second: %d writes, %.1f ms of CPU, %,d bytes to the view store, %,d bytes in messages %s%n",
+                "%s, per node and second: %d writes, %.1f ms of CPU, %,d events, %,d packets, %,d bytes to the view store, %,d bytes in messages %s%n",
                 name,
                 acknowledgedWriteCount / nodeSeconds,
                 cpuNanos / 1e6 / nodeSeconds,
+                (simulator.getEventCount() - startEventCount) / nodeSeconds,
+                (cluster.getNetwork().getPacketCount() - startPacketCount) / nodeSeconds,
                 viewStoreWriteBytes / nodeSeconds,
                 messageBytes / nodeSeconds,
                 rates);
