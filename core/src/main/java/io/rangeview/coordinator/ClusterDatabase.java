@@ -13,7 +13,8 @@ import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
-import io.rangeview.runtime.Clock;
+import io.rangeview.runtime.ClusterClock;
+import io.rangeview.runtime.EventLoop;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
@@ -24,6 +25,7 @@ import io.rangeview.table.replica.ShardContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,13 +40,16 @@ import org.jspecify.annotations.Nullable;
 /** The {@link Database} of a node. It hands each request to the coordinator of the shard that owns its range. */
 public final class ClusterDatabase implements Database {
     private static final int MAX_PARALLEL_BARRIERS = 256;
+    private static final long CLOCK_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+    private static final int MAX_CLOCK_POLL_COUNT = 40;
 
     private final long nodeId;
     private final MetadataService metadataService;
     private final List<ShardCoordinator> coordinators;
     private final Counters counters;
     private final RangeLayout layout;
-    private final Clock clock;
+    private final ClusterClock clock;
+    private final EventLoop loop;
     private final WriteRouter writeRouter;
     private final SchemaChanger schemaChanger;
     private final Set<Long> reachableNodeIds = ConcurrentHashMap.newKeySet();
@@ -56,7 +61,8 @@ public final class ClusterDatabase implements Database {
         this.coordinators = coordinators;
         this.counters = firstShard.getCounters();
         this.layout = firstShard.getLayout();
-        this.clock = firstShard.getRuntime().clock();
+        this.clock = firstShard.getRuntime().clusterClock();
+        this.loop = firstShard.getRuntime().loop();
         this.writeRouter = new WriteRouter(layout, this::getCoordinator);
         coordinators.forEach(coordinator -> coordinator.setPartSender(writeRouter));
         this.schemaChanger = new SchemaChanger(metadataService, version -> awaitSchema(version, 0));
@@ -128,9 +134,30 @@ public final class ClusterDatabase implements Database {
     }
 
     @Override
+    public OptionalLong findClusterTimeMicros() {
+        return clock.isSynchronized() ? OptionalLong.of(clock.getTimeMicros()) : OptionalLong.empty();
+    }
+
+    @Override
     public CompletableFuture<ReadResult> read(ReadRequest plannedRequest) {
-        ReadRequest request =
-                plannedRequest.withNowSeconds(TimeUnit.MICROSECONDS.toSeconds(clock.getWallClockMicros()));
+        return readWhenSynchronized(plannedRequest, MAX_CLOCK_POLL_COUNT);
+    }
+
+    /** The cluster time decides which values have expired. */
+    private CompletableFuture<ReadResult> readWhenSynchronized(ReadRequest plannedRequest, int remainingPollCount) {
+        if (clock.isSynchronized()) {
+            return readRows(plannedRequest.withNowSeconds(TimeUnit.MICROSECONDS.toSeconds(clock.getTimeMicros())));
+        }
+        if (remainingPollCount == 0) {
+            return CompletableFuture.failedFuture(new RequestException(
+                    RequestException.Kind.UNAVAILABLE, "The coordinator " + ClusterClock.UNSYNCHRONIZED_CAUSE));
+        }
+        CompletableFuture<Boolean> delay = new CompletableFuture<>();
+        loop.schedule(CLOCK_POLL_NANOS, () -> delay.complete(true));
+        return delay.thenCompose(_ -> readWhenSynchronized(plannedRequest, remainingPollCount - 1));
+    }
+
+    private CompletableFuture<ReadResult> readRows(ReadRequest request) {
         Table table = getMetadata().schema().findTable(request.tableId());
         if (table == null) {
             return CompletableFuture.failedFuture(RequestException.createStaleSchema(request.tableId()));

@@ -9,6 +9,7 @@ import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.schema.Schema;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -31,6 +32,9 @@ public interface Database {
     CompletableFuture<ClusterMetadata> refreshMetadata();
 
     long getLocalNodeId();
+
+    /** Returns the time on which a majority of the cluster's clocks agree, or none while this node does not know it. */
+    OptionalLong findClusterTimeMicros();
 
     /** Returns whether this node currently hears from {@code nodeId}, and that node has replayed its log. */
     boolean isReachable(long nodeId);

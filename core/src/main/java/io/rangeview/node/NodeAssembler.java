@@ -1,6 +1,7 @@
 package io.rangeview.node;
 
 import io.rangeview.cluster.metadata.ReplicatedMetadataService;
+import io.rangeview.cluster.time.ClockSynchronizer;
 import io.rangeview.coordinator.ClusterDatabase;
 import io.rangeview.coordinator.Database;
 import io.rangeview.flow.MaintenanceBucket;
@@ -54,6 +55,7 @@ final class NodeAssembler implements ViewReplicaControl {
             ReplicatedMetadataService metadataService = new ReplicatedMetadataService(
                     runtime, transport, raftHost, environment.metadataFile(), environment.metadataOptions());
             metadataService.start();
+            new ClockSynchronizer(runtime, transport).start(metadataService);
             addShard(createContext(runtime, transport, metadataService), raftHost, metadataService);
         });
         return future;

@@ -25,7 +25,18 @@ public record NodeStatus(
         Map<Access, LatencyHistogram> latencies,
         PartitionReport partitions,
         long diskBytes,
-        long freeDiskBytes) {
+        long freeDiskBytes,
+        ClockState clock) {
+
+    /**
+     * The node's clocks.
+     *
+     * @param isSynchronized whether the node knows the cluster time
+     * @param errorMillis how far its wall clock is ahead of the cluster time
+     */
+    public record ClockState(boolean isSynchronized, long errorMillis) {
+        public static final ClockState EXACT = new ClockState(true, 0);
+    }
     /**
      * One base replica.
      *
@@ -74,6 +85,6 @@ public record NodeStatus(
 
     public NodeStatus withFreeDiskBytes(long byteCount) {
         return new NodeStatus(
-                nodeId, metadataVersion, replicas, views, counters, latencies, partitions, diskBytes, byteCount);
+                nodeId, metadataVersion, replicas, views, counters, latencies, partitions, diskBytes, byteCount, clock);
     }
 }

@@ -10,6 +10,7 @@ import io.rangeview.metrics.PartitionSize;
 import io.rangeview.metrics.ShardStatistics;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.runtime.Clock;
+import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
@@ -89,7 +90,14 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                 latencies,
                 PartitionReport.rankPartitions(busyPartitions, largePartitions),
                 environment.baseStore().getDiskBytes() + environment.viewStore().getDiskBytes(),
-                0);
+                0,
+                describeClock());
+    }
+
+    private NodeStatus.ClockState describeClock() {
+        ClusterClock clock = getRuntime().clusterClock();
+        return new NodeStatus.ClockState(
+                clock.isSynchronized(), TimeUnit.MICROSECONDS.toMillis(clock.getWallClockErrorMicros()));
     }
 
     private static NodeStatus.Replica describeReplica(RangeMember member) {

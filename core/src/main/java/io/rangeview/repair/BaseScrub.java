@@ -71,7 +71,7 @@ final class BaseScrub {
     }
 
     private void readChunk(RangeScan scan, SegmentDigests digests) {
-        long nowMicros = runtime.clock().getWallClockMicros();
+        long nowMicros = runtime.clusterClock().getTimeMicros();
         RangeScan.RowVisitor visitor = (key, record, row, loader) -> {
             if (row.isLive()) {
                 partitionSizes.addRow(key, key.length + row.getValueBytes());

@@ -9,6 +9,7 @@ import java.util.random.RandomGenerator;
  *
  * @param nodeId positive random id of the data directory; an empty disk gets a new one
  * @param incarnation positive random id of this start of the node
+ * @param clusterClock shared by all shards; the time for everything that is stored or expires
  * @param foregroundWorkers for work that a client waits for
  * @param backgroundWorkers for scans, copies and flushes
  * @param random for use on {@code loop} only
@@ -19,6 +20,7 @@ public record ShardRuntime(
         int shardIndex,
         int shardCount,
         Clock clock,
+        ClusterClock clusterClock,
         EventLoop loop,
         WorkerPool foregroundWorkers,
         WorkerPool backgroundWorkers,

@@ -13,12 +13,13 @@ public enum Channel {
     PEER_COPY,
     LOAD,
     LEADERS,
+    CLOCK,
     STATUS;
 
     /** Returns whether consensus or flow control depends on the channel, so that a full queue drops its messages last. */
     public boolean isControl() {
         return switch (this) {
-            case RAFT, METADATA, CHAIN, FEED_SOURCE, LOAD, LEADERS -> true;
+            case RAFT, METADATA, CHAIN, FEED_SOURCE, LOAD, LEADERS, CLOCK -> true;
             default -> false;
         };
     }

@@ -6,6 +6,7 @@ import static io.rangeview.flow.MaintenancePriority.SCRUB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.WorkerPool;
@@ -83,7 +84,8 @@ final class MaintenanceBudgetTest {
 
     private MaintenanceBudget createBudget() {
         DirectRuntime direct = new DirectRuntime();
-        ShardRuntime runtime = new ShardRuntime(1, 1, 0, 1, clock, direct, direct, direct, new SplittableRandom(1));
+        ShardRuntime runtime = new ShardRuntime(
+                1, 1, 0, 1, clock, new ClusterClock(clock), direct, direct, direct, new SplittableRandom(1));
         return new MaintenanceBudget(bucket, runtime, raftLog);
     }
 

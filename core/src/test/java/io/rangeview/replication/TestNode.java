@@ -91,6 +91,7 @@ public final class TestNode {
                 shard.shardIndex(),
                 shard.shardCount(),
                 shard.clock(),
+                shard.clusterClock(),
                 new FailStopLoop(shard.loop()),
                 shard.foregroundWorkers(),
                 shard.backgroundWorkers(),

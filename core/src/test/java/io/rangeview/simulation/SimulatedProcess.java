@@ -1,5 +1,6 @@
 package io.rangeview.simulation;
 
+import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.WorkerPool;
@@ -65,6 +66,7 @@ public final class SimulatedProcess {
         this.raftLog = SegmentedRaftLog.open(
                 disk.getLogDirectory(), logOptions, simulator.getRandom().split(), this::scheduleLogWrite);
         long incarnation = simulator.drawId();
+        ClusterClock clusterClock = new ClusterClock(clock);
         for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
             ShardRuntime shard = new ShardRuntime(
                     disk.getNodeId(),
@@ -72,6 +74,7 @@ public final class SimulatedProcess {
                     shardIndex,
                     shardCount,
                     clock,
+                    clusterClock,
                     new Loop(),
                     new Workers(1),
                     new Workers(10),

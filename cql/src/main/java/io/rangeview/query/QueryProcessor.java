@@ -76,7 +76,7 @@ public final class QueryProcessor {
         this.database = database;
         this.clock = clock;
         this.resultMemory = new ResultMemory(maxResultMemoryBytes);
-        this.generator = new ValueGenerator(clock, random);
+        this.generator = new ValueGenerator(database::findClusterTimeMicros, random);
         this.planner = new Planner(virtualTables, new PasswordHasher(ForkJoinPool.commonPool(), random));
         this.authorizer = new Authorizer(isLoginRequired, planner.getVirtualKeyspaces());
     }

@@ -8,8 +8,10 @@ import io.rangeview.request.ConditionResult;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
+import io.rangeview.runtime.netty.SystemClock;
 import io.rangeview.schema.Schema;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -94,6 +96,11 @@ final class FakeDatabase {
                 applySchemaChange(_ -> schema);
             }
             return isMetadataGroupDown ? new CompletableFuture<>() : CompletableFuture.completedFuture(metadata);
+        }
+
+        @Override
+        public OptionalLong findClusterTimeMicros() {
+            return OptionalLong.of(new SystemClock().getWallClockMicros());
         }
 
         @Override

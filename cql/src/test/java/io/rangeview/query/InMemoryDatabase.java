@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -56,6 +57,7 @@ final class InMemoryDatabase implements Database {
     int refreshCount;
     int schemaBarrierCount;
     boolean isMetadataGroupDown;
+    boolean isClockSynchronized = true;
 
     private final AppliedRange range = new AppliedRange();
     private final Map<String, Role> roles = new TreeMap<>();
@@ -96,6 +98,11 @@ final class InMemoryDatabase implements Database {
         return isMetadataGroupDown
                 ? CompletableFuture.failedFuture(new RequestException(RequestException.Kind.TIMEOUT, "no leader"))
                 : CompletableFuture.completedFuture(publishMetadata());
+    }
+
+    @Override
+    public OptionalLong findClusterTimeMicros() {
+        return isClockSynchronized ? OptionalLong.of(QueryFixture.NOW.toEpochMilli() * 1000) : OptionalLong.empty();
     }
 
     @Override

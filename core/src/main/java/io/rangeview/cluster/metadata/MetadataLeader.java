@@ -91,7 +91,7 @@ final class MetadataLeader {
                     .map(Member::getId)
                     .filter(nodeId -> !transport.isReachable(nodeId))
                     .toList();
-            group.propose(new MetadataEntry(getWallClockMillis(), unreachableIds, batch).toBytes());
+            group.propose(new MetadataEntry(getClusterTimeMillis(), unreachableIds, batch).toBytes());
         }
     }
 
@@ -168,7 +168,7 @@ final class MetadataLeader {
                 new ArrayList<>(planned.subList(0, Math.min(planned.size(), CommandForwarder.MAX_BATCH_COMMANDS)));
         long intervalMillis = options.backgroundRepairInterval().toMillis();
         // The absolute value keeps one leader's clock that was far ahead from postponing all later repairs.
-        boolean isRepairDue = Math.abs(getWallClockMillis() - state.lastBackgroundRepairMillis()) >= intervalMillis;
+        boolean isRepairDue = Math.abs(getClusterTimeMillis() - state.lastBackgroundRepairMillis()) >= intervalMillis;
         if (intervalMillis > 0 && isRepairDue && !state.metadata().ranges().isEmpty()) {
             commands.add(new StartBackgroundRepair(intervalMillis));
         }
@@ -189,7 +189,7 @@ final class MetadataLeader {
         });
     }
 
-    private long getWallClockMillis() {
-        return TimeUnit.MICROSECONDS.toMillis(runtime.clock().getWallClockMicros());
+    private long getClusterTimeMillis() {
+        return TimeUnit.MICROSECONDS.toMillis(runtime.clusterClock().getTimeMicros());
     }
 }

@@ -2,6 +2,7 @@ package io.rangeview.runtime.netty;
 
 import io.netty.util.concurrent.Future;
 import io.rangeview.runtime.Clock;
+import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.ThreadPriority;
 import java.security.SecureRandom;
@@ -27,6 +28,7 @@ public final class NettyRuntime {
         SecureRandom seedSource = new SecureRandom();
         long incarnation = seedSource.nextLong(1, Long.MAX_VALUE);
         Clock clock = new SystemClock();
+        ClusterClock clusterClock = new ClusterClock(clock);
         int cpuCount = Math.max(2, Runtime.getRuntime().availableProcessors() / shardCount);
         for (int index = 0; index < shardCount; index++) {
             NettyEventLoop loop = new NettyEventLoop("shard" + index, socketProvider, failStop);
@@ -49,7 +51,7 @@ public final class NettyRuntime {
             pools.add(foreground);
             pools.add(background);
             shards.add(new ShardRuntime(
-                    nodeId, incarnation, index, shardCount, clock, loop, foreground, background, random));
+                    nodeId, incarnation, index, shardCount, clock, clusterClock, loop, foreground, background, random));
         }
     }
 

@@ -13,7 +13,7 @@ import io.rangeview.table.changelog.WriteId;
 import java.util.List;
 
 /**
- * The payload of a command entry in a range's Raft log: a tag byte, the leader's wall clock (8 bytes), and the fields.
+ * The payload of a command entry in a range's Raft log: a tag byte, the leader's cluster time (8 bytes), and the fields.
  * Apply never reads another clock.
  */
 public sealed interface Command {

@@ -32,13 +32,13 @@ final class ChangeLogTrimmer {
 
     /** Deletes the records that are older than {@code retention} or not among the latest {@code maxBytes}. */
     void trimChangeLog(BaseReplica replica, Duration retention, long maxBytes) {
-        if (isTrimming) {
+        if (isTrimming || !runtime.clusterClock().isSynchronized()) {
             return;
         }
         isTrimming = true;
         BaseReplica.ChangeLogExtent extent = replica.getChangeLogExtent();
         long keptIndex = Math.min(extent.checkpointIndex(), getPinnedIndex());
-        long cutoffTimeMicros = runtime.clock().getWallClockMicros() - TimeUnit.MICROSECONDS.convert(retention);
+        long cutoffTimeMicros = runtime.clusterClock().getTimeMicros() - TimeUnit.MICROSECONDS.convert(retention);
         ChangeLog changeLog = new ChangeLog(replica.getStore(), replica.getKeyspace());
         WriteBarrier barrier = replica.getMember().getBarrier();
         barrier.beginTask();

@@ -5,6 +5,7 @@ import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.WriteKind;
+import io.rangeview.runtime.ClusterClock;
 import io.rangeview.schema.Schema;
 import io.rangeview.table.apply.Command;
 import io.rangeview.table.changelog.WriteId;
@@ -71,12 +72,14 @@ public final class WriteProposer {
 
     /** Proposes the removal of the expired tombstones at {@code keys}, if this replica is the leader. */
     public void proposePurge(List<byte[]> keys) {
-        propose(Command.encodePurgeTombstones(getLeaderTimeMicros(), keys));
+        if (canPropose()) {
+            propose(Command.encodePurgeTombstones(getLeaderTimeMicros(), keys));
+        }
     }
 
     /** Proposes the node's schema if the range has an older one, and the next steps of the range's pending work. */
     void proposeMaintenance() {
-        if (isLeader()) {
+        if (canPropose()) {
             proposeSchema();
             stepProposer.proposeSteps();
             batchDelivery.startDeliveries();
@@ -85,7 +88,7 @@ public final class WriteProposer {
 
     /** Proposes one step of expiry or of a sweep, and returns its index, or -1 if it proposed none. */
     long proposeCleanup() {
-        return isLeader() ? stepProposer.proposeCleanup() : -1;
+        return canPropose() ? stepProposer.proposeCleanup() : -1;
     }
 
     void handleTick() {
@@ -155,14 +158,17 @@ public final class WriteProposer {
                                 isVerified ? reply : createRetry(RequestException.Kind.TIMEOUT, cause)));
     }
 
-    private boolean isLeader() {
-        return !replica.isClosed() && replica.getRaftGroup().isLeader();
+    private boolean canPropose() {
+        return !replica.isClosed() && replica.getRaftGroup().isLeader() && isClockSynchronized();
     }
 
     private @Nullable Reply findRefusal(long schemaVersion) {
         RaftGroup group = replica.getRaftGroup();
         if (!group.isLeader()) {
             return createRetry(RequestException.Kind.UNAVAILABLE, "it has no reachable leader");
+        }
+        if (!isClockSynchronized()) {
+            return createRetry(RequestException.Kind.UNAVAILABLE, "its leader " + ClusterClock.UNSYNCHRONIZED_CAUSE);
         }
         if (replica.getVerifier().hasUnresolvedMismatch()) {
             // Its rows decide whether a write is refused, so a leader that may have drifted could report a false
@@ -218,7 +224,12 @@ public final class WriteProposer {
         return replica.isClosed() ? -1 : replica.getRaftGroup().propose(command);
     }
 
+    /** Call this only after {@link #isClockSynchronized} has returned true. */
     long getLeaderTimeMicros() {
-        return context.getRuntime().clock().getWallClockMicros();
+        return context.getRuntime().clusterClock().getTimeMicros();
+    }
+
+    private boolean isClockSynchronized() {
+        return context.getRuntime().clusterClock().isSynchronized();
     }
 }

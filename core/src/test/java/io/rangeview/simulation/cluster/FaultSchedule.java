@@ -81,11 +81,10 @@ final class FaultSchedule {
             }
             case CLOCK_JUMP -> {
                 long offsetMicros = (random.nextBoolean() ? 1 : -1) * simulator.drawDelayNanos(1_000, 600_000_000);
-                process.getClock().setWallClockOffsetMicros(offsetMicros);
-                cluster.recordClockOffset(offsetMicros);
+                cluster.getClockFaults().stepClock(machine, offsetMicros);
                 undoLater(
                         "clock offset of " + offsetMicros + " us on " + machine,
-                        () -> process.getClock().setWallClockOffsetMicros(0));
+                        () -> cluster.getClockFaults().correctClock(machine));
             }
             case SLOW_DISK -> {
                 disk.setMaxLatencyNanos(simulator.drawDelayNanos(20 * MILLISECOND, 500 * MILLISECOND));

@@ -82,7 +82,7 @@ final class LedgerClients {
     /** Checks every answer against the accounts that the replicas finally store. */
     void checkHistories(List<LedgerRow> finalAccounts) {
         accounts.check(finalAccounts);
-        leases.check(TimeUnit.MICROSECONDS.toNanos(cluster.getMaxClockErrorMicros()));
+        leases.check(TimeUnit.MICROSECONDS.toNanos(cluster.getClockFaults().getAllowedErrorMicros()));
     }
 
     private void sendRequest(Machine machine) {

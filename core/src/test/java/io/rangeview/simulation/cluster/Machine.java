@@ -34,6 +34,7 @@ final class Machine {
     private boolean isDiskOld;
     private boolean isRetired;
     private boolean isSkipInjected;
+    private long wallClockOffsetMicros;
 
     Machine(SimulatedCluster cluster, int index, SimulatedDisk disk) {
         this.cluster = cluster;
@@ -52,6 +53,7 @@ final class Machine {
         process = new SimulatedProcess(
                 cluster.getNetwork(), getAddress(), disk, shape.identity().shardCount(), cluster.getLogOptions());
         process.getProcessor().setCostFactor(cluster.getCostFactor());
+        process.getClock().setWallClockOffsetMicros(wallClockOffsetMicros);
         process.setCorruptionHandler(this::handleCorruption);
         disk.getViewStore().setWriteListener(new ViewOrderChecker(cluster, this)::checkWrites);
         status = null;
@@ -120,6 +122,12 @@ final class Machine {
     void skipWrite() {
         isSkipInjected = true;
         callNode(startedNode -> startedNode.getFaultInjector().skipWrites(1));
+    }
+
+    /** Makes the wall clock of this and later processes show the true time plus {@code offsetMicros}. */
+    void setWallClockOffsetMicros(long offsetMicros) {
+        wallClockOffsetMicros = offsetMicros;
+        process.getClock().setWallClockOffsetMicros(offsetMicros);
     }
 
     boolean isSkipInjected() {

@@ -38,7 +38,7 @@ final class SimulatedCluster {
     private double costFactor;
     private long loggedEventCount;
     private boolean isDriftExpected;
-    private long maxClockErrorMicros;
+    private final ClockFaults clockFaults = new ClockFaults(this);
     private long damageEndNanos = -1;
 
     /** Learns that a machine has just stored a segment whose cursor is below its high-water mark. */
@@ -166,13 +166,8 @@ final class SimulatedCluster {
         catchUpListener = listener;
     }
 
-    void recordClockOffset(long offsetMicros) {
-        maxClockErrorMicros = Math.max(maxClockErrorMicros, Math.abs(offsetMicros));
-    }
-
-    /** Returns the most by which any wall clock has been wrong. */
-    long getMaxClockErrorMicros() {
-        return maxClockErrorMicros;
+    ClockFaults getClockFaults() {
+        return clockFaults;
     }
 
     /** Allows any node to report any drift from now on. */

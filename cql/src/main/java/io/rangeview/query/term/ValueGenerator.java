@@ -1,8 +1,11 @@
 package io.rangeview.query.term;
 
-import io.rangeview.runtime.Clock;
+import io.rangeview.query.api.QueryException;
+import io.rangeview.runtime.ClusterClock;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** The time and randomness of functions such as {@code now()}. Thread-safe if {@code random} is. */
@@ -11,24 +14,24 @@ public final class ValueGenerator {
     private static final long VERSION_MASK = 0xF000;
     private static final long RANDOM_VERSION = 0x4000;
 
-    private final Clock clock;
+    private final Supplier<OptionalLong> clusterTimeMicros;
     private final RandomGenerator random;
     private final long timeuuidLowBits;
     private final AtomicLong lastTicks = new AtomicLong();
 
-    public ValueGenerator(Clock clock, RandomGenerator random) {
-        this.clock = clock;
+    public ValueGenerator(Supplier<OptionalLong> clusterTimeMicros, RandomGenerator random) {
+        this.clusterTimeMicros = clusterTimeMicros;
         this.random = random;
         this.timeuuidLowBits = generateLowBits(random);
     }
 
     long getEpochMillis() {
-        return Math.floorDiv(clock.getWallClockMicros(), 1000);
+        return Math.floorDiv(getTimeMicros(), 1000);
     }
 
     /** Returns a version 1 UUID with a higher timestamp than any earlier one from this object. */
     UUID generateTimeuuid() {
-        long micros = clock.getWallClockMicros();
+        long micros = getTimeMicros();
         long currentTicks = Timeuuids.getFirstTick(0) + micros * TICKS_PER_MICRO;
         long ticks = lastTicks.updateAndGet(previousTicks -> Math.max(previousTicks + 1, currentTicks));
         return Timeuuids.createTimeuuid(ticks, timeuuidLowBits);
@@ -36,6 +39,13 @@ public final class ValueGenerator {
 
     UUID generateRandomUuid() {
         return new UUID((random.nextLong() & ~VERSION_MASK) | RANDOM_VERSION, generateLowBits(random));
+    }
+
+    private long getTimeMicros() {
+        return clusterTimeMicros
+                .get()
+                .orElseThrow(() -> new QueryException(
+                        QueryException.Kind.UNAVAILABLE, "the coordinator " + ClusterClock.UNSYNCHRONIZED_CAUSE));
     }
 
     /** Returns 62 random bits after the variant bits 10. */

@@ -12,6 +12,7 @@ import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.node.PartitionReport;
+import io.rangeview.runtime.ClusterClock;
 import io.rangeview.schema.Table;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -66,6 +68,7 @@ final class ClusterStatusBuilder {
         List<NodeSummary> nodes =
                 metadata.members().stream().map(this::summarizeNode).toList();
         checkNodes(nodes);
+        nodes.forEach(this::checkClock);
         List<RangeSummary> ranges = IntStream.range(0, metadata.ranges().size())
                 .mapToObj(this::summarizeRange)
                 .toList();
@@ -198,6 +201,21 @@ final class ClusterStatusBuilder {
                 problems.add("node " + node.address() + " (id " + node.id() + ") is down and holds "
                         + node.replicaCount() + " replicas");
             }
+        }
+    }
+
+    private void checkClock(NodeSummary node) {
+        NodeStatus status = statuses.get(node.id());
+        if (status == null || metadata.ranges().isEmpty()) {
+            return;
+        }
+        long errorMillis = status.clock().errorMillis();
+        if (!status.clock().isSynchronized()) {
+            problems.add("node " + node.address() + " " + ClusterClock.UNSYNCHRONIZED_CAUSE);
+        } else if (TimeUnit.MILLISECONDS.toMicros(Math.abs(errorMillis)) > ClusterClock.TOLERANCE_MICROS) {
+            problems.add("the clock of node " + node.address() + " is " + Math.round(Math.abs(errorMillis) / 1000.0)
+                    + " s " + (errorMillis > 0 ? "ahead of" : "behind")
+                    + " the cluster time, which the node uses instead");
         }
     }
 

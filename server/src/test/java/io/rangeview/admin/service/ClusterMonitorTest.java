@@ -108,6 +108,16 @@ class ClusterMonitorTest {
         Map<Access, LatencyHistogram> latencies = Map.of(Access.TABLE_WRITE, new LatencyHistogram(bucketCounts, 0));
         node.statuses.put(
                 nodeId,
-                new NodeStatus(nodeId, 1, List.of(), List.of(), Map.of(), latencies, PartitionReport.EMPTY, 0, 0));
+                new NodeStatus(
+                        nodeId,
+                        1,
+                        List.of(),
+                        List.of(),
+                        Map.of(),
+                        latencies,
+                        PartitionReport.EMPTY,
+                        0,
+                        0,
+                        NodeStatus.ClockState.EXACT));
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.ViewState;
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.node.NodeStatus;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,14 @@ class ClusterStatusBuilderTest {
     void isUnhealthyWhileAReplicaDoesNotServe() {
         node.setStatus(2, false, 1, List.of(0, 1));
         assertProblem("1 of 2 ranges have a replica that is missing or not serving: 1");
+    }
+
+    @Test
+    void namesANodeWithAWrongOrUnsynchronizedClock() {
+        setClock(2, new NodeStatus.ClockState(true, -3_599_999));
+        assertProblem("the clock of node 127.0.0.2 is 3600 s behind the cluster time, which the node uses instead");
+        setClock(2, new NodeStatus.ClockState(false, 0));
+        assertProblem("node 127.0.0.2 has not found a majority of clocks that agree on the time");
     }
 
     @Test
@@ -82,5 +91,22 @@ class ClusterStatusBuilderTest {
     private void assertProblem(String expectedProblem) {
         assertThat(buildStatus().healthy()).isFalse();
         assertThat(buildStatus().problems()).contains(expectedProblem);
+    }
+
+    private void setClock(long nodeId, NodeStatus.ClockState clock) {
+        NodeStatus old = node.statuses.get(nodeId);
+        node.statuses.put(
+                nodeId,
+                new NodeStatus(
+                        nodeId,
+                        1,
+                        old.replicas(),
+                        old.views(),
+                        old.counters(),
+                        old.latencies(),
+                        old.partitions(),
+                        0,
+                        0,
+                        clock));
     }
 }

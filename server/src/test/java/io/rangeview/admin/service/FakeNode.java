@@ -82,7 +82,17 @@ final class FakeNode implements AdministeredNode, MetadataService {
     }
 
     static NodeStatus createStatus(long nodeId, List<NodeStatus.Replica> replicas, List<NodeStatus.View> views) {
-        return new NodeStatus(nodeId, 1, replicas, views, Map.of(), Map.of(), PartitionReport.EMPTY, 0, 0);
+        return new NodeStatus(
+                nodeId,
+                1,
+                replicas,
+                views,
+                Map.of(),
+                Map.of(),
+                PartitionReport.EMPTY,
+                0,
+                0,
+                NodeStatus.ClockState.EXACT);
     }
 
     @Override

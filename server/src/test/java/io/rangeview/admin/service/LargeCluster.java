@@ -128,6 +128,16 @@ final class LargeCluster {
                 List.of(new PartitionReport.Busy(HOSTILE_NAME, "id = '" + HOSTILE_NAME + "'", 1, Access.VIEW_READ, 10)),
                 List.of(new PartitionReport.Large(
                         HOSTILE_NAME, "id = '" + HOSTILE_NAME + "'", 1, 10_000_000, 3L << 30)));
-        return new NodeStatus(nodeId, 1, replicas, List.of(view), Map.of(), Map.of(), partitions, 1L << 40, 1L << 41);
+        return new NodeStatus(
+                nodeId,
+                1,
+                replicas,
+                List.of(view),
+                Map.of(),
+                Map.of(),
+                partitions,
+                1L << 40,
+                1L << 41,
+                NodeStatus.ClockState.EXACT);
     }
 }

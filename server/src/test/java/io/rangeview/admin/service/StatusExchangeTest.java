@@ -6,6 +6,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
 import io.rangeview.node.NodeStatus;
+import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.WorkerPool;
@@ -32,7 +33,9 @@ class StatusExchangeTest {
     @Test
     void answersAgainAfterDamagedMessages() {
         NodeStatus status = new FakeNode().statuses.get(NODE_ID);
-        var runtime = new ShardRuntime(NODE_ID, 1, 0, 1, new SystemClock(), node, node, node, random.split());
+        var clock = new SystemClock();
+        var runtime =
+                new ShardRuntime(NODE_ID, 1, 0, 1, clock, new ClusterClock(clock), node, node, node, random.split());
         var exchange = new StatusExchange(runtime, node, () -> CompletableFuture.completedFuture(status));
         exchange.start();
 

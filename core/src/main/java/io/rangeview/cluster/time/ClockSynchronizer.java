@@ -1,0 +1,196 @@
+package io.rangeview.cluster.time;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.MetadataService;
+import io.rangeview.runtime.ClusterClock;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.transport.Channel;
+import io.rangeview.transport.Transport;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a node's {@link ClusterClock} with the majority of the active members' wall clocks. It runs on shard 0.
+ *
+ * <p>A round asks each reachable peer once, and ends with a {@link ClockVote}. Samples of different rounds are never
+ * combined, so clocks that are wrong one after another form no majority.
+ *
+ * <pre>
+ * paced  -> urgent  a peer's cluster time disagrees with this node's
+ * any    -> paced   a new round, if the clock is synchronized: a fixed number of queries a second, at any cluster size
+ * any    -> urgent  a new round otherwise: all queries at once, and a vote after each reply
+ * </pre>
+ *
+ * <p>A new round starts a second after the last query, and at once if the wall clock steps or the voters change.
+ */
+public final class ClockSynchronizer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClockSynchronizer.class);
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int PACED_QUERIES_PER_TICK = 2;
+    private static final long REPLY_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(1);
+
+    private final ShardRuntime runtime;
+    private final ClusterClock clock;
+    private final Transport transport;
+    private Set<Long> voterIds = Set.of();
+    private int voterCount = Integer.MAX_VALUE;
+    private Round round;
+    private boolean isWallClockWrong;
+
+    private final class Round {
+        final long id = runtime.random().nextLong();
+        final long wallOffsetMicros = clock.getWallOffsetMicros();
+        final ClockVote vote = new ClockVote(voterCount);
+        final ArrayDeque<Long> unaskedPeerIds = new ArrayDeque<>(transport.getReachablePeers());
+        final Map<Long, Long> sendMicrosByPeerId = new HashMap<>();
+        final Set<Long> answeredPeerIds = new HashSet<>();
+        long lastSendMicros = clock.getMonotonicMicros();
+        boolean isUrgent = !clock.isSynchronized();
+
+        boolean isComplete() {
+            return unaskedPeerIds.isEmpty() && answeredPeerIds.size() == sendMicrosByPeerId.size();
+        }
+    }
+
+    public ClockSynchronizer(ShardRuntime runtime, Transport transport) {
+        this.runtime = runtime;
+        this.clock = runtime.clusterClock();
+        this.transport = transport;
+        this.round = new Round();
+    }
+
+    public void start(MetadataService metadataService) {
+        transport.setHandler(
+                Channel.CLOCK, (senderId, reader) -> handleMessage(senderId, ClockMessage.readFrom(reader)));
+        transport.addPeerListener(this::handleReachabilityChange);
+        updateVoters(metadataService.getMetadata());
+        metadataService.addListener(runtime.loop(), this::updateVoters);
+        runtime.loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
+    }
+
+    /** The initial nodes count before they have joined, so that the founder's clock does not decide alone. */
+    private void updateVoters(ClusterMetadata metadata) {
+        Set<Long> activeIds = metadata.members().stream()
+                .filter(Member::isActive)
+                .map(Member::getId)
+                .collect(Collectors.toSet());
+        int minCount = metadata.ranges().isEmpty() ? metadata.identity().initialNodeCount() : 1;
+        int newCount = Math.max(minCount, activeIds.size());
+        if (newCount != voterCount || !activeIds.equals(voterIds)) {
+            voterIds = activeIds;
+            voterCount = newCount;
+            startRound();
+        }
+    }
+
+    private void handleReachabilityChange(long peerId, boolean isReachable) {
+        if (isReachable && !clock.isSynchronized()) {
+            sendQuery(peerId);
+        }
+    }
+
+    private void handleTick() {
+        if (clock.hasSteppedSince(round.wallOffsetMicros) || !(round.isUrgent || clock.isSynchronized())) {
+            startRound();
+        } else if (!round.unaskedPeerIds.isEmpty()) {
+            sendQueries();
+        } else if (clock.getMonotonicMicros() - round.lastSendMicros >= REPLY_TIMEOUT_MICROS) {
+            if (!round.isComplete()) {
+                applyVote();
+            }
+            startRound();
+        }
+    }
+
+    private void startRound() {
+        round = new Round();
+        if (voterIds.contains(runtime.nodeId())) {
+            round.vote.addWallClock(new ClockSample(round.wallOffsetMicros, round.wallOffsetMicros));
+        }
+        sendQueries();
+        if (round.isComplete()) {
+            applyVote();
+        }
+    }
+
+    private void sendQueries() {
+        int queryCount = round.isUrgent ? Integer.MAX_VALUE : PACED_QUERIES_PER_TICK;
+        for (; queryCount > 0 && !round.unaskedPeerIds.isEmpty(); queryCount--) {
+            sendQuery(round.unaskedPeerIds.removeFirst());
+        }
+    }
+
+    /** A repeated query keeps the first send time, because the reply can be to either. */
+    private void sendQuery(long peerId) {
+        round.lastSendMicros = clock.getMonotonicMicros();
+        round.sendMicrosByPeerId.putIfAbsent(peerId, round.lastSendMicros);
+        transport.send(peerId, Channel.CLOCK, new ClockMessage.Query(round.id));
+    }
+
+    private void handleMessage(long senderId, ClockMessage message) {
+        switch (message) {
+            case ClockMessage.Query(long roundId) -> {
+                boolean isSynchronized = clock.isSynchronized();
+                long wallClockMicros = runtime.clock().getWallClockMicros();
+                transport.send(
+                        senderId,
+                        Channel.CLOCK,
+                        new ClockMessage.Reply(roundId, wallClockMicros, clock.getTimeMicros(), isSynchronized));
+            }
+            case ClockMessage.Reply reply -> handleReply(senderId, reply);
+        }
+    }
+
+    private void handleReply(long senderId, ClockMessage.Reply reply) {
+        Long sendMicros = round.sendMicrosByPeerId.get(senderId);
+        if (reply.roundId() != round.id || sendMicros == null || !round.answeredPeerIds.add(senderId)) {
+            return;
+        }
+        long nowMicros = clock.getMonotonicMicros();
+        if (voterIds.contains(senderId)) {
+            round.vote.addWallClock(ClockSample.ofReading(reply.wallClockMicros(), sendMicros, nowMicros));
+        }
+        if (reply.isSynchronized()) {
+            ClockSample clusterTime = ClockSample.ofReading(reply.clusterMicros(), sendMicros, nowMicros);
+            long offsetMicros = clock.getOffsetMicros();
+            round.vote.addSynchronizedPeer(clusterTime);
+            round.isUrgent |=
+                    Math.abs(clusterTime.clampOffset(offsetMicros) - offsetMicros) > ClusterClock.TOLERANCE_MICROS;
+        }
+        if (round.isComplete() || !clock.isSynchronized()) {
+            applyVote();
+        }
+    }
+
+    private void applyVote() {
+        OptionalLong currentOffsetMicros =
+                clock.hasAgreement() ? OptionalLong.of(clock.getOffsetMicros()) : OptionalLong.empty();
+        round.vote
+                .computeOffsetMicros(currentOffsetMicros, round.wallOffsetMicros)
+                .ifPresent(offsetMicros -> {
+                    clock.setAgreement(offsetMicros, round.wallOffsetMicros);
+                    logWallClockError(round.wallOffsetMicros - offsetMicros);
+                });
+    }
+
+    private void logWallClockError(long errorMicros) {
+        boolean wasWrong = isWallClockWrong;
+        isWallClockWrong = Math.abs(errorMicros) > ClusterClock.TOLERANCE_MICROS;
+        if (isWallClockWrong && !wasWrong) {
+            LOGGER.warn(
+                    "This node's clock differs from the cluster time by {} ms. The node uses the cluster time",
+                    TimeUnit.MICROSECONDS.toMillis(errorMicros));
+        } else if (wasWrong && !isWallClockWrong) {
+            LOGGER.info("This node's clock agrees with the cluster time again");
+        }
+    }
+}

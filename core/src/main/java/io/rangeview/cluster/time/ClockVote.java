@@ -1,0 +1,78 @@
+package io.rangeview.cluster.time;
+
+import io.rangeview.runtime.ClusterClock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes a node's next offset from the clock samples of one round.
+ *
+ * <ol>
+ *   <li>It starts from the latest of its own cluster time and those of synchronized peers. A monotonic clock can stop but
+ *       cannot jump ahead, so the latest has missed the least. Without any, it starts from its wall clock, provided that
+ *       a majority of wall clocks agree.
+ *   <li>It moves forward while a majority of wall clocks is ahead, and back while a majority is behind.
+ * </ol>
+ *
+ * <p>Invariant: no minority of wall clocks moves a cluster time, or sets one more than the tolerance from a right clock.
+ */
+final class ClockVote {
+    private final int majorityCount;
+    private final List<ClockSample> wallClocks = new ArrayList<>();
+    private OptionalLong latestPeerOffsetMicros = OptionalLong.empty();
+
+    /** @param voterCount the number of wall clocks that count, whether or not they answer */
+    ClockVote(int voterCount) {
+        this.majorityCount = voterCount / 2 + 1;
+    }
+
+    void addWallClock(ClockSample sample) {
+        wallClocks.add(sample);
+    }
+
+    void addSynchronizedPeer(ClockSample clusterTime) {
+        latestPeerOffsetMicros = selectLater(latestPeerOffsetMicros, clusterTime.minOffsetMicros());
+    }
+
+    /**
+     * Returns the next offset, or none if the samples cannot confirm one.
+     *
+     * @param currentOffsetMicros the node's offset, if it has one
+     */
+    OptionalLong computeOffsetMicros(OptionalLong currentOffsetMicros, long wallOffsetMicros) {
+        ClockSample bounds = findMajorityBounds();
+        OptionalLong startMicros = latestPeerOffsetMicros.isPresent()
+                ? selectLater(currentOffsetMicros, latestPeerOffsetMicros.getAsLong())
+                : currentOffsetMicros;
+        if (bounds == null) {
+            return latestPeerOffsetMicros.isPresent() ? startMicros : OptionalLong.empty();
+        }
+        boolean doesMajorityAgree =
+                bounds.maxOffsetMicros() - bounds.minOffsetMicros() <= ClusterClock.TOLERANCE_MICROS;
+        return startMicros.isPresent() || doesMajorityAgree
+                ? OptionalLong.of(bounds.clampOffset(startMicros.orElse(wallOffsetMicros)))
+                : OptionalLong.empty();
+    }
+
+    /** Returns the offsets that no majority is ahead of or behind, or null if no majority has answered. */
+    private @Nullable ClockSample findMajorityBounds() {
+        if (wallClocks.size() < majorityCount) {
+            return null;
+        }
+        long[] minOffsets = wallClocks.stream()
+                .mapToLong(ClockSample::minOffsetMicros)
+                .sorted()
+                .toArray();
+        long[] maxOffsets = wallClocks.stream()
+                .mapToLong(ClockSample::maxOffsetMicros)
+                .sorted()
+                .toArray();
+        return new ClockSample(minOffsets[minOffsets.length - majorityCount], maxOffsets[majorityCount - 1]);
+    }
+
+    private static OptionalLong selectLater(OptionalLong offsetMicros, long otherOffsetMicros) {
+        return OptionalLong.of(Math.max(offsetMicros.orElse(Long.MIN_VALUE), otherOffsetMicros));
+    }
+}

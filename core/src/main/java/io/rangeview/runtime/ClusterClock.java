@@ -1,0 +1,77 @@
+package io.rangeview.runtime;
+
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's cluster time: its monotonic clock plus an offset on which a majority of the cluster's wall clocks agree. A
+ * step of this node's wall clock does not move it. Thread-safe.
+ *
+ * <p>The clock is unsynchronized until the first agreement. It is also unsynchronized from a forward step of the wall
+ * clock until the next agreement, because the step can mean that the monotonic clock stopped during a suspension.
+ */
+public final class ClusterClock {
+    /** Why a node cannot use an unsynchronized clock, for error messages. */
+    public static final String UNSYNCHRONIZED_CAUSE = "has not found a majority of clocks that agree on the time";
+
+    /** Clocks that are further apart than this disagree. */
+    public static final long TOLERANCE_MICROS = TimeUnit.SECONDS.toMicros(2);
+
+    private static final long MIN_STEP_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
+
+    private final Clock localClock;
+    private volatile @Nullable Agreement agreement;
+
+    /** The cluster time and the local wall clock, each minus the monotonic clock, when the majority was asked. */
+    private record Agreement(long clusterOffsetMicros, long wallOffsetMicros) {}
+
+    public ClusterClock(Clock localClock) {
+        this.localClock = localClock;
+    }
+
+    /** Returns whether {@link #getTimeMicros} may decide an expiry or be stored. */
+    public boolean isSynchronized() {
+        Agreement latest = agreement;
+        return latest != null && !hasSteppedSince(latest.wallOffsetMicros());
+    }
+
+    /** Returns whether there has been an agreement, so that the time is no longer that of the local wall clock. */
+    public boolean hasAgreement() {
+        return agreement != null;
+    }
+
+    /** Returns the time since the Unix epoch. It jumps only when a majority of the wall clocks does. */
+    public long getTimeMicros() {
+        return getOffsetMicros() + getMonotonicMicros();
+    }
+
+    /** Returns how far the local wall clock is ahead of the cluster time. */
+    public long getWallClockErrorMicros() {
+        return getWallOffsetMicros() - getOffsetMicros();
+    }
+
+    public long getMonotonicMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(localClock.getMonotonicNanos());
+    }
+
+    /** Returns the cluster time minus {@link #getMonotonicMicros}. */
+    public long getOffsetMicros() {
+        Agreement latest = agreement;
+        return latest == null ? getWallOffsetMicros() : latest.clusterOffsetMicros();
+    }
+
+    /** Returns the wall clock minus {@link #getMonotonicMicros}. A preemption between the two reads can only lower it. */
+    public long getWallOffsetMicros() {
+        return localClock.getWallClockMicros() - getMonotonicMicros();
+    }
+
+    /** Returns whether the wall clock has stepped forward since {@link #getWallOffsetMicros} returned the argument. */
+    public boolean hasSteppedSince(long wallOffsetMicros) {
+        return getWallOffsetMicros() - wallOffsetMicros >= MIN_STEP_MICROS;
+    }
+
+    /** Adopts {@code clusterOffsetMicros}, which was measured after the wall clock had {@code wallOffsetMicros}. */
+    public void setAgreement(long clusterOffsetMicros, long wallOffsetMicros) {
+        agreement = new Agreement(clusterOffsetMicros, wallOffsetMicros);
+    }
+}
