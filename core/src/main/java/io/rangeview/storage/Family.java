@@ -4,10 +4,7 @@ package io.rangeview.storage;
 public enum Family {
     /** Small records, read by key in the base store and by key range in both stores. */
     ROWS,
-    /**
-     * Values of a kilobyte or more, kept in blob files so that compaction does not rewrite them. Point reads and bulk
-     * scans skip RocksDB's checksum, which takes longer than the read, so the caller must check a hash of its own.
-     */
+    /** Values of a kilobyte or more, kept in blob files so that compaction does not rewrite them. */
     LARGE_CELLS,
     /** Records that are appended under a prefix and trimmed with {@link WriteSet#deleteRange}. */
     CHANGE_LOG,

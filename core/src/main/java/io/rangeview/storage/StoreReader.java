@@ -11,8 +11,7 @@ public interface StoreReader {
      * Iterates over the keys in {@code [start, end)}, in unsigned byte order, as of this call.
      *
      * @param isReversed whether to begin at the highest key
-     * @param isBulkScan whether to read ahead and bypass the block cache. In {@link Family#LARGE_CELLS} it also skips
-     *     the checksums, so the caller must compare each value with its hash
+     * @param isBulkScan whether to read ahead and bypass the block cache
      */
     StoreIterator openIterator(Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan);
 }

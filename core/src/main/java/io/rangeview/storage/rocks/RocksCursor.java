@@ -34,7 +34,6 @@ final class RocksCursor implements StoreIterator, RocksHandle {
     RocksCursor(
             RocksDB database,
             ColumnFamilyHandle family,
-            boolean verifiesChecksums,
             @Nullable Snapshot snapshot,
             Scan scan,
             Path directory,
@@ -47,7 +46,6 @@ final class RocksCursor implements StoreIterator, RocksHandle {
         lowerBound = new Slice(scan.start());
         upperBound = new Slice(scan.end());
         options = new ReadOptions().setIterateLowerBound(lowerBound).setIterateUpperBound(upperBound);
-        options.setVerifyChecksums(verifiesChecksums);
         if (snapshot != null) {
             options.setSnapshot(snapshot);
         }

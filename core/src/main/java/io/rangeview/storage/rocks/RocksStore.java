@@ -46,7 +46,6 @@ public final class RocksStore implements StoreReader, AutoCloseable {
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
 
     private final ReadOptions readOptions = new ReadOptions();
-    private final ReadOptions largeCellReadOptions = new ReadOptions().setVerifyChecksums(false);
     private final StampedLock usageLock = new StampedLock();
     private final Set<RocksHandle> openHandles = ConcurrentHashMap.newKeySet();
     private volatile boolean isClosed;
@@ -94,8 +93,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
 
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
-        return use(() -> database.get(
-                getHandle(family), family == Family.LARGE_CELLS ? largeCellReadOptions : readOptions, key));
+        return use(() -> database.get(getHandle(family), readOptions, key));
     }
 
     @Override
@@ -177,7 +175,6 @@ public final class RocksStore implements StoreReader, AutoCloseable {
     private void closeOptions() {
 
         readOptions.close();
-        largeCellReadOptions.close();
         options.close();
     }
 
@@ -193,10 +190,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
     }
 
     private RocksCursor openCursor(Family family, @Nullable Snapshot snapshot, Scan scan) {
-        // A blob's CRC-32C runs in software, and would take two thirds of the scan's time.
-        boolean verifiesChecksums = family != Family.LARGE_CELLS || !scan.isBulkScan();
-        return register(new RocksCursor(
-                database, getHandle(family), verifiesChecksums, snapshot, scan, directory, openHandles));
+        return register(new RocksCursor(database, getHandle(family), snapshot, scan, directory, openHandles));
     }
 
     private <T extends RocksHandle> T register(T handle) {
@@ -244,7 +238,6 @@ public final class RocksStore implements StoreReader, AutoCloseable {
                 pointReadOptions = new ReadOptions().setSnapshot(snapshot);
             }
             try {
-                pointReadOptions.setVerifyChecksums(family != Family.LARGE_CELLS);
                 return database.get(getHandle(family), pointReadOptions, key);
             } catch (RocksDBException exception) {
                 throw RocksErrors.translate(directory, exception);
