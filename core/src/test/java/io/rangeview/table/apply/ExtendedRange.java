@@ -66,6 +66,7 @@ final class ExtendedRange {
 
     ExtendedRange() {
         List<Column> columns = table.getColumns();
+        columns.removeIf(column -> column.id() == TestRange.STATUS);
         for (CqlType type : ADDED_TYPES) {
             int id = columns.size();
             columns.add(

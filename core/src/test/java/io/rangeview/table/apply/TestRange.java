@@ -49,7 +49,7 @@ public final class TestRange {
     public static final int VIEW_ID = 2;
     public static final int DEPOT = 2;
     public static final int NOTE = 3;
-    public static final int STATUS = 4;
+    public static final int STATUS = 20;
     public static final long NOW_MICROS = 1_000_000_000_000L;
     public static final RangeKeyspace KEYSPACE = new RangeKeyspace(new RangeLayout(1), 0);
     public static final Table TABLE = new Table(
