@@ -1,5 +1,6 @@
 package io.rangeview.coordinator;
 
+import io.rangeview.cluster.RangePlacement;
 import io.rangeview.coordinator.admission.ConcurrencyLimiter;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
@@ -18,6 +19,7 @@ final class Call {
     private final int firstSlot;
     private int attemptCount;
     private long targetId = ShardRuntime.NO_NODE;
+    private @Nullable ConcurrencyLimiter window;
     private long attemptStartNanos;
     private int unansweredAttemptCount;
     private @Nullable RequestException lastCause;
@@ -30,13 +32,18 @@ final class Call {
         /** Returns whether the leader must serve it, and an attempt without a reply may have changed data. */
         boolean isWrite();
 
+        /** Returns whether the replica queues it behind other reads. */
+        default boolean isScan() {
+            return false;
+        }
+
         /** Returns what the call counts against the coordinator's queue limit. */
         int getWeightBytes();
 
         /** Returns the table or view that an error names, or 0. */
         int getTableId();
 
-        RangeRequest createRequest(int earlierAttemptCount);
+        RangeRequest createRequest(boolean isRecentProofRequired);
 
         void complete(@Nullable ReadResult result);
 
@@ -80,6 +87,38 @@ final class Call {
     /** Returns the node that has the current attempt, or 0 between attempts. */
     long getTargetId() {
         return targetId;
+    }
+
+    /** Returns whether some replica has not had an attempt yet. */
+    boolean isInFirstRound() {
+        return attemptCount < RangePlacement.REPLICA_COUNT;
+    }
+
+    long getDeadlineNanos() {
+        return deadlineNanos;
+    }
+
+    /** Moves the call's permits to {@code newWindow}, that of its next attempt's node, unless that is full. */
+    boolean tryEnterWindow(ConcurrencyLimiter newWindow) {
+        leaveWindow();
+        window = newWindow.tryAcquirePermits(admission.permitCount()) ? newWindow : null;
+        return window != null;
+    }
+
+    void leaveWindow() {
+        if (window != null) {
+            window.releasePermits(admission.permitCount());
+            window = null;
+        }
+    }
+
+    /** Tells the call's limiters that it succeeded or timed out. */
+    void recordLatency(boolean isSuccess, long nowNanos) {
+        int successfulPermitCount = isSuccess ? admission.permitCount() : 0;
+        admission.limiter().recordLatency(successfulPermitCount, admission.startNanos(), nowNanos);
+        if (window != null) {
+            window.recordLatency(successfulPermitCount, admission.startNanos(), nowNanos);
+        }
     }
 
     boolean isExpired(long nowNanos) {

@@ -1,5 +1,6 @@
 package io.rangeview.coordinator;
 
+import io.rangeview.table.replica.PartSender;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.cluster.ClusterMetadata;
@@ -54,27 +55,32 @@ public final class ClusterDatabase implements Database {
     private final SchemaChanger schemaChanger;
     private final Set<Long> reachableNodeIds = ConcurrentHashMap.newKeySet();
 
-    /** Creates the database. Call it on the loop of {@code firstShard}. */
-    public ClusterDatabase(ShardContext firstShard, List<ShardCoordinator> coordinators) {
-        this.nodeId = firstShard.getNodeId();
-        this.metadataService = firstShard.getMetadataService();
+    /** Creates the database. Call it on the loop of the first shard. */
+    public ClusterDatabase(MetadataService metadataService, List<ShardCoordinator> coordinators) {
+        CoordinatorEnvironment firstShard = coordinators.getFirst().getEnvironment();
+        this.nodeId = firstShard.runtime().nodeId();
+        this.metadataService = metadataService;
         this.coordinators = coordinators;
-        this.counters = firstShard.getCounters();
-        this.layout = firstShard.getLayout();
-        this.clock = firstShard.getRuntime().clusterClock();
-        this.loop = firstShard.getRuntime().loop();
+        this.counters = firstShard.counters();
+        this.layout = metadataService.getMetadata().getLayout();
+        this.clock = firstShard.runtime().clusterClock();
+        this.loop = firstShard.runtime().loop();
         this.writeRouter = new WriteRouter(layout, this::getCoordinator);
-        coordinators.forEach(coordinator -> coordinator.setPartSender(writeRouter));
         this.schemaChanger = new SchemaChanger(metadataService, version -> awaitSchema(version, 0));
         reachableNodeIds.add(nodeId);
-        reachableNodeIds.addAll(firstShard.getTransport().getReachablePeers());
-        firstShard.getTransport().addPeerListener((peerId, isReachable) -> {
+        reachableNodeIds.addAll(firstShard.transport().getReachablePeers());
+        firstShard.transport().addPeerListener((peerId, isReachable) -> {
             if (isReachable) {
                 reachableNodeIds.add(peerId);
             } else {
                 reachableNodeIds.remove(peerId);
             }
         });
+    }
+
+    /** Returns the sender by which this node's leaders deliver logged batches. */
+    public PartSender getPartSender() {
+        return writeRouter;
     }
 
     @Override
@@ -101,7 +107,7 @@ public final class ClusterDatabase implements Database {
     public boolean isReachable(long peerId) {
         return reachableNodeIds.contains(peerId)
                 && coordinators.stream()
-                        .noneMatch(coordinator -> coordinator.getAdmission().isReplaying(peerId));
+                        .noneMatch(coordinator -> coordinator.getEnvironment().loads().isReplaying(peerId));
     }
 
     @Override
@@ -190,7 +196,7 @@ public final class ClusterDatabase implements Database {
 
     private boolean isAtLimit(boolean isWrite) {
         for (ShardCoordinator coordinator : coordinators) {
-            if (!coordinator.getAdmission().getLimiter(isWrite).isAtLimit()) {
+            if (!coordinator.getLimiter(isWrite).isAtLimit()) {
                 return false;
             }
         }
@@ -225,11 +231,8 @@ public final class ClusterDatabase implements Database {
 
     /** Reads stored keys that lie within one range. */
     private CompletableFuture<@Nullable ReadResult> readRange(Table table, ReadRequest request) {
-        IntFunction<RangeRequest> requestFactory = table.isView()
-                ? attemptCount -> new RangeRequest.ViewRead(request, attemptCount < RangePlacement.REPLICA_COUNT)
-                : _ -> new RangeRequest.BaseRead(request);
         int range = layout.getRange(RowKeys.getToken(request.keys().start()));
-        return startRead(range, table.id(), request.bucketCount(), requestFactory);
+        return startRead(range, table.isView() ? new RangeRequest.ViewRead(request, false) : new RangeRequest.BaseRead(request));
     }
 
     private static ReadResult addLaterRanges(ReadResult result, KeyRange readKeys, KeyRange requestedKeys) {
@@ -250,15 +253,14 @@ public final class ClusterDatabase implements Database {
         }
         CompletableFuture<?>[] barriers = IntStream.range(
                         firstRange, Math.min(rangeCount, firstRange + MAX_PARALLEL_BARRIERS))
-                .mapToObj(range -> startRead(range, 0, 1, _ -> new RangeRequest.SchemaBarrier(schemaVersion)))
+                .mapToObj(range -> startRead(range, new RangeRequest.SchemaBarrier(schemaVersion)))
                 .toArray(CompletableFuture<?>[]::new);
         return CompletableFuture.allOf(barriers)
                 .thenCompose(_ -> awaitSchema(schemaVersion, firstRange + MAX_PARALLEL_BARRIERS));
     }
 
-    private CompletableFuture<@Nullable ReadResult> startRead(
-            int range, int tableId, int bucketCount, IntFunction<RangeRequest> requestFactory) {
-        ReadOperation operation = new ReadOperation(tableId, bucketCount, requestFactory, new CompletableFuture<>());
+    private CompletableFuture<@Nullable ReadResult> startRead(int range, RangeRequest request) {
+        ReadOperation operation = new ReadOperation(request, new CompletableFuture<>());
         getCoordinator(range).submitRead(range, operation);
         return operation.future();
     }

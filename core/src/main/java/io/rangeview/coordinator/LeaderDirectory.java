@@ -1,5 +1,6 @@
 package io.rangeview.coordinator;
 
+import io.rangeview.transport.Transport;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.runtime.CoalescedTask;
@@ -19,7 +20,8 @@ import java.util.List;
  * wait for its silent predecessor then move at once, not when their attempt times out.
  */
 final class LeaderDirectory {
-    private final ShardContext context;
+    private final long nodeId;
+    private final Transport transport;
     private final ReplicaHost replicas;
     private final Listener listener;
     private final CoalescedTask announcer;
@@ -31,13 +33,14 @@ final class LeaderDirectory {
         void handleNewLeader(long leaderId, BitSet ranges);
     }
 
-    LeaderDirectory(ShardContext context, ReplicaHost replicas, Listener listener) {
-        this.context = context;
+    LeaderDirectory(CoordinatorEnvironment environment, ReplicaHost replicas, Listener listener) {
+        this.nodeId = environment.runtime().nodeId();
+        this.transport = environment.transport();
         this.replicas = replicas;
         this.listener = listener;
-        this.announcer = new CoalescedTask(context.getRuntime().loop(), this::sendAnnouncements);
-        this.leaderHints = new long[context.getLayout().rangeCount()];
-        context.getTransport().setHandler(Channel.LEADERS, this::handleAnnouncement);
+        this.announcer = new CoalescedTask(environment.runtime().loop(), this::sendAnnouncements);
+        this.leaderHints = new long[environment.metadata().get().getLayout().rangeCount()];
+        transport.setHandler(Channel.LEADERS, this::handleAnnouncement);
     }
 
     /** Returns a reachable node that probably leads {@code range}, or 0. Attempts alternate between the two sources. */
@@ -47,7 +50,7 @@ final class LeaderDirectory {
                 member == null ? ShardRuntime.NO_NODE : member.getRaftGroup().getLeaderId();
         boolean isLocalKnowledgeUsable = localLeaderId != ShardRuntime.NO_NODE && earlierAttemptCount % 2 == 0;
         long leaderId = isLocalKnowledgeUsable ? localLeaderId : leaderHints[range];
-        return leaderId != ShardRuntime.NO_NODE && context.getTransport().isReachable(leaderId)
+        return leaderId != ShardRuntime.NO_NODE && transport.isReachable(leaderId)
                 ? leaderId
                 : ShardRuntime.NO_NODE;
     }
@@ -66,14 +69,14 @@ final class LeaderDirectory {
     private void sendAnnouncements() {
         List<Integer> ranges = unannouncedRanges;
         unannouncedRanges = new ArrayList<>();
-        for (long peerId : context.getTransport().getReachablePeers()) {
-            context.getTransport()
+        for (long peerId : transport.getReachablePeers()) {
+            transport
                     .send(
                             peerId,
                             Channel.LEADERS,
                             writer -> writer.writeList(ranges, (range, output) -> output.writeVarLong(range)));
         }
-        recordLeader(context.getNodeId(), ranges);
+        recordLeader(nodeId, ranges);
     }
 
     private void handleAnnouncement(long senderId, ByteReader reader) {

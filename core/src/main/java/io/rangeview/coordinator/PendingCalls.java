@@ -12,16 +12,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One shard's unfinished calls, oldest first, and what they count against its limits and statistics. */
 final class PendingCalls {
-    private final ShardContext context;
-    private final long maxQueuedBytes;
+    private final CoordinatorEnvironment environment;
     private final Map<Long, Call> callsById = new LinkedHashMap<>();
     private long queuedWriteBytes;
     private long queuedReadBytes;
 
-    /** Creates an empty set, in which writes and reads may each take {@code maxQueuedBytes}. */
-    PendingCalls(ShardContext context, long maxQueuedBytes) {
-        this.context = context;
-        this.maxQueuedBytes = maxQueuedBytes;
+    /** Creates an empty set, in which writes and reads may each take the shard's queue size. */
+    PendingCalls(CoordinatorEnvironment environment) {
+        this.environment = environment;
     }
 
     int getCallCount() {
@@ -29,7 +27,7 @@ final class PendingCalls {
     }
 
     boolean hasRoomFor(Call.Operation operation) {
-        return (operation.isWrite() ? queuedWriteBytes : queuedReadBytes) < maxQueuedBytes;
+        return (operation.isWrite() ? queuedWriteBytes : queuedReadBytes) < environment.queueBytes();
     }
 
     @Nullable
@@ -48,12 +46,15 @@ final class PendingCalls {
 
     void removeCall(Call call) {
         call.getAdmission().limiter().releasePermits(call.getAdmission().permitCount());
+        call.leaveWindow();
         callsById.remove(call.getId());
         addQueuedBytes(call.getOperation(), -call.getOperation().getWeightBytes());
     }
 
     void removeSuccessfulCall(Call call) {
-        recordLatency(call, true);
+        long nowNanos = environment.runtime().getNowNanos();
+        call.recordLatency(true, nowNanos);
+        environment.statistics().recordRequest(findTable(call), call.getOperation().isWrite(), nowNanos - call.getAdmission().startNanos());
         removeCall(call);
     }
 
@@ -66,8 +67,8 @@ final class PendingCalls {
 
     /** Fails the call with the cause of its last refusal, or as a timeout. */
     void abandonCall(Call call) {
-        RequestException failure = call.createFailure(context.getMetadata().schema());
-        context.getCounters()
+        RequestException failure = call.createFailure(environment.metadata().get().schema());
+        environment.counters()
                 .increment(
                         switch (failure.getKind()) {
                             case OVERLOADED -> Counters.Counter.OVERLOADED_REQUESTS;
@@ -75,24 +76,11 @@ final class PendingCalls {
                             case UNAVAILABLE, INVALID, STALE_SCHEMA -> Counters.Counter.UNAVAILABLE_REQUESTS;
                         });
         if (failure.getKind() == RequestException.Kind.TIMEOUT) {
-            recordLatency(call, false);
+            call.recordLatency(false, environment.runtime().getNowNanos());
         }
-        context.getStatistics().recordRefusal(findTable(call));
+        environment.statistics().recordRefusal(findTable(call));
         removeCall(call);
         call.getOperation().fail(failure);
-    }
-
-    private void recordLatency(Call call, boolean isSuccess) {
-        boolean isWrite = call.getOperation().isWrite();
-        long startNanos = call.getAdmission().startNanos();
-        long nowNanos = context.getNowNanos();
-        call.getAdmission()
-                .limiter()
-                .recordLatency(isSuccess ? call.getAdmission().permitCount() : 0, startNanos, nowNanos);
-        context.getMaintenanceBudget().recordForegroundWork();
-        if (isSuccess) {
-            context.getStatistics().recordRequest(findTable(call), isWrite, nowNanos - startNanos);
-        }
     }
 
     private void addQueuedBytes(Call.Operation operation, int byteCount) {
@@ -104,6 +92,6 @@ final class PendingCalls {
     }
 
     private @Nullable Table findTable(Call call) {
-        return context.getMetadata().schema().findTable(call.getOperation().getTableId());
+        return environment.metadata().get().schema().findTable(call.getOperation().getTableId());
     }
 }

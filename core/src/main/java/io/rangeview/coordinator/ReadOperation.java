@@ -1,17 +1,14 @@
 package io.rangeview.coordinator;
 
+import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A call that changes nothing. {@code requestFactory} takes the number of earlier attempts. The reads of {@code bucketCount} buckets share the weight of one read. */
-record ReadOperation(
-        int tableId,
-        int bucketCount,
-        IntFunction<RangeRequest> requestFactory,
-        CompletableFuture<@Nullable ReadResult> future)
+/** A call that changes nothing. */
+record ReadOperation(RangeRequest request, CompletableFuture<@Nullable ReadResult> future)
         implements Call.Operation {
     private static final int WEIGHT_BYTES = 8 << 10;
 
@@ -21,18 +18,29 @@ record ReadOperation(
     }
 
     @Override
+    public boolean isScan() {
+        ReadRequest read = findRead();
+        return read != null && read.isScan();
+    }
+
+    /** The reads of a view's buckets share the weight of one read. */
+    @Override
     public int getWeightBytes() {
-        return WEIGHT_BYTES / bucketCount;
+        ReadRequest read = findRead();
+        return read == null ? WEIGHT_BYTES : WEIGHT_BYTES / read.bucketCount();
     }
 
     @Override
     public int getTableId() {
-        return tableId;
+        ReadRequest read = findRead();
+        return read == null ? 0 : read.tableId();
     }
 
     @Override
-    public RangeRequest createRequest(int earlierAttemptCount) {
-        return requestFactory.apply(earlierAttemptCount);
+    public RangeRequest createRequest(boolean isRecentProofRequired) {
+        return isRecentProofRequired && request instanceof RangeRequest.ViewRead viewRead
+                ? new RangeRequest.ViewRead(viewRead.read(), true)
+                : request;
     }
 
     @Override
@@ -43,5 +51,13 @@ record ReadOperation(
     @Override
     public void fail(RequestException failure) {
         future.completeExceptionally(failure);
+    }
+
+    private @Nullable ReadRequest findRead() {
+        return switch (request) {
+            case RangeRequest.BaseRead baseRead -> baseRead.read();
+            case RangeRequest.ViewRead viewRead -> viewRead.read();
+            default -> null;
+        };
     }
 }

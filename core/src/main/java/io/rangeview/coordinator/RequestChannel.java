@@ -1,5 +1,8 @@
 package io.rangeview.coordinator;
 
+import org.agrona.collections.Long2ObjectHashMap;
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.transport.Transport;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
@@ -9,10 +12,12 @@ import io.rangeview.table.replica.ShardContext;
 import io.rangeview.transport.Channel;
 
 /**
- * The REQUEST channel of one shard. A request to this node skips encoding.
+ * The REQUEST channel of one shard. A request to this node skips encoding. One that arrives after its deadline is
+ * dropped (invariant I16).
  *
  * <pre>
- * request   false, call id (8 bytes), attempt (varint), range (varint), {@link RangeRequest}
+ * request   false, call id (8 bytes), attempt (varint), range (varint), {@link RangeRequest},
+ *           the sender's monotonic clock (8 bytes), the nanoseconds until the deadline (varint)
  * reply     true, call id (8 bytes), attempt (varint), {@link Reply}
  * </pre>
  */
@@ -20,7 +25,10 @@ final class RequestChannel {
     private static final int MAX_SMALL_RESULT_BYTES = 64 << 10;
     private static final int MIN_CONGESTED_BYTES = 1 << 20;
 
-    private final ShardContext context;
+    private final CoordinatorEnvironment environment;
+    private final ShardRuntime runtime;
+    private final Transport transport;
+    private final Long2ObjectHashMap<SenderClock> clocksBySenderId = new Long2ObjectHashMap<>();
     private final RequestHandler requestHandler;
     private final ReplyHandler replyHandler;
 
@@ -29,32 +37,35 @@ final class RequestChannel {
         void handleReply(long callId, int attempt, Reply reply);
     }
 
-    RequestChannel(ShardContext context, RequestHandler requestHandler, ReplyHandler replyHandler) {
-        this.context = context;
+    RequestChannel(CoordinatorEnvironment environment, RequestHandler requestHandler, ReplyHandler replyHandler) {
+        this.environment = environment;
+        this.runtime = environment.runtime();
+        this.transport = environment.transport();
         this.requestHandler = requestHandler;
         this.replyHandler = replyHandler;
-        context.getTransport().setHandler(Channel.REQUEST, this::handleMessage);
+        transport.setHandler(Channel.REQUEST, this::handleMessage);
+        transport.addPeerListener((nodeId, _) -> clocksBySenderId.remove(nodeId));
     }
 
-    /** Sends {@code request}. The reply never arrives inside this call. */
-    void sendRequest(long nodeId, long callId, int attempt, int range, RangeRequest request) {
-        if (nodeId == context.getNodeId()) {
-            EventLoop loop = context.getRuntime().loop();
+    /** Sends the current attempt of {@code call}. The reply never arrives inside this call. */
+    void sendRequest(Call call, RangeRequest request) {
+        long callId = call.getId();
+        int attempt = call.getAttemptCount();
+        if (call.getTargetId() == runtime.nodeId()) {
             requestHandler.handleRequest(
-                    nodeId,
-                    range,
+                    runtime.nodeId(),
+                    call.getRange(),
                     request,
-                    reply -> loop.execute(() -> replyHandler.handleReply(callId, attempt, reply)));
+                    call.getDeadlineNanos(),
+                    reply -> runtime.loop().execute(() -> replyHandler.handleReply(callId, attempt, reply)));
             return;
         }
-        context.getTransport()
-                .send(
-                        nodeId,
-                        Channel.REQUEST,
-                        writer -> request.writeTo(writer.writeBoolean(false)
-                                .writeLong(callId)
-                                .writeVarLong(attempt)
-                                .writeVarLong(range)));
+        long nowNanos = runtime.getNowNanos();
+        transport.send(call.getTargetId(), Channel.REQUEST, writer -> {
+            writer.writeBoolean(false).writeLong(callId).writeVarLong(attempt).writeVarLong(call.getRange());
+            request.writeTo(writer);
+            writer.writeLong(nowNanos).writeVarLong(Math.max(0, call.getDeadlineNanos() - nowNanos));
+        });
     }
 
     private void handleMessage(long senderId, ByteReader reader) {
@@ -63,27 +74,34 @@ final class RequestChannel {
         int attempt = reader.readVarInt();
         if (isReply) {
             replyHandler.handleReply(callId, attempt, Reply.readFrom(reader));
-        } else {
-            int range = reader.readVarInt();
-            RangeRequest request = RangeRequest.readFrom(reader);
-            RequestValidator.validateRequest(
-                    request, range, context.getLayout(), context.getMetadata().schema());
+            return;
+        }
+        int range = reader.readVarInt();
+        RangeRequest request = RangeRequest.readFrom(reader);
+        long nowNanos = runtime.getNowNanos();
+        long deadlineNanos = clocksBySenderId
+                .computeIfAbsent(senderId, _ -> new SenderClock(runtime.getNowNanos()))
+                .translateDeadline(reader.readLong(), reader.readVarLong(), nowNanos);
+        if (deadlineNanos - nowNanos > 0) {
+            ClusterMetadata metadata = environment.metadata().get();
+            RequestValidator.validateRequest(request, range, metadata.getLayout(), metadata.schema());
             requestHandler.handleRequest(
                     senderId,
                     range,
                     request,
+                    deadlineNanos,
                     reply -> sendReply(senderId, callId, attempt, refuseIfCongested(senderId, reply)));
         }
     }
 
-    /** Rows must not fill the connection's queue, because the transport would then drop Raft messages too. */
+    /** Rows must not fill the connection's queue, because the transport would then drop replies and view rows. */
     private Reply refuseIfCongested(long nodeId, Reply reply) {
         if (reply instanceof Reply.Success success
                 && success.result() != null
                 && success.result().rows().length > MAX_SMALL_RESULT_BYTES
-                && context.getTransport().getQueuedBytes(nodeId)
-                        > Math.max(MIN_CONGESTED_BYTES, context.getQueueBytes() / 4)) {
-            String cause = "its replica has " + context.getTransport().getQueuedBytes(nodeId)
+                && transport.getQueuedBytes(nodeId)
+                        > Math.max(MIN_CONGESTED_BYTES, environment.queueBytes() / 4)) {
+            String cause = "its replica has " + transport.getQueuedBytes(nodeId)
                     + " unsent bytes for the coordinator";
             return new Reply.Retry(new RequestException(RequestException.Kind.OVERLOADED, cause), ShardRuntime.NO_NODE);
         }
@@ -91,7 +109,7 @@ final class RequestChannel {
     }
 
     private void sendReply(long nodeId, long callId, int attempt, Reply reply) {
-        context.getTransport()
+        transport
                 .send(
                         nodeId,
                         Channel.REQUEST,

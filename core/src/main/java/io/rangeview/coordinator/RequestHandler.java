@@ -17,7 +17,8 @@ import org.agrona.collections.Long2ObjectHashMap;
 final class RequestHandler {
     private static final int MAX_PENDING_READS = 2048;
 
-    private final ShardContext context;
+    private final CoordinatorEnvironment environment;
+    private final ReadThrottle readThrottle;
     private final ReplicaHost replicas;
     private final ViewReader viewReader;
     private final RequestSampler sampler;
@@ -30,16 +31,17 @@ final class RequestHandler {
         long messageNumber;
     }
 
-    RequestHandler(ShardContext context, ReplicaHost replicas, ViewReader viewReader) {
-        this.context = context;
+    RequestHandler(CoordinatorEnvironment environment, ReplicaHost replicas, ViewReader viewReader, ReadThrottle readThrottle) {
+        this.environment = environment;
+        this.readThrottle = readThrottle;
         this.replicas = replicas;
         this.viewReader = viewReader;
-        this.sampler = new RequestSampler(context.getStatistics());
+        this.sampler = new RequestSampler(environment.statistics());
     }
 
-    void handleRequest(long senderId, int range, RangeRequest request, Consumer<Reply> callback) {
+    void handleRequest(long senderId, int range, RangeRequest request, long deadlineNanos, Consumer<Reply> callback) {
         sampler.countRequest(request);
-        context.getMaintenanceBudget().recordForegroundWork();
+        environment.maintenanceBudget().recordForegroundWork();
         switch (request) {
             case RangeRequest.Write write -> {
                 // A part of a batch has to be applied, so a duplicate of a refused one does no harm.
@@ -51,12 +53,12 @@ final class RequestHandler {
                 }
             }
             case RangeRequest.BaseRead(ReadRequest read) ->
-                admitRead(callback, done -> withReplica(range, done, replica -> readBase(replica, read, done)));
+                admitRead(callback, done -> withReplica(range, done, replica -> readBase(replica, read, deadlineNanos, done)));
             case RangeRequest.ViewRead(ReadRequest read, boolean isRecentProofRequired) ->
                 admitRead(
                         callback,
                         done -> viewReader.readView(
-                                read, range, isRecentProofRequired, reply -> done.accept(checkViewPlan(read, reply))));
+                                read, range, isRecentProofRequired, deadlineNanos, reply -> done.accept(checkViewPlan(read, reply))));
             case RangeRequest.SchemaBarrier(long version) ->
                 withReplica(
                         range,
@@ -104,18 +106,18 @@ final class RequestHandler {
 
     /** A source proves freshness only to a node that knows the view's plan version, so the node's schema is as fresh. */
     private Reply checkViewPlan(ReadRequest read, Reply reply) {
-        return context.getMetadata().schema().isPlanStale(read.tableId(), read.schemaVersion())
+        return environment.metadata().get().schema().isPlanStale(read.tableId(), read.schemaVersion())
                 ? new Reply.Failure(RequestException.createStaleSchema(read.tableId()))
                 : reply;
     }
 
-    private void readBase(BaseReplica replica, ReadRequest read, Consumer<Reply> callback) {
+    private void readBase(BaseReplica replica, ReadRequest read, long deadlineNanos, Consumer<Reply> callback) {
         replica.confirmFreshness(isConfirmed -> {
             if (!isConfirmed) {
                 callback.accept(Reply.createUnavailable("no majority of its replicas confirmed the read"));
                 return;
             }
-            ReadThrottle.Read throttledRead = context.getReadThrottle().createRead(callback);
+            ReadThrottle.Read throttledRead = readThrottle.createRead(read, deadlineNanos, callback);
             replica.readSnapshot(
                     throttledRead, snapshot -> throttledRead.readRows(snapshot, read, List.of()), result -> {
                         if (result == null) {

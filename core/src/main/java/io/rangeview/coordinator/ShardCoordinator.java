@@ -1,7 +1,10 @@
 package io.rangeview.coordinator;
 
+import org.agrona.collections.Long2ObjectHashMap;
+import io.rangeview.table.read.ReadThrottle;
+import io.rangeview.flow.RetryBudget;
+import io.rangeview.flow.ServiceLimits;
 import io.rangeview.cluster.RangePlacement;
-import io.rangeview.coordinator.admission.AdmissionController;
 import io.rangeview.coordinator.admission.ConcurrencyLimiter;
 import io.rangeview.metrics.Counters;
 import io.rangeview.request.Reply;
@@ -22,46 +25,68 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends this node's requests for one shard's ranges to replicas, and retries them through elections and failures until
- * the request timeout. Writes go to the leader, and reads to the local replica first.
+ * Sends this node's requests for one shard's ranges to replicas, and retries them until the request timeout. Writes go to the
+ * leader, and reads where the {@link ReplicaSelector} says.
+ *
+ * <p>A request is refused at once if the shard's limit of reads or writes, or a write's window at its leader's node, is full.
+ * Nothing about other ranges or nodes refuses it (invariant I11). Otherwise it becomes a {@link Call}, with one current attempt:
+ *
+ * <pre>
+ * event                                 next attempt
+ * success, final failure, deadline      none: the call ends
+ * a new leader announces itself         at once
+ * the attempt's node is unreachable     at once
+ * the replica cannot serve              at once in the first round, then with exponential backoff
+ * the range is overloaded               after a pause if the retry budget allows, otherwise the call fails
+ * no reply within the attempt timeout   once the retry budget allows
+ * </pre>
+ *
+ * The pause slows a client that waits for its answers, which then sees no error. One that does not exhausts the budget.
  */
 public final class ShardCoordinator {
-    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long TICK_NANOS = ServiceLimits.READ_LATENCY_NANOS;
     private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(450);
-    private static final int ATTEMPT_TIMEOUT_PER_STANDING_LATENCY = 4;
-    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
-    private static final int MAX_WRITE_DELAY_FACTOR = 6;
-    private static final int MAX_IMMEDIATE_ATTEMPTS = RangePlacement.REPLICA_COUNT + 1;
+    private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+    private static final int MAX_BACKOFF_DOUBLINGS = 3;
+    private static final long OVERLOAD_PAUSE_NANOS = ServiceLimits.MAX_QUEUE_DELAY_NANOS;
 
-    private final ShardContext context;
-    private final AdmissionController admission;
+    private final CoordinatorEnvironment environment;
+    private final ShardRuntime runtime;
     private final LeaderDirectory leaders;
+    private final ReplicaSelector selector;
     private final RequestChannel channel;
     private final WriteSequencer sequencer;
-    private final long requestTimeoutNanos;
     private final PendingCalls calls;
+    private final ConcurrencyLimiter writeLimiter;
+    private final ConcurrencyLimiter readLimiter;
+    private final Long2ObjectHashMap<ConcurrencyLimiter> writeWindowsByNodeId = new Long2ObjectHashMap<>();
+    private final RetryBudget retryBudget = new RetryBudget();
+    private final long requestTimeoutNanos;
     private long nextCallId;
     private boolean isTickScheduled;
 
     public ShardCoordinator(
-            ShardContext context,
+            CoordinatorEnvironment environment,
             ReplicaHost replicas,
             ViewReader viewReader,
-            AdmissionController admission,
-            Duration requestTimeout,
-            long maxQueuedBytes) {
-        this.context = context;
-        this.admission = admission;
-        this.leaders = new LeaderDirectory(context, replicas, this::redirectWrites);
-        this.channel =
-                new RequestChannel(context, new RequestHandler(context, replicas, viewReader), this::handleReply);
-        this.sequencer = new WriteSequencer(context.getRuntime().incarnation());
+            ReadThrottle readThrottle,
+            Duration requestTimeout) {
+        this.environment = environment;
+        this.runtime = environment.runtime();
+        this.leaders = new LeaderDirectory(environment, replicas, this::redirectWrites);
+        this.selector = new ReplicaSelector(environment);
+        this.channel = new RequestChannel(
+                environment, new RequestHandler(environment, replicas, viewReader, readThrottle), this::handleReply);
+        this.sequencer = new WriteSequencer(runtime.incarnation());
+        this.calls = new PendingCalls(environment);
+        this.writeLimiter = createLimiter();
+        this.readLimiter = createLimiter();
         this.requestTimeoutNanos = requestTimeout.toNanos();
-        this.calls = new PendingCalls(context, maxQueuedBytes);
-        this.nextCallId = context.getRuntime().random().nextLong();
-        context.getTransport().addPeerListener((nodeId, isReachable) -> {
+        this.nextCallId = runtime.random().nextLong();
+        environment.transport().addPeerListener((nodeId, isReachable) -> {
             if (!isReachable) {
-                retryCalls(call -> call.getTargetId() == nodeId);
+                writeWindowsByNodeId.remove(nodeId);
+                calls.listCalls(call -> call.getTargetId() == nodeId).forEach(this::repeatAttempt);
             }
         });
     }
@@ -73,25 +98,20 @@ public final class ShardCoordinator {
         }
     }
 
-    /** Returns a future that completes when this shard has replayed its log. Any thread may call this. */
-    public CompletableFuture<Void> getReplayCompletion() {
-        return admission.getReplayCompletion();
+    CoordinatorEnvironment getEnvironment() {
+        return environment;
     }
 
-    AdmissionController getAdmission() {
-        return admission;
-    }
-
-    /** Lets this shard's leaders deliver logged batches. Any thread may call this. */
-    void setPartSender(PartSender partSender) {
-        getLoop().execute(() -> context.setPartSender(partSender));
+    /** Reads have their own limit, so that neither excess writes nor those that wait for an election displace them. */
+    ConcurrencyLimiter getLimiter(boolean isWrite) {
+        return isWrite ? writeLimiter : readLimiter;
     }
 
     /** Any thread may call this. */
     void submitWrite(int range, WriteRequest<?> request) {
         submitCall(
                 range,
-                admission.getLimiter(true),
+                writeLimiter,
                 ConcurrencyLimiter.countPermits(request.write().payload().length),
                 () -> sequencer.createOperation(range, request),
                 request.future());
@@ -99,7 +119,7 @@ public final class ShardCoordinator {
 
     /** Any thread may call this. */
     void submitRead(int range, ReadOperation operation) {
-        submitCall(range, admission.getLimiter(false), 1, () -> operation, operation.future());
+        submitCall(range, readLimiter, 1, () -> operation, operation.future());
     }
 
     /** Takes the permits on the caller's thread, so that the limit also covers the event loop's task queue. */
@@ -110,62 +130,41 @@ public final class ShardCoordinator {
             Supplier<Call.Operation> operationFactory,
             CompletableFuture<?> future) {
         if (limiter.tryAcquirePermits(permitCount)) {
-            long startNanos = context.getNowNanos();
-            getLoop()
+            long startNanos = runtime.getNowNanos();
+            runtime.loop()
                     .execute(() -> startCall(
                             range, operationFactory.get(), new Call.Admission(limiter, permitCount, startNanos)));
         } else {
-            context.getCounters().increment(Counters.Counter.OVERLOADED_REQUESTS);
+            environment.counters().increment(Counters.Counter.OVERLOADED_REQUESTS);
             future.completeExceptionally(new RequestException(
                     RequestException.Kind.OVERLOADED,
                     "The request was not executed: the coordinator has reached its limit of unfinished requests"));
         }
     }
 
-    private EventLoop getLoop() {
-        return context.getRuntime().loop();
+    private ConcurrencyLimiter createLimiter() {
+        return new ConcurrencyLimiter(runtime.shardCount(), runtime.getNowNanos());
     }
 
-    private void startCall(int range, Call.Operation operation, Call.Admission callAdmission) {
-        Call call = new Call(
-                nextCallId++,
-                range,
-                operation,
-                callAdmission,
-                context.getNowNanos() + requestTimeoutNanos,
-                chooseFirstSlot(range));
-        String overloadCause = findOverloadCause(operation);
+    private void startCall(int range, Call.Operation operation, Call.Admission admission) {
+        long deadlineNanos = runtime.getNowNanos() + requestTimeoutNanos;
+        Call call = new Call(nextCallId++, range, operation, admission, deadlineNanos, selector.chooseFirstSlot(range));
+        boolean hasRoom = calls.hasRoomFor(operation);
         calls.addCall(call);
+        retryBudget.recordRequest();
+        environment.maintenanceBudget().recordForegroundWork();
         scheduleTick();
-        if (overloadCause != null) {
-            call.recordRefusal(new RequestException(RequestException.Kind.OVERLOADED, overloadCause));
-            calls.abandonCall(call);
+        if (hasRoom) {
+            startAttempt(call);
         } else {
-            startAttemptAfter(operation.isWrite() ? admission.getWriteDelayNanos() : 0, call);
+            call.recordRefusal(createOverload("the coordinator has " + calls.getCallCount() + " unfinished requests"));
+            calls.abandonCall(call);
         }
-    }
-
-    private int chooseFirstSlot(int range) {
-        List<Long> replicaIds = context.getReplicas(range);
-        int localSlot = replicaIds.indexOf(context.getNodeId());
-        int slot = localSlot >= 0 ? localSlot : context.getRuntime().random().nextInt(RangePlacement.REPLICA_COUNT);
-        return slot < replicaIds.size() && admission.isFarBehind(replicaIds.get(slot)) ? slot + 1 : slot;
-    }
-
-    private @Nullable String findOverloadCause(Call.Operation operation) {
-        if (!calls.hasRoomFor(operation)) {
-            return "the coordinator has " + calls.getCallCount() + " unfinished requests";
-        }
-        return operation.isWrite() ? admission.getRefusalCause() : null;
     }
 
     private void startAttemptAfter(long delayNanos, Call call) {
-        if (delayNanos == 0) {
-            startAttempt(call);
-            return;
-        }
         int attemptCount = call.getAttemptCount();
-        getLoop().schedule(delayNanos, () -> {
+        runtime.loop().schedule(delayNanos, () -> {
             if (calls.findCall(call.getId()) != null && call.getAttemptCount() == attemptCount) {
                 startAttempt(call);
             }
@@ -180,26 +179,35 @@ public final class ShardCoordinator {
                 call,
                 leaderId != ShardRuntime.NO_NODE
                         ? leaderId
-                        : context.findReachableReplica(call.getRange(), call.getNextSlot()));
+                        : selector.findReachableReplica(call.getRange(), call.getNextSlot()));
     }
 
     private void startAttempt(Call call, long targetId) {
-        long nowNanos = context.getNowNanos();
+        long nowNanos = runtime.getNowNanos();
         // An attempt just before the deadline would only turn a certain refusal into an unknown outcome.
         if (call.getAttemptCount() > 0 && call.isExpired(nowNanos + 2 * TICK_NANOS)) {
             return;
         }
+        boolean isWrite = call.getOperation().isWrite();
         if (targetId == ShardRuntime.NO_NODE) {
-            String cause = context.getMetadata().ranges().isEmpty()
+            String cause = environment.metadata().get().ranges().isEmpty()
                     ? "the cluster is waiting for its first nodes"
                     : "none of its replicas is reachable";
             call.recordRefusal(new RequestException(RequestException.Kind.UNAVAILABLE, cause));
-            startAttemptAfter(RETRY_DELAY_NANOS, call);
-            return;
+            startAttemptAfter(MIN_BACKOFF_NANOS, call);
+        } else if (isWrite && !call.tryEnterWindow(getWriteWindow(targetId))) {
+            call.abandonAttempt();
+            call.recordRefusal(createOverload("its leader's node has too many unanswered writes of the coordinator"));
+            handleOverload(call);
+        } else {
+            RangeRequest request = call.getOperation().createRequest(!isWrite && selector.requiresRecentProof(call));
+            call.startAttempt(targetId, nowNanos);
+            channel.sendRequest(call, request);
         }
-        RangeRequest request = call.getOperation().createRequest(call.getAttemptCount());
-        call.startAttempt(targetId, nowNanos);
-        channel.sendRequest(targetId, call.getId(), call.getAttemptCount(), call.getRange(), request);
+    }
+
+    private ConcurrencyLimiter getWriteWindow(long nodeId) {
+        return writeWindowsByNodeId.computeIfAbsent(nodeId, _ -> createLimiter());
     }
 
     private void handleReply(long callId, int attempt, Reply reply) {
@@ -209,7 +217,9 @@ public final class ShardCoordinator {
         }
         switch (reply) {
             case Reply.Success success -> {
-                if (call.getOperation().isWrite() && call.isCurrentAttempt(attempt)) {
+                if (!call.getOperation().isWrite()) {
+                    selector.recordAnswer(call);
+                } else if (call.isCurrentAttempt(attempt)) {
                     leaders.setHint(call.getRange(), call.getTargetId());
                 }
                 calls.removeSuccessfulCall(call);
@@ -231,20 +241,28 @@ public final class ShardCoordinator {
 
     private void handleRetry(Call call, Reply.Retry retry) {
         call.recordRefusal(retry.cause());
+        call.leaveWindow();
         boolean isWrite = call.getOperation().isWrite();
         if (isWrite) {
             leaders.setHint(call.getRange(), retry.leaderId());
         }
-        boolean hasOtherReplica = !isWrite && call.getAttemptCount() < RangePlacement.REPLICA_COUNT;
-        if (retry.cause().getKind() == RequestException.Kind.OVERLOADED
-                && !call.isOutcomeUnknown()
-                && !hasOtherReplica) {
-            calls.abandonCall(call);
+        int doublingCount = call.getAttemptCount() - RangePlacement.REPLICA_COUNT - 1;
+        if (retry.cause().getKind() == RequestException.Kind.OVERLOADED && (isWrite || !call.isInFirstRound())) {
+            handleOverload(call);
+        } else if (doublingCount < 0) {
+            startAttempt(call);
         } else {
-            // A new leader announces itself, so writes need not poll for it at a rate that would delay its election.
-            long delayFactor = Math.clamp(
-                    call.getAttemptCount() + 1L - MAX_IMMEDIATE_ATTEMPTS, 0, isWrite ? MAX_WRITE_DELAY_FACTOR : 1);
-            startAttemptAfter(delayFactor * RETRY_DELAY_NANOS, call);
+            startAttemptAfter(MIN_BACKOFF_NANOS << Math.min(doublingCount, MAX_BACKOFF_DOUBLINGS), call);
+        }
+    }
+
+    /** A write of unknown outcome always continues, because only a later attempt can tell its client what happened. */
+    private void handleOverload(Call call) {
+        long earliestReplyNanos = runtime.getNowNanos() + OVERLOAD_PAUSE_NANOS + ServiceLimits.MIN_REFUSAL_LAG_NANOS;
+        if (call.isOutcomeUnknown() || (!call.isExpired(earliestReplyNanos) && retryBudget.tryAcquireRetry())) {
+            startAttemptAfter(OVERLOAD_PAUSE_NANOS, call);
+        } else {
+            calls.abandonCall(call);
         }
     }
 
@@ -257,33 +275,36 @@ public final class ShardCoordinator {
                 .forEach(call -> startAttempt(call, leaderId));
     }
 
-    private void retryCalls(Predicate<Call> predicate) {
-        for (Call call : calls.listCalls(predicate)) {
-            call.abandonAttempt();
-            leaders.setHint(call.getRange(), ShardRuntime.NO_NODE);
-            startAttempt(call);
-        }
+    private void repeatAttempt(Call call) {
+        call.abandonAttempt();
+        startAttempt(call);
     }
 
     private void scheduleTick() {
         if (!isTickScheduled && calls.getCallCount() > 0) {
             isTickScheduled = true;
-            getLoop().schedule(TICK_NANOS, this::handleTick);
+            runtime.loop().schedule(TICK_NANOS, this::handleTick);
         }
     }
 
     private void handleTick() {
-        long nowNanos = context.getNowNanos();
+        long nowNanos = runtime.getNowNanos();
         calls.abandonExpiredCalls(nowNanos);
-        retryCalls(call -> call.hasWaitedFor(computeAttemptTimeoutNanos(call), nowNanos));
+        for (Call call : calls.listCalls(call -> hasAttemptTimedOut(call, nowNanos))) {
+            if (retryBudget.tryAcquireRetry()) {
+                repeatAttempt(call);
+            }
+        }
         isTickScheduled = false;
         scheduleTick();
     }
 
-    /** While every request waits in queues, a slow attempt is not a lost one, and a second would double the load. */
-    private long computeAttemptTimeoutNanos(Call call) {
-        long queueingTimeoutNanos = ATTEMPT_TIMEOUT_PER_STANDING_LATENCY
-                * call.getAdmission().limiter().getStandingLatencyNanos();
-        return Math.max(ATTEMPT_TIMEOUT_NANOS, Math.min(queueingTimeoutNanos, requestTimeoutNanos / 2));
+    private static boolean hasAttemptTimedOut(Call call, long nowNanos) {
+        return call.hasWaitedFor(ATTEMPT_TIMEOUT_NANOS, nowNanos)
+                && (!call.getOperation().isScan() || call.hasWaitedFor(2 * ATTEMPT_TIMEOUT_NANOS, nowNanos));
+    }
+
+    private static RequestException createOverload(String cause) {
+        return new RequestException(RequestException.Kind.OVERLOADED, cause);
     }
 }

@@ -50,7 +50,7 @@ final class WriteSequencer {
         }
 
         @Override
-        public RangeRequest createRequest(int earlierAttemptCount) {
+        public RangeRequest createRequest(boolean isRecentProofRequired) {
             WriteId id = request.partId() != null
                     ? request.partId()
                     : new WriteId(

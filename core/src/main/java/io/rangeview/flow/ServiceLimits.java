@@ -3,6 +3,8 @@ package io.rangeview.flow;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.random.RandomGenerator;
+
 /** The service limits that the product promises, and the time constants of flow control that follow from them. */
 public final class ServiceLimits {
     /** The 99th percentile of write latency. */
@@ -29,8 +31,13 @@ public final class ServiceLimits {
     /** The lag of two replicas of a range from which writes to that range are refused. */
     public static final long MIN_REFUSAL_LAG_NANOS = VIEW_LAG_NANOS * 6 / 10;
 
-    /** The lag of two replicas of a view range from which every write that changes it is refused. */
+    /** The lag of two replicas of a range from which every write that changes it is refused. */
     public static final long FULL_REFUSAL_LAG_NANOS = MAX_VIEW_LAG_NANOS * 3 / 10;
 
     private ServiceLimits() {}
+
+    /** Returns the lag that one write tolerates. So the refused share rises evenly between the two refusal lags. */
+    public static long drawToleratedLagNanos(RandomGenerator random) {
+        return random.nextLong(MIN_REFUSAL_LAG_NANOS, FULL_REFUSAL_LAG_NANOS);
+    }
 }

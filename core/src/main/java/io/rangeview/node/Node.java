@@ -67,7 +67,7 @@ public final class Node {
     /** Completes once the node has applied its log and what it missed while it was down, or has waited 30 s for that. */
     public CompletableFuture<Void> awaitReplay() {
         return CompletableFuture.allOf(shards.stream()
-                .map(shard -> shard.getCoordinator().getReplayCompletion())
+                .map(shard -> shard.getReplayCompletion())
                 .toArray(CompletableFuture<?>[]::new));
     }
 

@@ -1,5 +1,10 @@
 package io.rangeview.node;
 
+import org.jspecify.annotations.Nullable;
+import io.rangeview.request.RequestException;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.table.changelog.WriteId;
+import io.rangeview.table.replica.PartSender;
 import io.rangeview.cluster.metadata.ReplicatedMetadataService;
 import io.rangeview.cluster.time.ClockSynchronizer;
 import io.rangeview.coordinator.ClusterDatabase;
@@ -34,6 +39,7 @@ final class NodeAssembler implements ViewReplicaControl {
     private final Shard.SharedState sharedState;
     private final List<Shard> shards = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Node> future = new CompletableFuture<>();
+    private volatile @Nullable PartSender partSender;
 
     NodeAssembler(NodeEnvironment environment) {
         int shardCount = environment.shards().size();
@@ -104,8 +110,8 @@ final class NodeAssembler implements ViewReplicaControl {
                     .execute(() -> shard.addMetadataListener(shard.getRestoreShard()
                             .startPeerCopies(shardEnvironment, shard.getViews().getTargetSegments(), restoreShards)));
         }
-        Database database = new ClusterDatabase(
-                context, shards.stream().map(Shard::getCoordinator).toList());
+        ClusterDatabase database = new ClusterDatabase(metadataService, shards.stream().map(Shard::getCoordinator).toList());
+        partSender = database.getPartSender();
         future.complete(new Node(environment, List.copyOf(shards), metadataService, database, gate));
     }
 
@@ -118,7 +124,16 @@ final class NodeAssembler implements ViewReplicaControl {
                 faults,
                 counters,
                 new MaintenanceBudget(maintenanceBucket, runtime, environment.raftLog()),
+                this::sendPart,
                 environment.options().queueBytes());
+    }
+
+    /** A part may belong to any shard. Until all have started it fails, and its leader retries it. */
+    private CompletableFuture<?> sendPart(int range, WriteId id, PartitionWrite part) {
+        PartSender sender = partSender;
+        return sender == null
+                ? CompletableFuture.failedFuture(new RequestException(RequestException.Kind.UNAVAILABLE, "Its node is starting"))
+                : sender.sendPart(range, id, part);
     }
 
     private Transport createTransport(int shardIndex) {

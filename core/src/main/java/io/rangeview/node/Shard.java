@@ -1,11 +1,16 @@
 package io.rangeview.node;
 
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.rangeview.flow.LoadReport;
+import io.rangeview.flow.LoadDirectory;
+import io.rangeview.coordinator.CoordinatorEnvironment;
+import io.rangeview.coordinator.admission.ReplayMonitor;
 import io.rangeview.cluster.LeaveCause;
 import io.rangeview.cluster.LocalReplica;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.ReplicaReconciler;
 import io.rangeview.coordinator.ShardCoordinator;
-import io.rangeview.coordinator.admission.AdmissionController;
 import io.rangeview.repair.RepairShard;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.replication.RaftHost;
@@ -40,6 +45,7 @@ final class Shard {
     private final ReplicaHost replicas;
     private final ViewHost views;
     private final ShardCoordinator coordinator;
+    private final ReplayMonitor replayMonitor;
     private final RepairShard repairShard;
     private final RestoreShard restoreShard = new RestoreShard();
     private final List<Runnable> metadataListeners = new ArrayList<>();
@@ -59,10 +65,9 @@ final class Shard {
         this.views = new ViewHost(context, shared.viewStorage(), gate, options.queueBytes());
         this.repairShard = new RepairShard(context, replicas, views);
         ViewReader viewReader = new ViewReader(context, environment.viewStore(), gate, shared.viewControl());
-        AdmissionController admission = new AdmissionController(
-                context, replicas, views, List.of(environment.baseStore(), environment.viewStore()));
-        this.coordinator = new ShardCoordinator(
-                context, replicas, viewReader, admission, options.requestTimeout(), options.queueBytes());
+        this.coordinator = createCoordinator(viewReader, options.requestTimeout());
+        this.replayMonitor = new ReplayMonitor(runtime, context::getMetadata, replicas);
+        runtime.loop().scheduleRepeatedly(LoadDirectory.TICK_NANOS, this::publishLoad);
         raftHost.setLeadershipListener(coordinator::announceLeadership);
         long changeLogBytes = options.changeLogMaxBytes() / runtime.shardCount();
         runtime.loop()
@@ -126,6 +131,29 @@ final class Shard {
 
     RestoreShard getRestoreShard() {
         return restoreShard;
+    }
+
+    /** Returns a future that completes when this shard has replayed its log. Any thread may call this. */
+    CompletableFuture<Void> getReplayCompletion() {
+        return replayMonitor.getCompletion();
+    }
+
+    private ShardCoordinator createCoordinator(ViewReader viewReader, Duration requestTimeout) {
+        var environment = new CoordinatorEnvironment(
+                context.getRuntime(),
+                context.getTransport(),
+                context::getMetadata,
+                context.getLoads(),
+                context.getMaintenanceBudget(),
+                context.getCounters(),
+                context.getStatistics(),
+                context.getQueueBytes());
+        return new ShardCoordinator(environment, replicas, viewReader, context.getReadThrottle(), requestTimeout);
+    }
+
+    private void publishLoad() {
+        LoadReport load = new LoadReport(views.getBacklogNanos(), replayMonitor.pollReplay());
+        context.getLoads().publishReport(load, context.getMetadata().ranges());
     }
 
     private @Nullable BaseReplica findReplica(int range) {

@@ -1,5 +1,7 @@
 package io.rangeview.request;
 
+import io.rangeview.schema.RowKeys;
+import java.util.Arrays;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
@@ -79,6 +81,12 @@ public record ReadRequest(
         static Selector readFrom(ByteReader reader) {
             return new Selector(reader.readVarInt(), reader.readEnum(KINDS), reader.readBoolean());
         }
+    }
+
+    /** Returns whether the keys span more than one token, and so more than one partition. */
+    public boolean isScan() {
+        int commonLength = Arrays.mismatch(keys.start(), keys.end());
+        return commonLength >= 0 && commonLength < RowKeys.TOKEN_PREFIX_BYTES;
     }
 
     public ReadRequest withKeys(KeyRange newKeys) {

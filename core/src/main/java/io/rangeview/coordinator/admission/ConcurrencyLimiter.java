@@ -1,29 +1,24 @@
 package io.rangeview.coordinator.admission;
 
+import io.rangeview.flow.ServiceLimits;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Limits one shard's unfinished writes, or its reads, to what the cluster can finish well within the request timeout, so that excess
- * load is refused at once and no work goes into requests that time out. See journal/admission-control.md.
+ * Limits one shard's unfinished reads, its writes, or its writes to one node, to what can finish well within the request
+ * timeout, so that excess load is refused at once and no work goes into requests that time out. See journal/admission-control.md.
  *
  * <p>If even the fastest request of a window took longer than the target latency, requests are
  * queueing, and the limit becomes the number that finished per target latency. An election or one slow node delays only
  * some requests, so it does not lower the limit. Otherwise the limit grows, up to one second of the recent peak rate.
  *
- * <p>A limit that keeps requests fast may still leave too little CPU time to the views. {@link AdmissionController}
- * then throttles it further, even below the usual minimum.
- *
  * <p>Any thread may acquire permits. Only the shard's event loop calls the other methods.
  */
 public final class ConcurrencyLimiter {
-    private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final long MAX_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long TARGET_LATENCY_NANOS = ServiceLimits.MAX_QUEUE_DELAY_NANOS;
+    private static final long WINDOW_NANOS = TARGET_LATENCY_NANOS;
+    private static final long MAX_BACKLOG_NANOS = ServiceLimits.VIEW_LAG_NANOS;
     private static final int MIN_LIMIT_PER_NODE = 512;
-
-    private static final int MIN_THROTTLED_LIMIT_PER_NODE = 32;
-    private static final double THROTTLING_FACTOR = 0.9;
     /** What an idle node accepts at once. */
     private static final int BURST_LIMIT_PER_NODE = 4096;
 
@@ -32,20 +27,16 @@ public final class ConcurrencyLimiter {
     private static final double PEAK_RATE_DECAY_PER_WINDOW = 0.95;
 
     private final int minLimit;
-    private final int minThrottledLimit;
     private final int burstLimit;
     private final AtomicInteger permitCount = new AtomicInteger();
     private volatile int limit;
-    private volatile boolean hasReachedLimit;
     private long windowStartNanos;
     private int successCount;
     private long minLatencyNanos = Long.MAX_VALUE;
-    private long standingLatencyNanos;
     private double peakSuccessesPerNano;
 
-    ConcurrencyLimiter(int shardCount, long nowNanos) {
+    public ConcurrencyLimiter(int shardCount, long nowNanos) {
         this.minLimit = Math.ceilDiv(MIN_LIMIT_PER_NODE, shardCount);
-        this.minThrottledLimit = Math.ceilDiv(MIN_THROTTLED_LIMIT_PER_NODE, shardCount);
         this.burstLimit = Math.ceilDiv(BURST_LIMIT_PER_NODE, shardCount);
         this.limit = burstLimit;
         this.windowStartNanos = nowNanos;
@@ -59,9 +50,6 @@ public final class ConcurrencyLimiter {
     /** Succeeds while any permit is free, so that a request larger than the limit can run too. */
     public boolean tryAcquirePermits(int count) {
         int earlierCount = permitCount.getAndAdd(count);
-        if (earlierCount + count >= limit) {
-            hasReachedLimit = true;
-        }
         if (earlierCount < limit) {
             return true;
         }
@@ -73,30 +61,8 @@ public final class ConcurrencyLimiter {
         permitCount.addAndGet(-count);
     }
 
-    /** Returns whether the limit was reached since the previous call. */
-    boolean consumeSaturation() {
-        boolean result = hasReachedLimit;
-        hasReachedLimit = false;
-        return result;
-    }
-
     public boolean isAtLimit() {
         return permitCount.get() >= limit;
-    }
-
-    /** Lowers the limit to a little below the permits in use. It grows back window by window. */
-    void throttleLimit() {
-        limit = Math.max(minThrottledLimit, (int) (Math.min(limit, permitCount.get()) * THROTTLING_FACTOR));
-    }
-
-    /** Ends the effect of {@link #throttleLimit}, which would outlast an idle time. */
-    void restoreMinimumLimit() {
-        limit = Math.max(minLimit, limit);
-    }
-
-    /** Returns the latency of the fastest request in the last window. */
-    public long getStandingLatencyNanos() {
-        return standingLatencyNanos;
     }
 
     /** Records a request that succeeded or timed out. A refusal says nothing about the length of the queues. */
@@ -111,8 +77,7 @@ public final class ConcurrencyLimiter {
     private void finishWindow(long nowNanos) {
         double successesPerNano = (double) successCount / (nowNanos - windowStartNanos);
         peakSuccessesPerNano = Math.max(successesPerNano, peakSuccessesPerNano * PEAK_RATE_DECAY_PER_WINDOW);
-        standingLatencyNanos = minLatencyNanos;
-        double newLimit = standingLatencyNanos > TARGET_LATENCY_NANOS
+        double newLimit = minLatencyNanos > TARGET_LATENCY_NANOS
                 ? Math.min(limit, successesPerNano * TARGET_LATENCY_NANOS)
                 : Math.min(limit * GROWTH_PER_WINDOW, Math.max(burstLimit, peakSuccessesPerNano * MAX_BACKLOG_NANOS));
         limit = (int) Math.ceil(Math.max(Math.min(minLimit, limit * GROWTH_PER_WINDOW), newLimit));

@@ -1,5 +1,6 @@
 package io.rangeview.coordinator.admission;
 
+import java.util.function.Supplier;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.runtime.ShardRuntime;
@@ -16,7 +17,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Only latency depends on this, so every wait is bounded.
  */
-final class ReplayMonitor {
+public final class ReplayMonitor {
     /** A range without a majority has no leader, and says nothing about the others. */
     private static final long LEADER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -24,35 +25,37 @@ final class ReplayMonitor {
     /** One batch of apply. */
     private static final int MAX_UNAPPLIED_ENTRIES = 256;
 
-    private final ShardContext context;
+    private final ShardRuntime runtime;
+    private final Supplier<ClusterMetadata> metadataSupplier;
     private final ReplicaHost replicas;
     private final long startNanos;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
 
-    ReplayMonitor(ShardContext context, ReplicaHost replicas) {
-        this.context = context;
+    public ReplayMonitor(ShardRuntime runtime, Supplier<ClusterMetadata> metadataSupplier, ReplicaHost replicas) {
+        this.runtime = runtime;
+        this.metadataSupplier = metadataSupplier;
         this.replicas = replicas;
-        this.startNanos = context.getNowNanos();
+        this.startNanos = runtime.getNowNanos();
     }
 
-    CompletableFuture<Void> getCompletion() {
+    public CompletableFuture<Void> getCompletion() {
         return completion;
     }
 
     /** Returns whether the shard is still replaying. After the first false, it always returns false. */
-    boolean pollReplay() {
+    public boolean pollReplay() {
         if (!completion.isDone()
-                && (context.getNowNanos() - startNanos >= REPLAY_TIMEOUT_NANOS || !isAnyRangeBehind())) {
+                && (runtime.getNowNanos() - startNanos >= REPLAY_TIMEOUT_NANOS || !isAnyRangeBehind())) {
             completion.complete(null);
         }
         return !completion.isDone();
     }
 
     private boolean isAnyRangeBehind() {
-        ClusterMetadata metadata = context.getMetadata();
+        ClusterMetadata metadata = metadataSupplier.get();
         for (int range = 0; range < metadata.ranges().size(); range++) {
-            if (context.getRuntime().ownsRange(range)
-                    && metadata.ranges().get(range).replicas().contains(context.getNodeId())
+            if (runtime.ownsRange(range)
+                    && metadata.ranges().get(range).replicas().contains(runtime.nodeId())
                     && isRangeBehind(range)) {
                 return true;
             }
@@ -71,7 +74,7 @@ final class ReplayMonitor {
         }
         RaftGroup group = member.getRaftGroup();
         if (group.getLeaderId() == ShardRuntime.NO_NODE) {
-            return context.getNowNanos() - startNanos < LEADER_TIMEOUT_NANOS;
+            return runtime.getNowNanos() - startNanos < LEADER_TIMEOUT_NANOS;
         }
         // A follower's commit index stops at the end of its log. It is verified once that has reached the leader's.
         return !group.isVerified() || group.getCommitIndex() - replica.getAppliedIndex() > MAX_UNAPPLIED_ENTRIES;

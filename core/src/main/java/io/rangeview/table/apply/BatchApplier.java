@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class BatchApplier {
     private static final long MAX_DELTA_BYTES = 4 << 20;
 
+    /** A batch is one change log record, which a reader decodes whole. One entry may still exceed this. */
+    private static final int MAX_ROW_COUNT = 1024;
+
     private final RangeState state;
     private final FaultInjector faults;
     private final Counters counters;
@@ -59,9 +62,11 @@ public final class BatchApplier {
         long firstIndex = state.getPosition().index() + 1;
         long previousChain = state.getChain();
         List<EntryChanges> changes = new ArrayList<>(entries.size());
+        int rowCount = 0;
         for (Entry entry : entries) {
             changes.add(applyEntry(entry));
-            if (recorder.getDeltaBytes() >= MAX_DELTA_BYTES) {
+            rowCount += changes.getLast().rowChanges().size();
+            if (recorder.getDeltaBytes() >= MAX_DELTA_BYTES || rowCount >= MAX_ROW_COUNT) {
                 break;
             }
         }

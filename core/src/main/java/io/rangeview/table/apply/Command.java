@@ -1,5 +1,7 @@
 package io.rangeview.table.apply;
 
+import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
@@ -24,13 +26,18 @@ public sealed interface Command {
     int EXPIRE_TAG = 5;
     int CONTINUE_SWEEP_TAG = 6;
     int FINISH_BATCH_TAG = 7;
+    int RESTRICTED_WRITE_TAG = 16;
     int MAX_HEADER_BYTES = 48;
     int MAX_PURGED_KEYS = 256;
 
     long leaderTimeMicros();
 
-    /** A write to one partition. */
-    record Write(long leaderTimeMicros, WriteId id, WriteKind kind, PartitionWrite write) implements Command {}
+    /**
+     * A write to one partition.
+     *
+     * @param refusedViewRanges the lagging view ranges that it must not change. Only apply can tell whether it would
+     */
+    record Write(long leaderTimeMicros, WriteId id, WriteKind kind, PartitionWrite write, @Nullable BitSet refusedViewRanges) implements Command {}
 
     /** Commits a logged batch. It is encoded as a {@link Write} of kind {@link WriteKind#BATCH_LOG}. */
     record LogBatch(long leaderTimeMicros, WriteId id, LoggedBatch batch) implements Command {}
@@ -58,8 +65,17 @@ public sealed interface Command {
 
     /** Encodes a {@link Write} or {@link LogBatch}. */
     static byte[] encodeWrite(long leaderTimeMicros, WriteId id, EncodedWrite write) {
+        return encodeWrite(leaderTimeMicros, id, write, null);
+    }
+
+    /** With {@code refusedViewRanges}, the command has a tag of its own, and that bit set precedes the other fields. */
+    static byte[] encodeWrite(long leaderTimeMicros, WriteId id, EncodedWrite write, @Nullable BitSet refusedViewRanges) {
         ByteWriter writer = new ByteWriter(MAX_HEADER_BYTES + write.payload().length);
-        id.writeTo(writer.writeByte(WRITE_TAG).writeLong(leaderTimeMicros));
+        writer.writeByte(refusedViewRanges == null ? WRITE_TAG : RESTRICTED_WRITE_TAG).writeLong(leaderTimeMicros);
+        if (refusedViewRanges != null) {
+            writer.writeBytes(refusedViewRanges.toByteArray());
+        }
+        id.writeTo(writer);
         return writer.writeEnum(write.kind()).writeRaw(write.payload()).toByteArray();
     }
 
@@ -98,7 +114,8 @@ public sealed interface Command {
         int tag = reader.readByte();
         long leaderTimeMicros = reader.readLong();
         return switch (tag) {
-            case WRITE_TAG -> decodeWrite(leaderTimeMicros, reader);
+            case WRITE_TAG -> decodeWrite(leaderTimeMicros, null, reader);
+            case RESTRICTED_WRITE_TAG -> decodeWrite(leaderTimeMicros, BitSet.valueOf(reader.readBytes()), reader);
             case FINISH_BATCH_TAG -> new FinishBatch(leaderTimeMicros, reader.readVarLong());
             case SET_SCHEMA_TAG -> new SetSchema(leaderTimeMicros, Json.decode(reader.readBytes(), Schema.class));
             case CONTINUE_DELETE_TAG -> new ContinueDelete(leaderTimeMicros);
@@ -109,12 +126,12 @@ public sealed interface Command {
         };
     }
 
-    private static Command decodeWrite(long leaderTimeMicros, ByteReader reader) {
+    private static Command decodeWrite(long leaderTimeMicros, @Nullable BitSet refusedViewRanges, ByteReader reader) {
         WriteId id = WriteId.readFrom(reader);
         WriteKind kind = WriteKind.readFrom(reader);
         return kind == WriteKind.BATCH_LOG
                 ? new LogBatch(leaderTimeMicros, id, LoggedBatch.readFrom(reader))
-                : new Write(leaderTimeMicros, id, kind, PartitionWrite.readFrom(reader));
+                : new Write(leaderTimeMicros, id, kind, PartitionWrite.readFrom(reader), refusedViewRanges);
     }
 
     private static ByteWriter startCommand(int tag, long leaderTimeMicros) {

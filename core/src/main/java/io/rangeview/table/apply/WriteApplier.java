@@ -1,5 +1,6 @@
 package io.rangeview.table.apply;
 
+import java.util.BitSet;
 import io.rangeview.metrics.Counters;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadResult;
@@ -163,6 +164,9 @@ final class WriteApplier {
             checkOwnDeletes(table, partition, command.kind());
         }
         checkPendingDeletes(table, partition);
+        if (isRefusedForViewLag(command, partition)) {
+            return null;
+        }
         if (command.kind() == WriteKind.BATCH_CHECK) {
             return new WriteOutcome(command.id(), null);
         }
@@ -171,6 +175,16 @@ final class WriteApplier {
             return new WriteOutcome(command.id(), null);
         }
         return finishStep(command.id(), partition);
+    }
+
+    /** The refusal is not recorded, so that a later attempt of the write may apply it. */
+    private boolean isRefusedForViewLag(Command.Write command, PartitionEditor partition) {
+        BitSet viewRanges = command.refusedViewRanges();
+        String cause = viewRanges == null ? null : ViewLagCheck.findRefusalCause(partition, viewRanges, state.getKeyspace().layout());
+        if (cause != null) {
+            unrecordedOutcomes.add(new WriteOutcome(command.id(), new RequestException(RequestException.Kind.OVERLOADED, cause)));
+        }
+        return cause != null;
     }
 
     /**

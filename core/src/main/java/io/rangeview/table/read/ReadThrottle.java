@@ -1,5 +1,7 @@
 package io.rangeview.table.read;
 
+import io.rangeview.runtime.Urgency;
+import io.rangeview.flow.ServiceLimits;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
@@ -24,12 +26,14 @@ import java.util.function.Supplier;
  *
  * <p>The size of a result is unknown before the read, so the number of running reads follows the size of recent
  * results. When large results follow small ones, a worker that finds the limit reached returns its read to the queue.
+ *
+ * <p>Scans have a queue of their own. While the shard serves other reads, one scan runs at a time, so that a point read waits for
+ * no scan however many there are.
  */
 public final class ReadThrottle {
     private static final int INITIAL_RUNNING_READS = 4;
     private static final int MAX_RUNNING_READS = 256;
     private static final int GUARANTEED_WAITING_READS = 8;
-    private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     /** A value is copied from the store into a growing buffer, and from there into the result. */
     private static final int PEAK_BYTES_PER_RESULT_BYTE = 4;
@@ -39,32 +43,34 @@ public final class ReadThrottle {
     private static final int MAX_SPARE_BUFFER_BYTES = 384 << 10;
 
     private final ShardRuntime runtime;
-    private final long maxBytes;
-    private final ArrayDeque<WaitingRead> waitingReads = new ArrayDeque<>();
-    private final AtomicLong undeliveredBytes = new AtomicLong();
+    private final ReadQueue partitionQueue;
+    private final ReadQueue scanQueue;
 
     /** Workers reuse these, because clearing and growing a new buffer costs more than copying the rows into it. */
     private final Queue<ByteWriter> spareBuffers = new ArrayBlockingQueue<>(MAX_SPARE_BUFFER_COUNT);
 
-    private long estimatedResultBytes;
-    private int runningReadCount;
+    private long lastPartitionReadNanos;
 
     private record WaitingRead(Read read, Runnable starter) {}
 
     /** One read. It takes one task, which calls {@link #readRows} at most once. */
     public final class Read implements WorkerPool {
+        private final ReadQueue queue;
+        private final long deadlineNanos;
         private final Consumer<Reply> refusalCallback;
         private final long arrivalNanos = runtime.getNowNanos();
         private int resultBytes;
 
-        private Read(Consumer<Reply> refusalCallback) {
+        private Read(ReadQueue queue, long deadlineNanos, Consumer<Reply> refusalCallback) {
+            this.queue = queue;
+            this.deadlineNanos = deadlineNanos;
             this.refusalCallback = refusalCallback;
         }
 
         @Override
         public <T> void submit(Supplier<T> task, Consumer<T> callback) {
-            waitingReads.addLast(new WaitingRead(this, () -> startTask(task, callback)));
-            startWaitingReads();
+            queue.waitingReads.addLast(new WaitingRead(this, () -> startTask(task, callback)));
+            queue.startWaitingReads();
         }
 
         /** Calls {@link RowReader#readRows}, and counts the result until the task's callback runs. */
@@ -75,56 +81,95 @@ public final class ReadThrottle {
                 spareBuffers.offer(buffer);
             }
             resultBytes = result.rows().length;
-            undeliveredBytes.addAndGet(resultBytes);
+            queue.undeliveredBytes.addAndGet(resultBytes);
             return result;
         }
 
         private <T> void startTask(Supplier<T> task, Consumer<T> callback) {
-            runningReadCount++;
-            runtime.foregroundWorkers()
+            queue.runningReadCount++;
+            queue.workers
                     .<Optional<T>>submit(
-                            () -> undeliveredBytes.get() < maxBytes ? Optional.of(task.get()) : Optional.empty(),
+                            () -> queue.undeliveredBytes.get() < queue.maxBytes ? Optional.of(task.get()) : Optional.empty(),
                             result -> {
-                                runningReadCount--;
+                                queue.runningReadCount--;
                                 if (result.isPresent()) {
-                                    recordDelivery(resultBytes);
+                                    queue.recordDelivery(resultBytes);
                                     callback.accept(result.get());
                                 } else {
-                                    waitingReads.addFirst(new WaitingRead(this, () -> startTask(task, callback)));
+                                    queue.waitingReads.addFirst(new WaitingRead(this, () -> startTask(task, callback)));
                                 }
-                                startWaitingReads();
+                                queue.startWaitingReads();
                             });
         }
     }
 
+    /** The reads of one kind. */
+    private final class ReadQueue {
+        private final WorkerPool workers;
+        private final long maxBytes;
+        private final long maxWaitNanos;
+        private final ArrayDeque<WaitingRead> waitingReads = new ArrayDeque<>();
+        private final AtomicLong undeliveredBytes = new AtomicLong();
+        private long estimatedResultBytes;
+        private int runningReadCount;
+
+        ReadQueue(Urgency urgency, long maxBytes, long maxWaitNanos) {
+            this.workers = runtime.foregroundWorkers().withUrgency(urgency);
+            this.maxBytes = maxBytes;
+            this.maxWaitNanos = maxWaitNanos;
+            this.estimatedResultBytes = maxBytes / PEAK_BYTES_PER_RESULT_BYTE / INITIAL_RUNNING_READS;
+        }
+
+        void recordDelivery(int resultBytes) {
+            undeliveredBytes.addAndGet(-resultBytes);
+            estimatedResultBytes =
+                    Math.max(resultBytes, estimatedResultBytes - estimatedResultBytes / ESTIMATE_DECAY_DIVISOR);
+        }
+
+        void startWaitingReads() {
+            long nowNanos = runtime.getNowNanos();
+            long maxRunningCount = computeMaxRunningCount(nowNanos);
+            while (!waitingReads.isEmpty()) {
+                Read read = waitingReads.getFirst().read();
+                boolean hasRoom = runningReadCount < maxRunningCount;
+                boolean hasWaitedTooLong = !hasRoom
+                        && waitingReads.size() > GUARANTEED_WAITING_READS
+                        && nowNanos - read.arrivalNanos > maxWaitNanos;
+                if (hasWaitedTooLong || nowNanos - read.deadlineNanos >= 0) {
+                    String cause = "its replica has " + waitingReads.size() + " waiting reads";
+                    waitingReads.removeFirst();
+                    read.refusalCallback.accept(new Reply.Retry(
+                            new RequestException(RequestException.Kind.OVERLOADED, cause), ShardRuntime.NO_NODE));
+                } else if (hasRoom) {
+                    waitingReads.removeFirst().starter().run();
+                } else {
+                    return;
+                }
+            }
+        }
+
+        private long computeMaxRunningCount(long nowNanos) {
+            if (equals(scanQueue) && nowNanos - lastPartitionReadNanos < ServiceLimits.VIEW_LAG_NANOS) {
+                return 1;
+            }
+            return Math.clamp(maxBytes / (PEAK_BYTES_PER_RESULT_BYTE * estimatedResultBytes + 1), 1, MAX_RUNNING_READS);
+        }
+    }
+
+    /** Creates a throttle in which partition reads may take {@code maxBytes}, and scans half as much. */
     public ReadThrottle(ShardRuntime runtime, long maxBytes) {
         this.runtime = runtime;
-        this.maxBytes = maxBytes;
-        this.estimatedResultBytes = maxBytes / PEAK_BYTES_PER_RESULT_BYTE / INITIAL_RUNNING_READS;
+        this.partitionQueue = new ReadQueue(Urgency.NORMAL, maxBytes, ServiceLimits.MAX_QUEUE_DELAY_NANOS);
+        this.scanQueue = new ReadQueue(Urgency.LOW, maxBytes / 2, ServiceLimits.VIEW_LAG_NANOS);
+        this.lastPartitionReadNanos = runtime.getNowNanos() - ServiceLimits.VIEW_LAG_NANOS;
     }
 
-    /** If the read waits too long, its task does not run, and {@code refusalCallback} gets the reply instead. */
-    public Read createRead(Consumer<Reply> refusalCallback) {
-        return new Read(refusalCallback);
-    }
-
-    private void recordDelivery(int resultBytes) {
-        undeliveredBytes.addAndGet(-resultBytes);
-        estimatedResultBytes =
-                Math.max(resultBytes, estimatedResultBytes - estimatedResultBytes / ESTIMATE_DECAY_DIVISOR);
-    }
-
-    private void startWaitingReads() {
-        long maxRunningCount =
-                Math.clamp(maxBytes / (PEAK_BYTES_PER_RESULT_BYTE * estimatedResultBytes + 1), 1, MAX_RUNNING_READS);
-        while (runningReadCount < maxRunningCount && !waitingReads.isEmpty()) {
-            waitingReads.removeFirst().starter().run();
+    /** If the read waits too long or reaches its deadline, its task does not run, and {@code refusalCallback} gets the reply. */
+    public Read createRead(ReadRequest request, long deadlineNanos, Consumer<Reply> refusalCallback) {
+        if (request.isScan()) {
+            return new Read(scanQueue, deadlineNanos, refusalCallback);
         }
-        while (waitingReads.size() > GUARANTEED_WAITING_READS
-                && runtime.getNowNanos() - waitingReads.getFirst().read().arrivalNanos > MAX_WAIT_NANOS) {
-            RequestException cause = new RequestException(
-                    RequestException.Kind.OVERLOADED, "its replica has " + waitingReads.size() + " waiting reads");
-            waitingReads.removeFirst().read().refusalCallback.accept(new Reply.Retry(cause, ShardRuntime.NO_NODE));
-        }
+        lastPartitionReadNanos = runtime.getNowNanos();
+        return new Read(partitionQueue, deadlineNanos, refusalCallback);
     }
 }

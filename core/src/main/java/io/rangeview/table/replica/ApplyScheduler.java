@@ -1,5 +1,6 @@
 package io.rangeview.table.replica;
 
+import io.rangeview.flow.ServiceLimits;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.raft.Entry;
@@ -21,13 +22,15 @@ import java.util.concurrent.TimeUnit;
 /**
  * Applies the committed entries of a shard's replicas on foreground workers. One task serves many ranges with one store
  * write. More tasks run in parallel only when work queues up, as it does when rows must be read from the disk.
- * Clients wait for leaders only, so those have their own, urgent tasks.
+ * Clients wait for leaders only, so those have their own, urgent tasks. A range whose entries are slow gets tasks of
+ * one entry each, so that no other range waits for it.
  */
 final class ApplyScheduler {
     private static final int MAX_RUNNING_TASKS_PER_QUEUE = 6;
     private static final int MAX_TASK_ENTRIES = 128;
     private static final int MAX_TASK_BYTES = 2 << 20;
     private static final int ESTIMATE_DECAY_DIVISOR = 8;
+    private static final long SLOW_ENTRY_NANOS = ServiceLimits.WRITE_LATENCY_NANOS / 4;
     private static final long PARALLEL_TASK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private final ShardRuntime runtime;
@@ -36,6 +39,7 @@ final class ApplyScheduler {
     private final CoalescedTask dispatcher;
     private final ApplyQueue leaderQueue;
     private final ApplyQueue followerQueue;
+    private final ApplyQueue slowQueue;
     private final Set<BaseReplica> applyingReplicas = new HashSet<>();
 
     private long estimatedTaskBytes;
@@ -43,27 +47,30 @@ final class ApplyScheduler {
     /** The replicas of one role that have entries to apply, and their running tasks. */
     private static final class ApplyQueue {
         private final WorkerPool workers;
+        private final int maxTaskEntries;
         private final LinkedHashSet<BaseReplica> readyReplicas = new LinkedHashSet<>();
         private int runningTaskCount;
         private long lastTaskStartNanos;
 
-        ApplyQueue(WorkerPool workers) {
+        ApplyQueue(WorkerPool workers, int maxTaskEntries) {
+            this.maxTaskEntries = maxTaskEntries;
             this.workers = workers;
         }
     }
 
     private record Work(BaseReplica replica, List<Entry> entries) {}
 
-    /** The batches of a task's first works, and the bytes of their rows and view deltas. */
-    private record TaskResult(List<CheckedRead<AppliedBatch>> batches, long byteCount) {}
+    /** The batches of a task's first works, the time that each took, and the bytes of their rows and view deltas. */
+    private record TaskResult(List<CheckedRead<AppliedBatch>> batches, List<Long> durationsNanos, long byteCount) {}
 
     ApplyScheduler(ShardRuntime runtime, Store store, long maxRunningBytes) {
         this.maxRunningBytes = maxRunningBytes;
         this.runtime = runtime;
         this.store = store;
 
-        this.leaderQueue = new ApplyQueue(runtime.foregroundWorkers().withUrgency(Urgency.HIGH));
-        this.followerQueue = new ApplyQueue(runtime.foregroundWorkers().withUrgency(Urgency.LOW));
+        this.leaderQueue = new ApplyQueue(runtime.foregroundWorkers().withUrgency(Urgency.HIGH), MAX_TASK_ENTRIES);
+        this.followerQueue = new ApplyQueue(runtime.foregroundWorkers().withUrgency(Urgency.LOW), MAX_TASK_ENTRIES);
+        this.slowQueue = new ApplyQueue(runtime.foregroundWorkers().withUrgency(Urgency.LOW), 1);
         this.dispatcher = new CoalescedTask(runtime.loop(), this::dispatchTasks);
     }
 
@@ -72,15 +79,22 @@ final class ApplyScheduler {
         if (!replica.isClosed()
                 && replica.getRaftGroup().getCommitIndex() > replica.getAppliedIndex()
                 && !applyingReplicas.contains(replica)) {
-            ApplyQueue queue = replica.getRaftGroup().isLeader() ? leaderQueue : followerQueue;
-            queue.readyReplicas.add(replica);
+            chooseQueue(replica).readyReplicas.add(replica);
             dispatcher.requestRun();
         }
+    }
+
+    private ApplyQueue chooseQueue(BaseReplica replica) {
+        if (replica.getApplyCost().getNanosPerEntry() >= SLOW_ENTRY_NANOS) {
+            return slowQueue;
+        }
+        return replica.getRaftGroup().isLeader() ? leaderQueue : followerQueue;
     }
 
     private void dispatchTasks() {
         dispatchTasks(leaderQueue);
         dispatchTasks(followerQueue);
+        dispatchTasks(slowQueue);
     }
 
     private void dispatchTasks(ApplyQueue queue) {
@@ -88,7 +102,7 @@ final class ApplyScheduler {
                 || runtime.getNowNanos() - queue.lastTaskStartNanos >= PARALLEL_TASK_DELAY_NANOS;
         long maxTaskCount = Math.clamp(maxRunningBytes / 2 / (estimatedTaskBytes + 1), 1, MAX_RUNNING_TASKS_PER_QUEUE);
         while (isBacklogged && queue.runningTaskCount < maxTaskCount && !queue.readyReplicas.isEmpty()) {
-            List<Work> works = collectWork(queue.readyReplicas);
+            List<Work> works = collectWork(queue);
             if (!works.isEmpty()) {
                 queue.runningTaskCount++;
                 queue.lastTaskStartNanos = runtime.getNowNanos();
@@ -97,16 +111,18 @@ final class ApplyScheduler {
         }
     }
 
-    private List<Work> collectWork(SequencedSet<BaseReplica> readyReplicas) {
+    private List<Work> collectWork(ApplyQueue queue) {
+        SequencedSet<BaseReplica> readyReplicas = queue.readyReplicas;
         List<Work> works = new ArrayList<>();
         int entryCount = 0;
         long entryBytes = 0;
-        while (entryCount < MAX_TASK_ENTRIES && entryBytes < MAX_TASK_BYTES && !readyReplicas.isEmpty()) {
+        while (entryCount < queue.maxTaskEntries && entryBytes < MAX_TASK_BYTES && !readyReplicas.isEmpty()) {
             BaseReplica replica = readyReplicas.removeFirst();
-            // A replica whose role has changed can be in both queues.
+            // A replica whose role or cost has changed can be in several queues.
             boolean isReady = !replica.isClosed() && !applyingReplicas.contains(replica);
             List<Entry> entries = isReady ? replica.fetchCommittedEntries() : List.of();
             if (!entries.isEmpty()) {
+                entries = queue.equals(slowQueue) ? entries.subList(0, 1) : entries;
                 applyingReplicas.add(replica);
                 replica.getMember().getBarrier().beginTask();
                 works.add(new Work(replica, entries));
@@ -123,16 +139,19 @@ final class ApplyScheduler {
     private TaskResult applyWork(List<Work> works) {
         WriteSet writes = new WriteSet();
         List<CheckedRead<AppliedBatch>> batches = new ArrayList<>(works.size());
+        List<Long> durationsNanos = new ArrayList<>(works.size());
         long deltaBytes = 0;
         while (batches.size() < works.size() && deltaBytes < MAX_TASK_BYTES) {
             Work work = works.get(batches.size());
+            long startNanos = runtime.getNowNanos();
             CheckedRead<AppliedBatch> batch =
                     CheckedRead.run(() -> work.replica().applyEntries(work.entries(), writes));
             batches.add(batch);
+            durationsNanos.add(runtime.getNowNanos() - startNanos);
             deltaBytes += batch.value() == null ? 0 : batch.value().deltaBytes();
         }
         store.write(writes);
-        return new TaskResult(batches, writes.getByteCount() + deltaBytes);
+        return new TaskResult(batches, durationsNanos, writes.getByteCount() + deltaBytes);
     }
 
     private void finishTask(ApplyQueue queue, List<Work> works, TaskResult result) {
@@ -142,7 +161,7 @@ final class ApplyScheduler {
         for (int index = 0; index < works.size(); index++) {
             BaseReplica replica = works.get(index).replica();
             if (index < result.batches().size()) {
-                finishBatch(replica, result.batches().get(index));
+                finishBatch(replica, result.batches().get(index), result.durationsNanos().get(index));
             }
             applyingReplicas.remove(replica);
             replica.getMember().getBarrier().endTask();
@@ -151,11 +170,14 @@ final class ApplyScheduler {
         dispatcher.requestRun();
     }
 
-    private static void finishBatch(BaseReplica replica, CheckedRead<AppliedBatch> batch) {
+    private static void finishBatch(BaseReplica replica, CheckedRead<AppliedBatch> batch, long durationNanos) {
         if (batch.driftCause() != null) {
             replica.reportDrift(batch.driftCause());
         } else if (!replica.isClosed()) {
-            replica.publishBatch(requireNonNull(batch.value()));
+            AppliedBatch appliedBatch = requireNonNull(batch.value());
+            int entryCount = (int) (appliedBatch.position().index() - replica.getAppliedIndex());
+            replica.getApplyCost().recordBatch(entryCount, durationNanos);
+            replica.publishBatch(appliedBatch);
         }
     }
 }

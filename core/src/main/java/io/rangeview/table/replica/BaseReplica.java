@@ -42,6 +42,7 @@ public final class BaseReplica {
     private final int epoch;
     private final WriteProposer proposer;
     private final ChainVerifier verifier;
+    private final ApplyCost applyCost;
     private final IndexWaiters appliedWaiters = new IndexWaiters();
     private final long[] chainHistory = new long[CHAIN_HISTORY_LENGTH];
     private final long openingIndex;
@@ -68,6 +69,7 @@ public final class BaseReplica {
         this.changeLogExtent = new ChangeLogExtent(state.getCheckpointIndex(), state.getChangeLogBytes());
         this.pendingWork = state.getPendingWork().getSummary();
         this.chainHistory[getHistorySlot(openingIndex)] = state.getChain();
+        this.applyCost = new ApplyCost(context.getNowNanos());
         this.proposer = new WriteProposer(context, this);
         this.verifier = new ChainVerifier(context, this, observer);
     }
@@ -221,6 +223,10 @@ public final class BaseReplica {
         return member;
     }
 
+    ApplyCost getApplyCost() {
+        return applyCost;
+    }
+
     AppliedPosition getPosition() {
         return position;
     }
@@ -266,6 +272,7 @@ public final class BaseReplica {
 
     void handleTick() {
         appliedWaiters.failExpired(context.getNowNanos());
+        applyCost.handleTick(context.getNowNanos());
         verifier.handleTick();
         proposer.handleTick();
     }

@@ -105,7 +105,6 @@ final class BatchDelivery {
             deliveriesByIndex.put(key.index(), waitingDeliveries.getLast());
         }
         while (!waitingDeliveries.isEmpty()
-                && context.getPartSender() != null
                 && loadingRoundCount < MAX_LOADING_ROUNDS
                 && runningRoundCount < MAX_RUNNING_ROUNDS
                 && loadedBytes < MAX_LOADED_BYTES) {
@@ -176,7 +175,7 @@ final class BatchDelivery {
             int range = round.partRanges[partIndex];
             WriteId id =
                     round.delivery.key.createPartId(replica.getRange(), partIndex, findLowestUnconfirmedIndex(range));
-            var _ = requireNonNull(context.getPartSender())
+            var _ = context.getPartSender()
                     .sendPart(range, id, round.parts.get(partIndex))
                     .whenComplete((_, failure) ->
                             context.getRuntime().loop().execute(() -> handleResult(round, partIndex, failure)));

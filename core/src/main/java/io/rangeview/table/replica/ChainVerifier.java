@@ -22,6 +22,7 @@ public final class ChainVerifier {
     private final BaseReplica replica;
     private final ReplicaObserver observer;
     private final IndexWaiters waiters = new IndexWaiters();
+    private final FollowerLag followerLag = new FollowerLag();
     private final long openingIndex;
     private long verifiedIndex;
     private long verifiedChain;
@@ -55,6 +56,11 @@ public final class ChainVerifier {
     /** Returns whether a voter has confirmed all that the replica had applied before it opened; a restart forgets mismatches. */
     boolean wasVerifiedSinceOpening() {
         return verifiedIndex >= openingIndex;
+    }
+
+    /** Returns how far the fastest other voter is behind this replica. */
+    long getFollowerLagNanos() {
+        return followerLag.getLagNanos(context.getNowNanos());
     }
 
     /** Tells the voters the chain after a batch with view deltas. They do the same, so no reply is needed. */
@@ -110,6 +116,9 @@ public final class ChainVerifier {
     private void reportToVoters(ChainReport.Kind kind) {
         if (replica.isClosed()) {
             return;
+        }
+        if (replica.getAppliedIndex() > verifiedIndex) {
+            followerLag.recordReport(replica.getAppliedIndex(), context.getNowNanos());
         }
         Membership membership = replica.getRaftGroup().getMembership();
         if (isOnlyVoter(membership)) {
@@ -174,6 +183,7 @@ public final class ChainVerifier {
         if (index > verifiedIndex) {
             verifiedIndex = index;
             verifiedChain = chain;
+            followerLag.recordConfirmation(index, context.getNowNanos());
             observer.handleVerified(replica, index, chain);
             waiters.releaseUpTo(index);
             startCheckIfAwaited();

@@ -1,5 +1,7 @@
 package io.rangeview.table.replica;
 
+import io.rangeview.flow.MaintenancePriority;
+import io.rangeview.flow.LoadDirectory;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.flow.MaintenanceBudget;
@@ -35,11 +37,12 @@ public final class ShardContext {
     private final long queueBytes;
     private final ReadThrottle readThrottle;
     private final SchemaCache schemaCache = new SchemaCache();
-    private final CleanupPacer cleanupPacer = new CleanupPacer(this);
+    private final LoadDirectory loads;
+    private final PartSender partSender;
+    private final StepScheduler deleteSteps;
+    private final StepScheduler cleanupSteps;
     private final RangeLayout layout;
     private ClusterMetadata metadata;
-    private Set<Long> backloggedNodeIds = Set.of();
-    private @Nullable PartSender partSender;
     private long proposedBytes;
 
     public ShardContext(
@@ -49,6 +52,7 @@ public final class ShardContext {
             FaultInjector faults,
             Counters counters,
             MaintenanceBudget maintenanceBudget,
+            PartSender partSender,
             long queueBytes) {
         this.runtime = runtime;
         this.transport = transport;
@@ -57,6 +61,10 @@ public final class ShardContext {
         this.counters = counters;
         this.statistics = new ShardStatistics(runtime);
         this.maintenanceBudget = maintenanceBudget;
+        this.loads = new LoadDirectory(runtime, transport);
+        this.partSender = partSender;
+        this.deleteSteps = new StepScheduler(runtime.loop(), maintenanceBudget, MaintenancePriority.REBUILD, loads);
+        this.cleanupSteps = new StepScheduler(runtime.loop(), maintenanceBudget, MaintenancePriority.SCRUB, loads);
         this.queueBytes = queueBytes;
         this.readThrottle = new ReadThrottle(runtime, queueBytes);
         this.metadata = metadataService.getMetadata();
@@ -105,18 +113,20 @@ public final class ShardContext {
         proposedBytes += byteCount;
     }
 
-    /** Returns null until all shards of the node have started. */
-    @Nullable
     PartSender getPartSender() {
         return partSender;
     }
 
-    public void setPartSender(PartSender newPartSender) {
-        partSender = newPartSender;
+    public LoadDirectory getLoads() {
+        return loads;
     }
 
-    CleanupPacer getCleanupPacer() {
-        return cleanupPacer;
+    StepScheduler getDeleteSteps() {
+        return deleteSteps;
+    }
+
+    StepScheduler getCleanupSteps() {
+        return cleanupSteps;
     }
 
     SchemaCache getSchemaCache() {
@@ -158,13 +168,9 @@ public final class ShardContext {
         return transport.getQueuedBytes(nodeId) > LONG_SEND_QUEUE_BYTES;
     }
 
-    /** Returns whether this shard of {@code nodeId}, which may be this node, currently reports a backlog. */
+    /** Returns whether this shard of {@code nodeId}, which may be this node, replays its log or reports view lag. */
     public boolean hasBacklog(long nodeId) {
-        return backloggedNodeIds.contains(nodeId);
-    }
-
-    public void setBackloggedNodeIds(Set<Long> nodeIds) {
-        backloggedNodeIds = nodeIds;
+        return loads.isBehind(nodeId);
     }
 
     /** Returns the replicas of {@code range} in slot order; empty until the cluster has a range map. */

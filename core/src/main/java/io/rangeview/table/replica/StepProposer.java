@@ -1,13 +1,15 @@
 package io.rangeview.table.replica;
 
+import java.util.function.LongFunction;
 import io.rangeview.table.apply.Command;
 import java.util.concurrent.TimeUnit;
 
-/** Proposes the steps of a leader's range deletes, expiry and sweeps. */
+/** Proposes the steps of a leader's range deletes, expiry and sweeps, each when its {@link StepScheduler} allows. */
 final class StepProposer {
     private final ShardContext context;
     private final BaseReplica replica;
-    private long deleteStepIndex;
+    private final StepScheduler.Step deleteStep = this::startDeleteStep;
+    private final StepScheduler.Step cleanupStep = this::startCleanupStep;
     private boolean isSweepNext;
 
     StepProposer(ShardContext context, BaseReplica replica) {
@@ -15,30 +17,41 @@ final class StepProposer {
         this.replica = replica;
     }
 
-    /** A client waits for a delete, so its next step follows at once. The others wait for the {@link CleanupPacer}. */
     void proposeSteps() {
-        WriteProposer proposer = replica.getProposer();
-        if (replica.getPendingWork().hasDeletes() && deleteStepIndex <= replica.getAppliedIndex()) {
-            deleteStepIndex = proposer.propose(Command.encodeContinueDelete(proposer.getLeaderTimeMicros()));
+        if (replica.getPendingWork().hasDeletes()) {
+            context.getDeleteSteps().requestStep(deleteStep);
         }
         if (replica.getPendingWork().hasSweeps() || isExpiryDue()) {
-            context.getCleanupPacer().requestStep(replica);
+            context.getCleanupSteps().requestStep(cleanupStep);
         }
     }
 
-    /** Proposes a step of expiry or of a sweep, alternately if both are due, and returns its index or -1. */
-    long proposeCleanup() {
-        WriteProposer proposer = replica.getProposer();
+    private boolean startDeleteStep(Runnable completion) {
+        return replica.getProposer().canPropose()
+                && replica.getPendingWork().hasDeletes()
+                && proposeStep(Command::encodeContinueDelete, completion);
+    }
+
+    /** Alternates between expiry and a sweep if both are due. */
+    private boolean startCleanupStep(Runnable completion) {
+        if (!replica.getProposer().canPropose()) {
+            return false;
+        }
         boolean isExpiryDue = isExpiryDue();
         isSweepNext = !isSweepNext;
         if (replica.getPendingWork().hasSweeps() && (isSweepNext || !isExpiryDue)) {
-            return proposer.propose(Command.encodeContinueSweep(proposer.getLeaderTimeMicros()));
+            return proposeStep(Command::encodeContinueSweep, completion);
         }
-        return isExpiryDue ? proposer.propose(Command.encodeExpireRows(proposer.getLeaderTimeMicros())) : -1;
+        return isExpiryDue && proposeStep(Command::encodeExpireRows, completion);
     }
 
-    void forgetProposals() {
-        deleteStepIndex = 0;
+    private boolean proposeStep(LongFunction<byte[]> encoder, Runnable completion) {
+        WriteProposer proposer = replica.getProposer();
+        long index = proposer.propose(encoder.apply(proposer.getLeaderTimeMicros()));
+        if (index >= 0) {
+            replica.getVerifier().awaitVerified(index, _ -> completion.run());
+        }
+        return index >= 0;
     }
 
     private boolean isExpiryDue() {

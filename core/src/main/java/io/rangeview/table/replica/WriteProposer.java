@@ -1,5 +1,9 @@
 package io.rangeview.table.replica;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Map;
+import java.util.BitSet;
+import io.rangeview.flow.ServiceLimits;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.Reply;
@@ -17,13 +21,18 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Proposes one replica's commands while it is the leader, and answers writes once it has applied them (invariant I1). */
+/**
+ * Proposes one replica's commands while it is the leader, and answers writes once it has applied them (invariant I1).
+ *
+ * <p>It is also the range's admission control (invariant I11). It refuses a write while the range's own queue is long, or both
+ * followers lag. And it lists lagging view ranges in the write's entry, so that apply refuses the write if it changes one.
+ */
 public final class WriteProposer {
     private static final long MAX_PENDING_BYTES = 8 << 20;
     private static final int MAX_PENDING_WRITES = 8192;
     private static final long GUARANTEED_PENDING_BYTES = 128 << 10;
     private static final int GUARANTEED_PENDING_WRITES = 512;
-    private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long MAX_QUEUE_NANOS = ServiceLimits.VIEW_LAG_NANOS * 4 / 10;
 
     private final ShardContext context;
     private final BaseReplica replica;
@@ -39,7 +48,12 @@ public final class WriteProposer {
         }
     }
 
-    private record PendingWrite(WriteKind kind, int byteCount, long startNanos, Consumer<Reply> callback) {}
+    /** @param isRestricted whether its entry lists view ranges that it must not change */
+    private record PendingWrite(WriteKind kind, int byteCount, long startNanos, long index, boolean isRestricted, Consumer<Reply> callback) {
+        PendingWrite withCallback(Consumer<Reply> newCallback) {
+            return new PendingWrite(kind, byteCount, startNanos, index, isRestricted, newCallback);
+        }
+    }
 
     WriteProposer(ShardContext context, BaseReplica replica) {
         this.context = context;
@@ -53,19 +67,23 @@ public final class WriteProposer {
         WriteKey key = WriteKey.fromId(id);
         PendingWrite earlierAttempt = pendingWrites.get(key);
         if (earlierAttempt != null) {
-            pendingWrites.put(
-                    key,
-                    new PendingWrite(write.kind(), earlierAttempt.byteCount(), earlierAttempt.startNanos(), callback));
+            pendingWrites.put(key, earlierAttempt.withCallback(callback));
             return;
         }
         Reply refusal = findRefusal(write.schemaVersion());
         if (refusal != null) {
             callback.accept(refusal);
-        } else if (propose(Command.encodeWrite(getLeaderTimeMicros(), id, write)) < 0) {
+            return;
+        }
+        // A logged batch is checked before it is logged, and must be applied afterwards.
+        boolean isRefusable = write.kind() != WriteKind.BATCH_LOG && write.kind() != WriteKind.BATCH_PART;
+        BitSet refusedViewRanges = isRefusable ? context.getLoads().drawRefusedViewRanges() : null;
+        long index = propose(Command.encodeWrite(getLeaderTimeMicros(), id, write, refusedViewRanges));
+        if (index < 0) {
             callback.accept(createRetry(RequestException.Kind.UNAVAILABLE, "its leadership is being transferred"));
         } else {
             pendingWrites.put(
-                    key, new PendingWrite(write.kind(), write.payload().length, context.getNowNanos(), callback));
+                    key, new PendingWrite(write.kind(), write.payload().length, context.getNowNanos(), index, refusedViewRanges != null, callback));
             addPendingBytes(write.payload().length);
         }
     }
@@ -86,13 +104,11 @@ public final class WriteProposer {
         }
     }
 
-    /** Proposes one step of expiry or of a sweep, and returns its index, or -1 if it proposed none. */
-    long proposeCleanup() {
-        return canPropose() ? stepProposer.proposeCleanup() : -1;
-    }
-
     void handleTick() {
         batchDelivery.allowRetries();
+        if (replica.getPendingWork().hasDeletes()) {
+            postponeDeletes();
+        }
         proposeMaintenance();
     }
 
@@ -100,10 +116,8 @@ public final class WriteProposer {
         for (int index = 0; index < outcomes.size() && !pendingWrites.isEmpty(); index++) {
             WriteOutcome outcome = outcomes.get(index);
             PendingWrite pending = removePendingWrite(outcome.id());
-            if (pending != null && pending.kind() == WriteKind.CONDITIONAL) {
-                answerWhenVerified(outcome.toReply(), pending.callback());
-            } else if (pending != null) {
-                pending.callback().accept(outcome.toReply());
+            if (pending != null) {
+                answerWrite(pending, outcome);
             }
         }
         if (!replica.getPendingWork().isEmpty()) {
@@ -125,10 +139,36 @@ public final class WriteProposer {
         pendingWrites.clear();
         addPendingBytes(-pendingBytes);
         proposedSchemaVersion = 0;
-        stepProposer.forgetProposals();
         batchDelivery.forgetDeliveries();
         for (PendingWrite write : abandonedWrites) {
             write.callback().accept(createRetry(RequestException.Kind.TIMEOUT, "its leader changed during the write"));
+        }
+    }
+
+    private void answerWrite(PendingWrite pending, WriteOutcome outcome) {
+        RequestException failure = outcome.failure();
+        if (pending.isRestricted() && failure != null && failure.getKind() == RequestException.Kind.OVERLOADED) {
+            answerWhenVerified(new Reply.Retry(failure, context.getNodeId()), pending.callback());
+        } else if (pending.kind() == WriteKind.CONDITIONAL) {
+            answerWhenVerified(outcome.toReply(), pending.callback());
+        } else {
+            pending.callback().accept(outcome.toReply());
+        }
+    }
+
+    /** Tells the coordinators of long deletes why they wait, which also keeps those from counting as a queue here. */
+    private void postponeDeletes() {
+        List<WriteKey> keys = pendingWrites.entrySet().stream()
+                .takeWhile(entry -> entry.getValue().index() <= replica.getAppliedIndex()
+                        && context.getNowNanos() - entry.getValue().startNanos() >= ServiceLimits.MAX_QUEUE_DELAY_NANOS)
+                .filter(entry -> entry.getValue().kind() != WriteKind.BATCH_LOG)
+                .map(Map.Entry::getKey)
+                .toList();
+        String cause = "it deletes many rows in steps, and will finish without the client";
+        for (WriteKey key : keys) {
+            PendingWrite pending = requireNonNull(pendingWrites.remove(key));
+            addPendingBytes(-pending.byteCount());
+            pending.callback().accept(createRetry(RequestException.Kind.TIMEOUT, cause));
         }
     }
 
@@ -148,9 +188,9 @@ public final class WriteProposer {
         return pending;
     }
 
-    /** The stored rows decide a conditional write, so a leader that has drifted would report a false outcome. */
+    /** The stored rows decide a condition and which view rows change, so a leader that has drifted would report a false outcome. */
     private void answerWhenVerified(Reply reply, Consumer<Reply> callback) {
-        String cause = "no other replica confirmed the outcome of its conditions";
+        String cause = "no other replica confirmed its outcome";
         replica.getVerifier()
                 .awaitVerified(
                         replica.getAppliedIndex(),
@@ -158,7 +198,7 @@ public final class WriteProposer {
                                 isVerified ? reply : createRetry(RequestException.Kind.TIMEOUT, cause)));
     }
 
-    private boolean canPropose() {
+    boolean canPropose() {
         return !replica.isClosed() && replica.getRaftGroup().isLeader() && isClockSynchronized();
     }
 
@@ -183,14 +223,21 @@ public final class WriteProposer {
                         RequestException.Kind.UNAVAILABLE, "its leader lacks schema version " + schemaVersion);
             }
         }
-        if (isOverloaded()) {
+        if (isQueueLong()) {
             return createRetry(
                     RequestException.Kind.OVERLOADED, "its leader has " + pendingWrites.size() + " unfinished writes");
+        }
+        long lagNanos = replica.getVerifier().getFollowerLagNanos();
+        if (lagNanos > ServiceLimits.MIN_REFUSAL_LAG_NANOS
+                && lagNanos > ServiceLimits.drawToleratedLagNanos(context.getRuntime().random())) {
+            return createRetry(
+                    RequestException.Kind.OVERLOADED,
+                    "its followers are " + TimeUnit.NANOSECONDS.toMillis(lagNanos) + " ms behind");
         }
         return null;
     }
 
-    private boolean isOverloaded() {
+    private boolean isQueueLong() {
         if (Math.max(pendingBytes, replica.getRaftGroup().getUncommittedBytes()) >= MAX_PENDING_BYTES
                 || pendingWrites.size() >= MAX_PENDING_WRITES) {
             return true;
@@ -198,6 +245,9 @@ public final class WriteProposer {
         // Ranges that cannot commit must not block the others, so a range with few bytes pending ignores the shard's
         // total.
         if (pendingBytes >= GUARANTEED_PENDING_BYTES && context.getProposedBytes() >= context.getQueueBytes()) {
+            return true;
+        }
+        if (pendingWrites.size() * replica.getApplyCost().getNanosPerEntry() >= MAX_QUEUE_NANOS) {
             return true;
         }
         // A coordinator's limit does not fall for one hot range, as long as the other ranges answer quickly.

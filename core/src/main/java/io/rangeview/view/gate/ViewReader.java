@@ -1,5 +1,6 @@
 package io.rangeview.view.gate;
 
+import static io.rangeview.flow.ServiceLimits.PREFERRED_PROOF_AGE_NANOS;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
@@ -23,7 +24,6 @@ import org.slf4j.LoggerFactory;
 /** Answers view reads from this node's replicas, each page through the gate (invariant I8). One per shard. */
 public final class ViewReader {
     private static final Logger LOGGER = LoggerFactory.getLogger(ViewReader.class);
-    private static final long PREFERRED_PROOF_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long WARNING_PROOF_AGE_NANOS = TimeUnit.SECONDS.toNanos(8);
     /** The coordinator asks other replicas meanwhile, but each of those has to wait for a new proof from the start. */
     private static final long SERIAL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1300);
@@ -33,12 +33,12 @@ public final class ViewReader {
     private final Store store;
     private final ViewGate gate;
     private final ViewReplicaControl control;
-    private final ArrayDeque<GatedRead> serialReads = new ArrayDeque<>();
-    private volatile boolean hasSerialReads;
+    private final ArrayDeque<GatedRead> waitingReads = new ArrayDeque<>();
+    private volatile boolean hasWaitingReads;
     private boolean isExpiryScheduled;
 
     private record GatedRead(
-            ReadRequest request, int viewRange, long maxProofAgeNanos, ProbeStamp arrival, Consumer<Reply> callback) {}
+            ReadRequest request, int viewRange, long maxProofAgeNanos, ProbeStamp arrival, long deadlineNanos, Consumer<Reply> callback) {}
 
     public ViewReader(ShardContext context, Store store, ViewGate gate, ViewReplicaControl control) {
         this.context = context;
@@ -47,14 +47,14 @@ public final class ViewReader {
         this.gate = gate;
         this.control = control;
         gate.addListener(() -> {
-            if (hasSerialReads) {
-                context.getRuntime().loop().execute(this::resumeSerialReads);
+            if (hasWaitingReads) {
+                context.getRuntime().loop().execute(this::resumeWaitingReads);
             }
         });
     }
 
     /** Reads within {@code viewRange}. With {@code isRecentProofRequired}, a replica that lags by 2 s or more declines. */
-    public void readView(ReadRequest request, int viewRange, boolean isRecentProofRequired, Consumer<Reply> callback) {
+    public void readView(ReadRequest request, int viewRange, boolean isRecentProofRequired, long deadlineNanos, Consumer<Reply> callback) {
         Schema schema = context.getMetadata().schema();
         Table view = schema.findTable(request.tableId());
         if (view == null || view.view() == null) {
@@ -66,7 +66,7 @@ public final class ViewReader {
         }
         long maxAgeNanos = TimeUnit.MILLISECONDS.toNanos(view.view().maxStalenessMillis());
         long requiredAgeNanos = isRecentProofRequired ? Math.min(maxAgeNanos, PREFERRED_PROOF_AGE_NANOS) : maxAgeNanos;
-        GatedRead read = new GatedRead(request, viewRange, requiredAgeNanos, ProbeStamp.readClock(clock), callback);
+        GatedRead read = new GatedRead(request, viewRange, requiredAgeNanos, ProbeStamp.readClock(clock), deadlineNanos, callback);
         GateStatus status = getStatus(read);
         if (!status.isReady()) {
             callback.accept(createRefusal(status));
@@ -80,38 +80,38 @@ public final class ViewReader {
     private void awaitNewProofs(GatedRead read) {
         if (!isExpiryScheduled) {
             isExpiryScheduled = true;
-            context.getRuntime().loop().schedule(SERIAL_TIMEOUT_NANOS, this::expireSerialReads);
+            context.getRuntime().loop().schedule(SERIAL_TIMEOUT_NANOS, this::expireWaitingReads);
         }
-        serialReads.addLast(read);
-        hasSerialReads = true;
+        waitingReads.addLast(read);
+        hasWaitingReads = true;
         // Periodic probes normally keep a longer limit. If they fail to, more probes only add to the overload.
         if (read.request().isSerial() || read.maxProofAgeNanos() < PREFERRED_PROOF_AGE_NANOS) {
             control.requestProofs(read.request().tableId());
         }
     }
 
-    private void resumeSerialReads() {
-        for (int remainingCount = serialReads.size(); remainingCount > 0; remainingCount--) {
-            GatedRead read = serialReads.removeFirst();
+    private void resumeWaitingReads() {
+        for (int remainingCount = waitingReads.size(); remainingCount > 0; remainingCount--) {
+            GatedRead read = waitingReads.removeFirst();
             GateStatus status = getStatus(read);
-            if (isProvenAfterArrival(read, status)) {
+            if (mayPass(read, status)) {
                 startRead(read);
             } else {
-                serialReads.addLast(read);
+                waitingReads.addLast(read);
             }
         }
-        hasSerialReads = !serialReads.isEmpty();
+        hasWaitingReads = !waitingReads.isEmpty();
     }
 
-    private void expireSerialReads() {
-        while (!serialReads.isEmpty() && getRemainingNanos(serialReads.getFirst()) <= 0) {
-            GatedRead read = serialReads.removeFirst();
+    private void expireWaitingReads() {
+        while (!waitingReads.isEmpty() && getRemainingNanos(waitingReads.getFirst()) <= 0) {
+            GatedRead read = waitingReads.removeFirst();
             read.callback().accept(createRefusal(getStatus(read)));
         }
-        hasSerialReads = !serialReads.isEmpty();
-        isExpiryScheduled = hasSerialReads;
+        hasWaitingReads = !waitingReads.isEmpty();
+        isExpiryScheduled = hasWaitingReads;
         if (isExpiryScheduled) {
-            context.getRuntime().loop().schedule(getRemainingNanos(serialReads.getFirst()), this::expireSerialReads);
+            context.getRuntime().loop().schedule(getRemainingNanos(waitingReads.getFirst()), this::expireWaitingReads);
         }
     }
 
@@ -120,7 +120,7 @@ public final class ViewReader {
     }
 
     private void startRead(GatedRead read) {
-        ReadThrottle.Read throttledRead = context.getReadThrottle().createRead(read.callback());
+        ReadThrottle.Read throttledRead = context.getReadThrottle().createRead(read.request(), read.deadlineNanos(), read.callback());
         throttledRead.submit(() -> CheckedRead.run(() -> readSnapshot(read, throttledRead)), result -> {
             Reply reply = result.value();
             if (reply == null) {
@@ -137,8 +137,7 @@ public final class ViewReader {
             long closeCount = gate.getCloseCount();
             GateStatus status = getStatus(read);
             boolean isProvenAfterArrival = isProvenAfterArrival(read, status);
-            if (!isProvenAfterArrival
-                    && (read.request().isSerial() || !status.isFresh(clock, read.maxProofAgeNanos()))) {
+            if (!mayPass(read, status)) {
                 return createRefusal(status);
             }
             ViewGenerations generations = gate.getGenerations(read.request().tableId());
@@ -157,6 +156,11 @@ public final class ViewReader {
             return List.of();
         }
         return List.of("Rows from view range " + read.viewRange() + " may be stale: " + status.describeRefusal(clock));
+    }
+
+    private boolean mayPass(GatedRead read, GateStatus status) {
+        return isProvenAfterArrival(read, status)
+                || (!read.request().isSerial() && status.isFresh(clock, read.maxProofAgeNanos()));
     }
 
     private static boolean isProvenAfterArrival(GatedRead read, GateStatus status) {

@@ -167,18 +167,6 @@ public final class ViewHost {
         checkpointer.flushStore(callback);
     }
 
-    /** Returns the age of the oldest proof, among the segments that have had one since the node started. */
-    public long computeOldestProofAgeNanos() {
-        long ageNanos = 0;
-        for (SegmentGroup group : registry.listGroups()) {
-            ProbeStamp proof = group.getProof();
-            if (proof != null) {
-                ageNanos = Math.max(ageNanos, context.getNowNanos() - proof.monotonicNanos());
-            }
-        }
-        return ageNanos;
-    }
-
     public long getBacklogNanos() {
         return writer.getBacklogNanos();
     }

@@ -11,22 +11,16 @@ final class ConcurrencyLimiterTest {
     private final ConcurrencyLimiter limiter = new ConcurrencyLimiter(1, 0);
 
     @Test
-    void throttlesToBelowThePermitsInUseButNeverToZero() {
-        limiter.tryAcquirePermits(200);
-        limiter.throttleLimit();
-        limiter.releasePermits(200);
-        assertThat(measureLimit()).isEqualTo(180);
-        limiter.throttleLimit();
-        assertThat(measureLimit()).isEqualTo(32);
+    void fallsToWhatFinishesWithinTheTargetWhenEveryRequestIsSlow() {
+        limiter.recordLatency(2000, 0, 2 * WINDOW_NANOS);
+        assertThat(measureLimit()).isEqualTo(1000);
     }
 
     @Test
-    void growsGraduallyAfterThrottlingUntilTheMinimumIsRestored() {
-        limiter.throttleLimit();
-        limiter.recordLatency(1, WINDOW_NANOS - 1, WINDOW_NANOS);
-        assertThat(measureLimit()).isEqualTo(36);
-        limiter.restoreMinimumLimit();
-        assertThat(measureLimit()).isEqualTo(512);
+    void staysWhileSomeRequestIsFast() {
+        limiter.recordLatency(1, 0, 1);
+        limiter.recordLatency(2000, 0, 2 * WINDOW_NANOS);
+        assertThat(measureLimit()).isEqualTo(4096);
     }
 
     @Test

@@ -1,0 +1,26 @@
+package io.rangeview.coordinator;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.flow.LoadDirectory;
+import io.rangeview.flow.MaintenanceBudget;
+import io.rangeview.metrics.Counters;
+import io.rangeview.metrics.ShardStatistics;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.transport.Transport;
+import java.util.function.Supplier;
+
+/**
+ * What the coordinator of one shard takes from its shard.
+ *
+ * @param metadata returns the metadata that the shard's components have been told of
+ * @param queueBytes the size limit of each of the shard's queues
+ */
+public record CoordinatorEnvironment(
+        ShardRuntime runtime,
+        Transport transport,
+        Supplier<ClusterMetadata> metadata,
+        LoadDirectory loads,
+        MaintenanceBudget maintenanceBudget,
+        Counters counters,
+        ShardStatistics statistics,
+        long queueBytes) {}

@@ -1,0 +1,73 @@
+package io.rangeview.coordinator;
+
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.flow.ServiceLimits;
+import io.rangeview.runtime.ShardRuntime;
+import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * Chooses the replica for each attempt of a read, and of a write whose leader is unknown: the local one first, unless it is
+ * behind, and then the reachable ones in turn.
+ *
+ * <p>In the first round of a view read, a replica without a recent proof declines. When all do, that round would only
+ * quadruple the reads of a cluster that already lags, so reads of that view skip it for a second.
+ */
+final class ReplicaSelector {
+    private final CoordinatorEnvironment environment;
+    private final Long2LongHashMap skipDeadlinesByViewId = new Long2LongHashMap(Long.MIN_VALUE);
+
+    ReplicaSelector(CoordinatorEnvironment environment) {
+        this.environment = environment;
+    }
+
+    int chooseFirstSlot(int range) {
+        ShardRuntime runtime = environment.runtime();
+        List<Long> replicaIds = getReplicaIds(range);
+        int localSlot = replicaIds.indexOf(runtime.nodeId());
+        int slot = localSlot >= 0 ? localSlot : runtime.random().nextInt(RangePlacement.REPLICA_COUNT);
+        for (int offset = 0; offset < replicaIds.size(); offset++) {
+            if (!environment.loads().isBehind(replicaIds.get((slot + offset) % replicaIds.size()))) {
+                return slot + offset;
+            }
+        }
+        return slot;
+    }
+
+    /** Returns the first reachable replica from {@code slot} on, taken modulo the replica count, or 0. */
+    long findReachableReplica(int range, int slot) {
+        List<Long> replicaIds = getReplicaIds(range);
+        for (int offset = 0; offset < replicaIds.size(); offset++) {
+            long nodeId = replicaIds.get((slot + offset) % replicaIds.size());
+            if (environment.transport().isReachable(nodeId)) {
+                return nodeId;
+            }
+        }
+        return ShardRuntime.NO_NODE;
+    }
+
+    /** Returns whether the next attempt of {@code call} asks for a recent proof, if it reads a view. */
+    boolean requiresRecentProof(Call call) {
+        if (!skipDeadlinesByViewId.isEmpty()) {
+            long deadlineNanos = skipDeadlinesByViewId.get(call.getOperation().getTableId());
+            if (deadlineNanos != Long.MIN_VALUE && deadlineNanos - environment.runtime().getNowNanos() > 0) {
+                return false;
+            }
+            skipDeadlinesByViewId.remove(call.getOperation().getTableId());
+        }
+        return call.isInFirstRound();
+    }
+
+    /** Records a successful read. */
+    void recordAnswer(Call call) {
+        if (call.getAttemptCount() == RangePlacement.REPLICA_COUNT + 1) {
+            skipDeadlinesByViewId.put(
+                    call.getOperation().getTableId(), environment.runtime().getNowNanos() + ServiceLimits.VIEW_LAG_NANOS);
+        }
+    }
+
+    private List<Long> getReplicaIds(int range) {
+        List<RangePlacement> ranges = environment.metadata().get().ranges();
+        return ranges.isEmpty() ? List.of() : ranges.get(range).replicas();
+    }
+}

@@ -1,0 +1,149 @@
+package io.rangeview.flow;
+
+import static io.rangeview.flow.ServiceLimits.MAX_QUEUE_DELAY_NANOS;
+import static io.rangeview.flow.ServiceLimits.MAX_VIEW_LAG_NANOS;
+
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.transport.Channel;
+import io.rangeview.transport.Transport;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one shard knows of the view lag of the same shard on all nodes, and so of each view range. A shard sends {@link
+ * LoadReport}s only while it lags or replays its log, so silence means no lag.
+ *
+ * <p>The lag of a view range is that of its second freshest replica: one slow replica merely leaves reads to the other two.
+ * A replica that is down, replaying or beyond {@link ServiceLimits#MAX_VIEW_LAG_NANOS} has a fault that no refusal cures, and
+ * does not count while another one does.
+ */
+public final class LoadDirectory {
+    /** How often to call {@link #publishReport}. */
+    public static final long TICK_NANOS = ServiceLimits.VIEW_LAG_NANOS / 10;
+
+    /** A report goes to every peer, so reports are one tick further apart for each this many peers. */
+    private static final int PEERS_PER_REPORT_TICK = 64;
+
+    /** A report outlives its interval by this long, which covers deferral and the queues of an overloaded node. */
+    private static final long REPORT_GRACE_NANOS = ServiceLimits.VIEW_LAG_NANOS / 2;
+
+    private final ShardRuntime runtime;
+    private final Transport transport;
+    private final Map<Long, ReceivedReport> reportsByNodeId = new ConcurrentHashMap<>();
+    /** By descending lag. */
+    private List<LaggingRange> laggingRanges = List.of();
+
+    private long reportIntervalNanos = TICK_NANOS;
+    private long nextReportNanos;
+
+    private record ReceivedReport(LoadReport load, long receivedNanos) {}
+
+    private record LaggingRange(int viewRange, long lagNanos) {}
+
+    public LoadDirectory(ShardRuntime runtime, Transport transport) {
+        this.runtime = runtime;
+        this.transport = transport;
+        this.nextReportNanos = runtime.getNowNanos();
+        transport.setHandler(Channel.LOAD, (senderId, reader) -> addReport(senderId, LoadReport.readFrom(reader)));
+    }
+
+    /** Publishes this shard's own load, and derives the lag of each of {@code ranges} from all current reports. */
+    public void publishReport(LoadReport load, List<RangePlacement> ranges) {
+        long nowNanos = runtime.getNowNanos();
+        boolean endsEarlierReport = reportsByNodeId.containsKey(runtime.nodeId());
+        if ((isBehind(load) || endsEarlierReport) && nowNanos - nextReportNanos >= 0) {
+            List<Long> peerIds = transport.getReachablePeers();
+            peerIds.forEach(peerId -> transport.sendDeferrable(peerId, Channel.LOAD, load));
+            addReport(runtime.nodeId(), load);
+            reportIntervalNanos = (1 + peerIds.size() / PEERS_PER_REPORT_TICK) * TICK_NANOS;
+            nextReportNanos = nowNanos + reportIntervalNanos - TICK_NANOS / 2;
+        }
+        reportsByNodeId
+                .values()
+                .removeIf(report -> nowNanos - report.receivedNanos() >= reportIntervalNanos + REPORT_GRACE_NANOS);
+        laggingRanges = reportsByNodeId.isEmpty() ? List.of() : findLaggingRanges(ranges);
+    }
+
+    /** Returns whether this shard of {@code nodeId} replays its log. Any thread may call this. */
+    public boolean isReplaying(long nodeId) {
+        ReceivedReport report = findReport(nodeId);
+        return report != null && report.load().isReplaying();
+    }
+
+    /** Returns whether this shard of {@code nodeId} replays its log, or lags by more than a queue should delay it. */
+    public boolean isBehind(long nodeId) {
+        return findReport(nodeId) != null;
+    }
+
+    /** Returns the highest lag of a view range, or 0 if none lags. */
+    public long getMaxViewLagNanos() {
+        return laggingRanges.isEmpty() ? 0 : laggingRanges.getFirst().lagNanos();
+    }
+
+    /** Returns the view ranges that the next write may not change, or null if there are none. */
+    public @Nullable BitSet drawRefusedViewRanges() {
+        if (getMaxViewLagNanos() <= ServiceLimits.MIN_REFUSAL_LAG_NANOS) {
+            return null;
+        }
+        long toleratedLagNanos = ServiceLimits.drawToleratedLagNanos(runtime.random());
+        BitSet viewRanges = new BitSet();
+        for (LaggingRange range : laggingRanges) {
+            if (range.lagNanos() <= toleratedLagNanos) {
+                break;
+            }
+            viewRanges.set(range.viewRange());
+        }
+        return viewRanges.isEmpty() ? null : viewRanges;
+    }
+
+    private static boolean isBehind(LoadReport load) {
+        return load.isReplaying() || load.viewLagNanos() >= MAX_QUEUE_DELAY_NANOS;
+    }
+
+    private void addReport(long nodeId, LoadReport load) {
+        if (isBehind(load)) {
+            reportsByNodeId.put(nodeId, new ReceivedReport(load, runtime.getNowNanos()));
+        } else {
+            reportsByNodeId.remove(nodeId);
+        }
+    }
+
+    private @Nullable ReceivedReport findReport(long nodeId) {
+        return reportsByNodeId.isEmpty() ? null : reportsByNodeId.get(nodeId);
+    }
+
+    private List<LaggingRange> findLaggingRanges(List<RangePlacement> ranges) {
+        List<LaggingRange> result = new ArrayList<>();
+        for (int range = 0; range < ranges.size(); range++) {
+            long lagNanos = computeLagNanos(ranges.get(range).replicas());
+            if (lagNanos > 0) {
+                result.add(new LaggingRange(range, lagNanos));
+            }
+        }
+        result.sort(Comparator.comparingLong(LaggingRange::lagNanos).reversed());
+        return result;
+    }
+
+    private long computeLagNanos(List<Long> replicaIds) {
+        long lowestNanos = Long.MAX_VALUE;
+        long secondLowestNanos = Long.MAX_VALUE;
+        for (long nodeId : replicaIds) {
+            ReceivedReport report = findReport(nodeId);
+            if (transport.isReachable(nodeId) && (report == null || !report.load().isReplaying())) {
+                long lagNanos = report == null ? 0 : report.load().viewLagNanos();
+                secondLowestNanos = Math.min(secondLowestNanos, Math.max(lowestNanos, lagNanos));
+                lowestNanos = Math.min(lowestNanos, lagNanos);
+            }
+        }
+        if (secondLowestNanos < MAX_VIEW_LAG_NANOS) {
+            return secondLowestNanos;
+        }
+        return lowestNanos == Long.MAX_VALUE ? 0 : lowestNanos;
+    }
+}
