@@ -8,7 +8,4 @@ public interface LocalReplica {
 
     /** Returns whether the base replica has caught up, the view replicas are complete, and both are flushed. */
     boolean isReadyForPromotion();
-
-    /** Returns whether {@code nodeId} is behind in applying its log, as it is while it replays it after a start. */
-    boolean hasBacklog(long nodeId);
 }

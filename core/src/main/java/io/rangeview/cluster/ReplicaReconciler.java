@@ -1,5 +1,7 @@
 package io.rangeview.cluster;
 
+import java.util.function.LongPredicate;
+
 import io.rangeview.cluster.InternalCommand.AdvanceMove;
 import io.rangeview.raft.Membership;
 import io.rangeview.replication.RaftGroup;
@@ -24,28 +26,16 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaReconciler {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** How long the preferred leader must stay caught up before it gets the leadership. */
-    private static final long TRANSFER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-    /** The least time between two transfers of one range by this node. */
-    private static final long TRANSFER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
-
     private static final int MAX_TRANSFERS_PER_TICK = 4;
 
     private static final class HeldRange {
         RangePlacement placement;
         long reportedVersion;
-        long transferAtNanos;
+        final LeadershipPolicy leadership;
 
-        HeldRange(RangePlacement placement, long transferAtNanos) {
+        HeldRange(RangePlacement placement, LeadershipPolicy leadership) {
             this.placement = placement;
-            this.transferAtNanos = transferAtNanos;
-        }
-
-        void postponeTransfer(long earliestNanos) {
-            if (earliestNanos - transferAtNanos > 0) {
-                transferAtNanos = earliestNanos;
-            }
+            this.leadership = leadership;
         }
     }
 
@@ -53,19 +43,22 @@ public final class ReplicaReconciler {
     private final Transport transport;
     private final MetadataService metadataService;
     private final IntFunction<@Nullable LocalReplica> localReplicas;
+    private final LongPredicate isSlow;
     private final Map<Integer, HeldRange> heldRanges = new TreeMap<>();
     private int remainingTransferCount;
 
-    /** Creates a reconciler. {@code localReplicas} returns the open replica of a range, or null. */
+    /** Creates a reconciler. {@code localReplicas} returns the open replica of a range, or null; {@code isSlow} tests a node id. */
     public ReplicaReconciler(
             ShardRuntime runtime,
             Transport transport,
             MetadataService metadataService,
-            IntFunction<@Nullable LocalReplica> localReplicas) {
+            IntFunction<@Nullable LocalReplica> localReplicas,
+            LongPredicate isSlow) {
         this.runtime = runtime;
         this.transport = transport;
         this.metadataService = metadataService;
         this.localReplicas = localReplicas;
+        this.isSlow = isSlow;
     }
 
     /** Starts reconciling. Any thread may call it. */
@@ -85,7 +78,7 @@ public final class ReplicaReconciler {
             if (!placement.isHeldBy(runtime.nodeId())) {
                 heldRanges.remove(range);
             } else if (held == null) {
-                heldRanges.put(range, new HeldRange(placement, runtime.getNowNanos() + TRANSFER_DELAY_NANOS));
+                heldRanges.put(range, new HeldRange(placement, new LeadershipPolicy(range, runtime, transport, isSlow)));
             } else if (!held.placement.equals(placement)) {
                 held.placement = placement;
                 reconcileRange(range, held);
@@ -105,10 +98,10 @@ public final class ReplicaReconciler {
             reportStep(range, held);
         }
         RaftGroup group = replica.getRaftGroup();
-        if (group.isLeader() && reconcileMembership(range, held, group)) {
-            reconcileLeadership(held, replica);
-        } else {
-            held.postponeTransfer(runtime.getNowNanos() + TRANSFER_DELAY_NANOS);
+        if (!group.isLeader() || !reconcileMembership(range, held, group)) {
+            held.leadership.clearTarget();
+        } else if (remainingTransferCount > 0 && held.leadership.transferIfDue(held.placement, group)) {
+            remainingTransferCount--;
         }
     }
 
@@ -141,23 +134,6 @@ public final class ReplicaReconciler {
             group.changeMembership(createLearnerMembership(placement.version() - 1, placement, move));
         }
         return false;
-    }
-
-    /** A leader answers a write after applying it, so a complete log alone does not make a node ready to lead. */
-    private void reconcileLeadership(HeldRange held, LocalReplica replica) {
-        RaftGroup group = replica.getRaftGroup();
-        long preferredId = held.placement.preferredLeaderId();
-        long nowNanos = runtime.getNowNanos();
-        boolean isPreferredReady =
-                transport.isReachable(preferredId) && group.isCaughtUp(preferredId) && !replica.hasBacklog(preferredId);
-        if (preferredId == runtime.nodeId() || !isPreferredReady) {
-            held.postponeTransfer(nowNanos + TRANSFER_DELAY_NANOS);
-        } else if (nowNanos - held.transferAtNanos >= 0
-                && remainingTransferCount > 0
-                && group.transferLeadership(preferredId)) {
-            remainingTransferCount--;
-            held.postponeTransfer(nowNanos + TRANSFER_INTERVAL_NANOS);
-        }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.

@@ -21,14 +21,14 @@ public final class MaintenanceBudget {
 
     private final MaintenanceBucket bucket;
     private final ShardRuntime runtime;
-    private final RaftLog raftLog;
+    private final QueueProbe probe;
     private long lastChunkNanos;
     private boolean isProbing;
 
     public MaintenanceBudget(MaintenanceBucket bucket, ShardRuntime runtime, RaftLog raftLog) {
         this.bucket = bucket;
         this.runtime = runtime;
-        this.raftLog = raftLog;
+        this.probe = new QueueProbe(runtime, raftLog);
     }
 
     /** Records that this node coordinates or serves a client's request. Cheap. */
@@ -63,20 +63,7 @@ public final class MaintenanceBudget {
         isProbing = runtime.getNowNanos() - lastChunkNanos < ServiceLimits.VIEW_LAG_NANOS;
         if (isProbing) {
             long dueNanos = runtime.getNowNanos() + PROBE_INTERVAL_NANOS;
-            runtime.loop().schedule(PROBE_INTERVAL_NANOS, () -> probeWorkers(dueNanos));
-        }
-    }
-
-    private void probeWorkers(long dueNanos) {
-        runtime.foregroundWorkers().withUrgency(Urgency.HIGH).run(() -> {}, () -> probeLog(dueNanos));
-    }
-
-    /** Joins a sync that others need, and never causes one. */
-    private void probeLog(long dueNanos) {
-        if (raftLog.getUnsyncedBytes() > 0) {
-            raftLog.requestSync(runtime.loop(), () -> finishProbe(dueNanos));
-        } else {
-            finishProbe(dueNanos);
+            runtime.loop().schedule(PROBE_INTERVAL_NANOS, () -> probe.runProbe(() -> finishProbe(dueNanos)));
         }
     }
 

@@ -6,6 +6,10 @@ import io.rangeview.flow.LoadReport;
 import io.rangeview.flow.LoadDirectory;
 import io.rangeview.coordinator.CoordinatorEnvironment;
 import io.rangeview.coordinator.admission.ReplayMonitor;
+import io.rangeview.flow.NodeHealth;
+import io.rangeview.flow.QueueProbe;
+import io.rangeview.table.replica.ApplyBacklog;
+
 import io.rangeview.cluster.LeaveCause;
 import io.rangeview.cluster.LocalReplica;
 import io.rangeview.cluster.Member;
@@ -41,6 +45,7 @@ final class Shard {
 
     private final ShardContext context;
     private final RaftHost raftHost;
+    private final NodeHealth health;
     private final FeedSource feedSource;
     private final ReplicaHost replicas;
     private final ViewHost views;
@@ -60,6 +65,8 @@ final class Shard {
         this.raftHost = raftHost;
         raftHost.setMaxCachedBytes(options.queueBytes());
         ViewGate gate = shared.gate();
+        ApplyBacklog applyBacklog = new ApplyBacklog(runtime);
+        this.health = new NodeHealth(runtime, context.getTransport(), new QueueProbe(runtime, environment.raftLog()), () -> applyBacklog.measureBacklogNanos(getReplicas().listReplicas()));
         this.feedSource = new FeedSource(context, this::findReplica);
         this.replicas = new ReplicaHost(context, environment.baseStore(), raftHost, feedSource);
         this.views = new ViewHost(context, shared.viewStorage(), gate, options.queueBytes());
@@ -91,7 +98,8 @@ final class Shard {
                         context.getRuntime(),
                         context.getTransport(),
                         context.getMetadataService(),
-                        this::findLocalReplica)
+                        this::findLocalReplica,
+                        health::isSlow)
                 .start();
     }
 
@@ -177,11 +185,6 @@ final class Shard {
                 return replica != null
                         && getRaftGroup().getCommitIndex() - replica.getAppliedIndex() <= MAX_PROMOTION_LAG_ENTRIES
                         && restoreShard.areViewsReadyForPromotion(range);
-            }
-
-            @Override
-            public boolean hasBacklog(long nodeId) {
-                return context.hasBacklog(nodeId);
             }
         };
     }

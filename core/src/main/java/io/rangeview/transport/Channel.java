@@ -14,12 +14,13 @@ public enum Channel {
     LOAD,
     LEADERS,
     CLOCK,
+    HEALTH,
     STATUS;
 
     /** Returns whether consensus or flow control depends on the channel, so that a full queue drops its messages last. */
     public boolean isControl() {
         return switch (this) {
-            case RAFT, METADATA, CHAIN, FEED_SOURCE, LOAD, LEADERS, CLOCK -> true;
+            case RAFT, METADATA, CHAIN, FEED_SOURCE, LOAD, LEADERS, CLOCK, HEALTH -> true;
             default -> false;
         };
     }

@@ -40,11 +40,6 @@ final class CountingReplica implements LocalReplica, StateMachine {
     }
 
     @Override
-    public boolean hasBacklog(long nodeId) {
-        return false;
-    }
-
-    @Override
     public boolean isReadyForPromotion() {
         return state.position().membership().isMember(member.getNodeId());
     }

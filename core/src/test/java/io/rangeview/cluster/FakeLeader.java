@@ -15,7 +15,6 @@ final class FakeLeader implements RaftGroup, LocalReplica {
     Membership membership = Membership.ofVoters(1, List.of(1L, 2L, 3L));
     boolean isCommitted = true;
     boolean arePeersCaughtUp;
-    boolean havePeersBacklog;
 
     @Override
     public RaftGroup getRaftGroup() {
@@ -25,11 +24,6 @@ final class FakeLeader implements RaftGroup, LocalReplica {
     @Override
     public boolean isReadyForPromotion() {
         return true;
-    }
-
-    @Override
-    public boolean hasBacklog(long nodeId) {
-        return havePeersBacklog;
     }
 
     @Override

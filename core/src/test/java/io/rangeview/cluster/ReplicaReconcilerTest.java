@@ -23,6 +23,7 @@ class ReplicaReconcilerTest {
     private static final List<Long> SWAPPED_REPLICAS = List.of(1L, 2L, 4L);
 
     private final Simulator simulator = new Simulator(1);
+    private final List<Long> slowNodeIds = new ArrayList<>();
     private final FakeLeader group = new FakeLeader();
     private final FakeMetadataService service = new FakeMetadataService();
 
@@ -33,7 +34,7 @@ class ReplicaReconcilerTest {
         SimulatedProcess peer =
                 new SimulatedProcess(network, SimulatedNetwork.getAddress(1), new SimulatedDisk(simulator, 2), 1);
         self.getTransport(0).setPeerAddresses(List.of(peer.getAddress()));
-        new ReplicaReconciler(self.getShard(0), self.getTransport(0), service, _ -> group).start();
+        new ReplicaReconciler(self.getShard(0), self.getTransport(0), service, _ -> group, slowNodeIds::contains).start();
     }
 
     @Test
@@ -90,13 +91,13 @@ class ReplicaReconcilerTest {
     }
 
     @Test
-    void keepsLeadershipWhileThePreferredReplicaReplaysItsLog() {
+    void keepsLeadershipWhileThePreferredReplicaIsSlow() {
         group.arePeersCaughtUp = true;
-        group.havePeersBacklog = true;
+        slowNodeIds.add(2L);
         publishPlacement(new RangePlacement(1, 0, REPLICAS, REPLICAS, null, 2));
         simulator.runFor(Duration.ofSeconds(10));
         assertThat(group.transferTargetIds).isEmpty();
-        group.havePeersBacklog = false;
+        slowNodeIds.clear();
         simulator.runFor(Duration.ofSeconds(5));
         assertThat(group.transferTargetIds).containsExactly(2L);
     }

@@ -145,7 +145,7 @@ final class Leader implements Role {
         if (!transfer.isInProgress() && (isRemoved() || (!replica.isEligible() && !transfer.wasRecentlyAbandoned()))) {
             transfer.startTransferToBestVoter(getCaughtUpIndex());
         }
-        transfer.sendTimeoutNowIfCaughtUp();
+        transfer.sendTimeoutNowAfterEntries();
     }
 
     private void advanceCommitIndex() {

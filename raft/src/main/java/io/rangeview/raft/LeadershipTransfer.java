@@ -3,7 +3,7 @@ package io.rangeview.raft;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands leadership to another voter: proposals stop, the target catches up, then it is told to campaign. A transfer
+ * Hands leadership to another voter: proposals stop, the target is sent the remaining entries, then it is told to campaign. A transfer
  * that has not ended the term within an election timeout, or whose target falls silent, is abandoned.
  */
 final class LeadershipTransfer {
@@ -62,8 +62,9 @@ final class LeadershipTransfer {
         }
     }
 
-    void sendTimeoutNowIfCaughtUp() {
-        if (target != null && isTimeoutNowDue && target.progress.matchIndex.getValue() == replica.log.getLastIndex()) {
+    /** The message follows the last entry at once. Waiting for its acknowledgement would cost a slow leader a round trip. */
+    void sendTimeoutNowAfterEntries() {
+        if (target != null && isTimeoutNowDue && target.hasSentAllEntries()) {
             isTimeoutNowDue = false;
             replica.output.sendMessage(target.followerId, new Message.TimeoutNow(replica.getTerm()));
         }

@@ -38,6 +38,10 @@ final class ReplicationStream {
         return isAwaitingSnapshot ? Long.MAX_VALUE : nextIndex - 1;
     }
 
+    boolean hasSentAllEntries() {
+        return !isAwaitingSnapshot && nextIndex > replica.log.getLastIndex();
+    }
+
     void handleAcknowledgement(Message.Acknowledgement acknowledgement, long tickCount) {
         if (acknowledgement.durableIndex() > replica.log.getLastIndex()) {
             return; // Only a faulty member acknowledges entries that this leader never had.

@@ -130,11 +130,19 @@ class LeaderTest {
         assertThat(node.transferLeadership(2)).isTrue();
         assertThat(node.proposeCommand(new byte[1])).isEqualTo(-1);
         replica.flushNode();
-        assertThat(replica.takeMessages(2, Message.TimeoutNow.class)).isEmpty();
-        acknowledge(2, 2);
         assertThat(replica.takeMessages(2, Message.TimeoutNow.class)).hasSize(1);
         replica.runTicks(SMALL_WINDOW.minElectionTicks());
         assertThat(node.proposeCommand(new byte[1])).isEqualTo(3);
+    }
+
+    @Test
+    void tellsTransferTargetToCampaignOnlyAfterSendingItEveryEntry() {
+        proposeCommands(SMALL_WINDOW.maxInflightEntries() + 1, 1);
+        assertThat(node.transferLeadership(2)).isTrue();
+        replica.flushNode();
+        assertThat(replica.takeMessages(2, Message.TimeoutNow.class)).isEmpty();
+        acknowledge(2, SMALL_WINDOW.maxInflightEntries() + 1);
+        assertThat(replica.takeMessages(2, Message.TimeoutNow.class)).hasSize(1);
     }
 
     @Test

@@ -1,0 +1,87 @@
+package io.rangeview.cluster;
+
+import io.rangeview.replication.RaftGroup;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.transport.Transport;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
+
+/**
+ * Moves the leadership of one range from this node to the first replica that is ready: reachable, caught up and not slow
+ * (I18). The preferred leader comes first. The order of the others varies with the range, so a dead or slow node's
+ * ranges spread over all its peers. Only the shard's event loop calls it.
+ *
+ * <p>Writes wait during a transfer, so its target must have been ready for a while, unless this node is slow.
+ */
+final class LeadershipPolicy {
+    private static final long MIN_READY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** The least time between two transfers of the range by this node, unless it is slow. */
+    private static final long TRANSFER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final long SLOW_TRANSFER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final int range;
+    private final ShardRuntime runtime;
+    private final Transport transport;
+    private final LongPredicate isSlow;
+    private long targetId = ShardRuntime.NO_NODE;
+    private long targetReadyNanos;
+    private long lastTransferNanos;
+
+    LeadershipPolicy(int range, ShardRuntime runtime, Transport transport, LongPredicate isSlow) {
+        this.range = range;
+        this.runtime = runtime;
+        this.transport = transport;
+        this.isSlow = isSlow;
+        this.lastTransferNanos = runtime.getNowNanos() - TRANSFER_INTERVAL_NANOS;
+    }
+
+    /** Reports that this node cannot transfer the leadership now, so that a later target starts its wait anew. */
+    void clearTarget() {
+        targetId = ShardRuntime.NO_NODE;
+    }
+
+    /** Starts a transfer from this node, which leads {@code group}, if one is due, and returns whether it did. */
+    boolean transferIfDue(RangePlacement placement, RaftGroup group) {
+        long nowNanos = runtime.getNowNanos();
+        long bestId = findBestReplica(placement, group);
+        if (bestId != targetId) {
+            targetId = bestId;
+            targetReadyNanos = nowNanos;
+        }
+        long sinceTransferNanos = nowNanos - lastTransferNanos;
+        boolean isDue = isSlow.test(runtime.nodeId())
+                ? sinceTransferNanos >= SLOW_TRANSFER_INTERVAL_NANOS
+                : sinceTransferNanos >= TRANSFER_INTERVAL_NANOS && nowNanos - targetReadyNanos >= MIN_READY_NANOS;
+        if (!isDue || targetId == runtime.nodeId() || !group.transferLeadership(targetId)) {
+            return false;
+        }
+        lastTransferNanos = nowNanos;
+        return true;
+    }
+
+    /** Returns this node if no replica is ready. */
+    private long findBestReplica(RangePlacement placement, RaftGroup group) {
+        if (isReady(placement.preferredLeaderId(), group)) {
+            return placement.preferredLeaderId();
+        }
+        List<Long> replicas = placement.replicas();
+        int preferredSlot = replicas.indexOf(placement.preferredLeaderId());
+        // Ranges with equal replicas and leaders have numbers at regular distances, so no fixed bit would divide them.
+        int direction = Integer.bitCount(range * 0x9E3779B9) % 2 == 0 ? 1 : -1;
+        for (int distance = 1; distance <= replicas.size(); distance++) {
+            long nodeId = replicas.get(Math.floorMod(preferredSlot + direction * distance, replicas.size()));
+            if (isReady(nodeId, group)) {
+                return nodeId;
+            }
+        }
+        return runtime.nodeId();
+    }
+
+    private boolean isReady(long nodeId, RaftGroup group) {
+        return !isSlow.test(nodeId)
+                && (nodeId == runtime.nodeId() || (transport.isReachable(nodeId) && group.isCaughtUp(nodeId)));
+    }
+}

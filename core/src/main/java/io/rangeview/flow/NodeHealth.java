@@ -1,0 +1,139 @@
+package io.rangeview.flow;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.transport.Channel;
+import io.rangeview.transport.Transport;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.agrona.collections.Long2LongHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Which nodes are slow, by CPU, disk or link, so that leadership, feeds and reads can avoid them (I18). There is one for
+ * each shard, and only its event loop calls it. See journal/leadership-by-health.md.
+ *
+ * <p>Each node judges itself. Its delay is what a write would wait for if it led: the round trip to the faster of two
+ * peers, the {@link QueueProbe}, and the committed entries that are not applied yet. Four times a second it pings two random
+ * peers, and compares that delay with the higher of theirs. So one slow peer makes no other node look slow, and a
+ * healthy cluster of any size sends four messages a node in each round. A slow node tells all peers, for as long as it is slow.
+ */
+public final class NodeHealth {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeHealth.class);
+    private static final long ROUND_NANOS = ServiceLimits.MAX_QUEUE_DELAY_NANOS;
+    private static final long NOTICE_INTERVAL_NANOS = 4 * ROUND_NANOS;
+    private static final long NOTICE_LIFETIME_NANOS = 4 * NOTICE_INTERVAL_NANOS;
+
+    private final ShardRuntime runtime;
+    private final Transport transport;
+    private final QueueProbe probe;
+    private final LongSupplier applyBacklogNanos;
+    private final SlownessDetector detector = new SlownessDetector();
+    private final Long2LongHashMap noticeNanosByNodeId = new Long2LongHashMap(Long.MIN_VALUE);
+    private boolean isProbeRunning;
+    private long probeStartNanos;
+    private long probeNanos;
+    private long answeredPingNanos;
+    private long roundTripNanos;
+    private long delayNanos;
+    private long latestPeerDelayNanos;
+    private long previousPeerDelayNanos;
+    private long nextNoticeNanos;
+
+    public NodeHealth(ShardRuntime runtime, Transport transport, QueueProbe probe, LongSupplier applyBacklogNanos) {
+        this.runtime = runtime;
+        this.transport = transport;
+        this.probe = probe;
+        this.applyBacklogNanos = applyBacklogNanos;
+        this.answeredPingNanos = runtime.getNowNanos();
+        this.nextNoticeNanos = runtime.getNowNanos();
+        transport.setHandler(Channel.HEALTH, this::handleMessage);
+        runtime.loop().scheduleRepeatedly(ROUND_NANOS, this::runRound);
+    }
+
+    /** Returns whether this shard of {@code nodeId}, which may be this node, is slow or was so a moment ago. */
+    public boolean isSlow(long nodeId) {
+        return nodeId == runtime.nodeId() ? detector.isSlow() : noticeNanosByNodeId.containsKey(nodeId);
+    }
+
+    private void runRound() {
+        long nowNanos = runtime.getNowNanos();
+        noticeNanosByNodeId.values().removeIf(noticeNanos -> nowNanos - noticeNanos > NOTICE_LIFETIME_NANOS);
+        delayNanos = roundTripNanos + measureQueueNanos(nowNanos) + applyBacklogNanos.getAsLong();
+        List<Long> peerIds = transport.getReachablePeers();
+        if (!peerIds.isEmpty()) {
+            judgeDelay(nowNanos);
+            sendPings(nowNanos, peerIds);
+        }
+        if (detector.isSlow() && nowNanos - nextNoticeNanos >= 0) {
+            nextNoticeNanos = nowNanos + NOTICE_INTERVAL_NANOS;
+            peerIds.forEach(peerId -> sendMessage(peerId, HealthMessage.Kind.SLOW_NOTICE, 0));
+        }
+    }
+
+    /** Returns the duration of the last probe, or the age of one that is stuck, and starts the next. */
+    private long measureQueueNanos(long nowNanos) {
+        if (isProbeRunning) {
+            return Math.max(probeNanos, nowNanos - probeStartNanos);
+        }
+        isProbeRunning = true;
+        probeStartNanos = nowNanos;
+        probe.runProbe(() -> {
+            isProbeRunning = false;
+            probeNanos = runtime.getNowNanos() - probeStartNanos;
+        });
+        return probeNanos;
+    }
+
+    private void judgeDelay(long nowNanos) {
+        boolean wasSlow = detector.isSlow();
+        long peerDelayNanos = Math.max(latestPeerDelayNanos, previousPeerDelayNanos);
+        detector.addSample(nowNanos, delayNanos, peerDelayNanos);
+        if (detector.isSlow() && !wasSlow) {
+            LOGGER.info(
+                    "Shard {} is slow and hands over its work: its delay is {} ms, of which {} ms are a round trip and {} ms the workers and the log's sync, against {} ms on its peers",
+                    runtime.shardIndex(),
+                    TimeUnit.NANOSECONDS.toMillis(delayNanos),
+                    TimeUnit.NANOSECONDS.toMillis(roundTripNanos),
+                    TimeUnit.NANOSECONDS.toMillis(probeNanos),
+                    TimeUnit.NANOSECONDS.toMillis(peerDelayNanos));
+        } else if (wasSlow && !detector.isSlow()) {
+            LOGGER.info("Shard {} is no longer slow", runtime.shardIndex());
+        }
+    }
+
+    private void sendPings(long nowNanos, List<Long> peerIds) {
+        int peerCount = peerIds.size();
+        int firstIndex = runtime.random().nextInt(peerCount);
+        sendMessage(peerIds.get(firstIndex), HealthMessage.Kind.PING, nowNanos);
+        if (peerCount > 1) {
+            int secondIndex = (firstIndex + runtime.random().nextInt(1, peerCount)) % peerCount;
+            sendMessage(peerIds.get(secondIndex), HealthMessage.Kind.PING, nowNanos);
+        }
+    }
+
+    private void handleMessage(long senderId, ByteReader reader) {
+        HealthMessage message = HealthMessage.readFrom(reader);
+        switch (message.kind()) {
+            case PING -> sendMessage(senderId, HealthMessage.Kind.PING_REPLY, message.pingNanos());
+            case PING_REPLY -> handlePingReply(message);
+            case SLOW_NOTICE -> noticeNanosByNodeId.put(senderId, runtime.getNowNanos());
+        }
+    }
+
+    private void handlePingReply(HealthMessage reply) {
+        previousPeerDelayNanos = latestPeerDelayNanos;
+        latestPeerDelayNanos = reply.delayNanos();
+        long elapsedNanos = runtime.getNowNanos() - reply.pingNanos();
+        if (reply.pingNanos() - answeredPingNanos > 0 && elapsedNanos >= 0) {
+            answeredPingNanos = reply.pingNanos();
+            roundTripNanos = elapsedNanos;
+        }
+    }
+
+    private void sendMessage(long nodeId, HealthMessage.Kind kind, long pingNanos) {
+        transport.send(nodeId, Channel.HEALTH, new HealthMessage(kind, pingNanos, delayNanos));
+    }
+}

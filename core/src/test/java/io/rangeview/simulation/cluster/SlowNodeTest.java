@@ -1,0 +1,88 @@
+package io.rangeview.simulation.cluster;
+
+import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
+import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.node.NodeStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** One slow node must not slow the writes that other nodes coordinate (I18). All times are simulated. */
+final class SlowNodeTest {
+    private static final int RANGE_COUNT = 32;
+    private static final int WRITES_PER_SECOND = 500;
+
+    enum Cause {
+        CPU,
+        DISK,
+        LINK
+    }
+
+    @ParameterizedTest
+    @EnumSource(Cause.class)
+    void handsOverItsRangesWithinFiveSecondsAndTakesThemBackLater(Cause cause) {
+        ShipmentCluster cluster = createCluster(6);
+        Machine slowMachine = cluster.getMachine(0);
+        List<Machine> coordinators = cluster.getMachines().subList(1, 6);
+        long normalLeaderCount = countLedRanges(cluster, slowMachine);
+        long normalP99Nanos = measureWriteP99Nanos(cluster, coordinators, 3);
+
+        setSlow(cluster, slowMachine, cause, true);
+        assertThat(measureWriteP99Nanos(cluster, coordinators, 5)).isGreaterThan(10 * normalP99Nanos);
+        assertThat(measureWriteP99Nanos(cluster, coordinators, 5)).isLessThan(2 * normalP99Nanos);
+
+        setSlow(cluster, slowMachine, cause, false);
+        assertThat(countLedRanges(cluster, slowMachine)).isZero();
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThat(countLedRanges(cluster, slowMachine)).isEqualTo(normalLeaderCount);
+    }
+
+    @Test
+    void spreadsTheRangesOfADeadLeaderOverBothSurvivors() {
+        ShipmentCluster cluster = createCluster(3);
+        cluster.getMachine(0).getProcess().kill();
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(countLedRanges(cluster, cluster.getMachine(1))).isBetween(13L, 19L);
+    }
+
+    private static ShipmentCluster createCluster(int nodeCount) {
+        ShipmentCluster cluster = new ShipmentCluster(1, nodeCount, RANGE_COUNT);
+        cluster.getCluster().setCostFactor(1);
+        cluster.createView(DRIVER_VIEW);
+        cluster.runFor(Duration.ofSeconds(5));
+        return cluster;
+    }
+
+    private static void setSlow(ShipmentCluster cluster, Machine machine, Cause cause, boolean isSlow) {
+        switch (cause) {
+            case CPU -> machine.getProcess().getProcessor().setCostFactor(isSlow ? 50 : 1);
+            case DISK -> machine.getDisk().setLatencyNanos(Duration.ofMillis(isSlow ? 100 : 1).toNanos());
+            case LINK -> cluster.getCluster().getNetwork().setSlowLink(machine.getAddress(), Duration.ofMillis(isSlow ? 200 : 0).toNanos(), isSlow ? 0.05 : 0);
+        }
+    }
+
+    /** Writes in an open loop, and requires every write to succeed. */
+    private static long measureWriteP99Nanos(ShipmentCluster cluster, List<Machine> coordinators, int seconds) {
+        List<CompletableFuture<Long>> latencies = new ArrayList<>();
+        for (int index = 0; index < seconds * WRITES_PER_SECOND; index++) {
+            long startNanos = cluster.getSimulator().getNowNanos();
+            latencies.add(cluster.startWrite(coordinators.get(index % coordinators.size()), index, List.of(createUpsert(0, index % 100, 10)))
+                    .thenApply(_ -> cluster.getSimulator().getNowNanos() - startNanos));
+            cluster.runFor(Duration.ofSeconds(1).dividedBy(WRITES_PER_SECOND));
+        }
+        return latencies.stream().map(cluster::waitFor).sorted().toList().get(latencies.size() * 99 / 100);
+    }
+
+    private static long countLedRanges(ShipmentCluster cluster, Machine machine) {
+        return cluster.getStatus(machine).replicas().stream()
+                .filter(replica -> replica.leaderId() == machine.getDisk().getNodeId())
+                .count();
+    }
+}
