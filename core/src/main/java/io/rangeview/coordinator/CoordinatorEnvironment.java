@@ -1,5 +1,6 @@
 package io.rangeview.coordinator;
 
+import java.util.function.LongPredicate;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.flow.LoadDirectory;
 import io.rangeview.flow.MaintenanceBudget;
@@ -20,6 +21,7 @@ public record CoordinatorEnvironment(
         Transport transport,
         Supplier<ClusterMetadata> metadata,
         LoadDirectory loads,
+        LongPredicate isSlowNode,
         MaintenanceBudget maintenanceBudget,
         Counters counters,
         ShardStatistics statistics,

@@ -27,7 +27,7 @@ final class ReplicaSelector {
         int localSlot = replicaIds.indexOf(runtime.nodeId());
         int slot = localSlot >= 0 ? localSlot : runtime.random().nextInt(RangePlacement.REPLICA_COUNT);
         for (int offset = 0; offset < replicaIds.size(); offset++) {
-            if (!environment.loads().isBehind(replicaIds.get((slot + offset) % replicaIds.size()))) {
+            if (!shouldAvoid(replicaIds.get((slot + offset) % replicaIds.size()))) {
                 return slot + offset;
             }
         }
@@ -64,6 +64,12 @@ final class ReplicaSelector {
             skipDeadlinesByViewId.put(
                     call.getOperation().getTableId(), environment.runtime().getNowNanos() + ServiceLimits.VIEW_LAG_NANOS);
         }
+    }
+
+    /** A slow coordinator gains nothing from another replica, whose answer would pass through the same link and queues. */
+    private boolean shouldAvoid(long nodeId) {
+        return environment.loads().isBehind(nodeId)
+                || (nodeId != environment.runtime().nodeId() && environment.isSlowNode().test(nodeId));
     }
 
     private List<Long> getReplicaIds(int range) {

@@ -152,6 +152,7 @@ final class Shard {
                 context.getTransport(),
                 context::getMetadata,
                 context.getLoads(),
+                health::isSlow,
                 context.getMaintenanceBudget(),
                 context.getCounters(),
                 context.getStatistics(),
