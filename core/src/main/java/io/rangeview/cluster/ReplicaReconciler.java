@@ -1,7 +1,5 @@
 package io.rangeview.cluster;
 
-import java.util.function.LongPredicate;
-
 import io.rangeview.cluster.InternalCommand.AdvanceMove;
 import io.rangeview.raft.Membership;
 import io.rangeview.replication.RaftGroup;
@@ -12,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,7 +77,8 @@ public final class ReplicaReconciler {
             if (!placement.isHeldBy(runtime.nodeId())) {
                 heldRanges.remove(range);
             } else if (held == null) {
-                heldRanges.put(range, new HeldRange(placement, new LeadershipPolicy(range, runtime, transport, isSlow)));
+                heldRanges.put(
+                        range, new HeldRange(placement, new LeadershipPolicy(range, runtime, transport, isSlow)));
             } else if (!held.placement.equals(placement)) {
                 held.placement = placement;
                 reconcileRange(range, held);

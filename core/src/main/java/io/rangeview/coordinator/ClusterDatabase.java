@@ -1,13 +1,11 @@
 package io.rangeview.coordinator;
 
-import io.rangeview.table.replica.PartSender;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataService;
-import io.rangeview.cluster.RangePlacement;
 import io.rangeview.metrics.Counters;
 import io.rangeview.request.ConditionResult;
 import io.rangeview.request.PartitionWrite;
@@ -22,7 +20,7 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.ViewBuckets;
-import io.rangeview.table.replica.ShardContext;
+import io.rangeview.table.replica.PartSender;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,7 +31,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -107,7 +104,8 @@ public final class ClusterDatabase implements Database {
     public boolean isReachable(long peerId) {
         return reachableNodeIds.contains(peerId)
                 && coordinators.stream()
-                        .noneMatch(coordinator -> coordinator.getEnvironment().loads().isReplaying(peerId));
+                        .noneMatch(coordinator ->
+                                coordinator.getEnvironment().loads().isReplaying(peerId));
     }
 
     @Override
@@ -232,7 +230,8 @@ public final class ClusterDatabase implements Database {
     /** Reads stored keys that lie within one range. */
     private CompletableFuture<@Nullable ReadResult> readRange(Table table, ReadRequest request) {
         int range = layout.getRange(RowKeys.getToken(request.keys().start()));
-        return startRead(range, table.isView() ? new RangeRequest.ViewRead(request, false) : new RangeRequest.BaseRead(request));
+        return startRead(
+                range, table.isView() ? new RangeRequest.ViewRead(request, false) : new RangeRequest.BaseRead(request));
     }
 
     private static ReadResult addLaterRanges(ReadResult result, KeyRange readKeys, KeyRange requestedKeys) {

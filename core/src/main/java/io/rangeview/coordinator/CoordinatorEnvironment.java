@@ -1,6 +1,5 @@
 package io.rangeview.coordinator;
 
-import java.util.function.LongPredicate;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.flow.LoadDirectory;
 import io.rangeview.flow.MaintenanceBudget;
@@ -8,6 +7,7 @@ import io.rangeview.metrics.Counters;
 import io.rangeview.metrics.ShardStatistics;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Transport;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**

@@ -1,14 +1,13 @@
 package io.rangeview.coordinator;
 
-import io.rangeview.transport.Transport;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.table.replica.RangeMember;
 import io.rangeview.table.replica.ReplicaHost;
-import io.rangeview.table.replica.ShardContext;
 import io.rangeview.transport.Channel;
+import io.rangeview.transport.Transport;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -50,9 +49,7 @@ final class LeaderDirectory {
                 member == null ? ShardRuntime.NO_NODE : member.getRaftGroup().getLeaderId();
         boolean isLocalKnowledgeUsable = localLeaderId != ShardRuntime.NO_NODE && earlierAttemptCount % 2 == 0;
         long leaderId = isLocalKnowledgeUsable ? localLeaderId : leaderHints[range];
-        return leaderId != ShardRuntime.NO_NODE && transport.isReachable(leaderId)
-                ? leaderId
-                : ShardRuntime.NO_NODE;
+        return leaderId != ShardRuntime.NO_NODE && transport.isReachable(leaderId) ? leaderId : ShardRuntime.NO_NODE;
     }
 
     /** Records the leader of {@code range}, or with 0 that it is unknown. */
@@ -70,11 +67,10 @@ final class LeaderDirectory {
         List<Integer> ranges = unannouncedRanges;
         unannouncedRanges = new ArrayList<>();
         for (long peerId : transport.getReachablePeers()) {
-            transport
-                    .send(
-                            peerId,
-                            Channel.LEADERS,
-                            writer -> writer.writeList(ranges, (range, output) -> output.writeVarLong(range)));
+            transport.send(
+                    peerId,
+                    Channel.LEADERS,
+                    writer -> writer.writeList(ranges, (range, output) -> output.writeVarLong(range)));
         }
         recordLeader(nodeId, ranges);
     }

@@ -3,7 +3,6 @@ package io.rangeview.coordinator;
 import io.rangeview.metrics.Counters;
 import io.rangeview.request.RequestException;
 import io.rangeview.schema.Table;
-import io.rangeview.table.replica.ShardContext;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +53,12 @@ final class PendingCalls {
     void removeSuccessfulCall(Call call) {
         long nowNanos = environment.runtime().getNowNanos();
         call.recordLatency(true, nowNanos);
-        environment.statistics().recordRequest(findTable(call), call.getOperation().isWrite(), nowNanos - call.getAdmission().startNanos());
+        environment
+                .statistics()
+                .recordRequest(
+                        findTable(call),
+                        call.getOperation().isWrite(),
+                        nowNanos - call.getAdmission().startNanos());
         removeCall(call);
     }
 
@@ -67,8 +71,10 @@ final class PendingCalls {
 
     /** Fails the call with the cause of its last refusal, or as a timeout. */
     void abandonCall(Call call) {
-        RequestException failure = call.createFailure(environment.metadata().get().schema());
-        environment.counters()
+        RequestException failure =
+                call.createFailure(environment.metadata().get().schema());
+        environment
+                .counters()
                 .increment(
                         switch (failure.getKind()) {
                             case OVERLOADED -> Counters.Counter.OVERLOADED_REQUESTS;
@@ -92,6 +98,10 @@ final class PendingCalls {
     }
 
     private @Nullable Table findTable(Call call) {
-        return environment.metadata().get().schema().findTable(call.getOperation().getTableId());
+        return environment
+                .metadata()
+                .get()
+                .schema()
+                .findTable(call.getOperation().getTableId());
     }
 }

@@ -4,12 +4,10 @@ import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A call that changes nothing. */
-record ReadOperation(RangeRequest request, CompletableFuture<@Nullable ReadResult> future)
-        implements Call.Operation {
+record ReadOperation(RangeRequest request, CompletableFuture<@Nullable ReadResult> future) implements Call.Operation {
     private static final int WEIGHT_BYTES = 8 << 10;
 
     @Override

@@ -50,7 +50,8 @@ final class ReplicaSelector {
     boolean requiresRecentProof(Call call) {
         if (!skipDeadlinesByViewId.isEmpty()) {
             long deadlineNanos = skipDeadlinesByViewId.get(call.getOperation().getTableId());
-            if (deadlineNanos != Long.MIN_VALUE && deadlineNanos - environment.runtime().getNowNanos() > 0) {
+            if (deadlineNanos != Long.MIN_VALUE
+                    && deadlineNanos - environment.runtime().getNowNanos() > 0) {
                 return false;
             }
             skipDeadlinesByViewId.remove(call.getOperation().getTableId());
@@ -62,14 +63,16 @@ final class ReplicaSelector {
     void recordAnswer(Call call) {
         if (call.getAttemptCount() == RangePlacement.REPLICA_COUNT + 1) {
             skipDeadlinesByViewId.put(
-                    call.getOperation().getTableId(), environment.runtime().getNowNanos() + ServiceLimits.VIEW_LAG_NANOS);
+                    call.getOperation().getTableId(),
+                    environment.runtime().getNowNanos() + ServiceLimits.VIEW_LAG_NANOS);
         }
     }
 
     /** A slow coordinator gains nothing from another replica, whose answer would pass through the same link and queues. */
     private boolean shouldAvoid(long nodeId) {
         return environment.loads().isBehind(nodeId)
-                || (nodeId != environment.runtime().nodeId() && environment.isSlowNode().test(nodeId));
+                || (nodeId != environment.runtime().nodeId()
+                        && environment.isSlowNode().test(nodeId));
     }
 
     private List<Long> getReplicaIds(int range) {

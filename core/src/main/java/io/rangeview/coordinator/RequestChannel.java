@@ -1,15 +1,13 @@
 package io.rangeview.coordinator;
 
-import org.agrona.collections.Long2ObjectHashMap;
 import io.rangeview.cluster.ClusterMetadata;
-import io.rangeview.transport.Transport;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
-import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardRuntime;
-import io.rangeview.table.replica.ShardContext;
 import io.rangeview.transport.Channel;
+import io.rangeview.transport.Transport;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * The REQUEST channel of one shard. A request to this node skips encoding. One that arrives after its deadline is
@@ -99,21 +97,18 @@ final class RequestChannel {
         if (reply instanceof Reply.Success success
                 && success.result() != null
                 && success.result().rows().length > MAX_SMALL_RESULT_BYTES
-                && transport.getQueuedBytes(nodeId)
-                        > Math.max(MIN_CONGESTED_BYTES, environment.queueBytes() / 4)) {
-            String cause = "its replica has " + transport.getQueuedBytes(nodeId)
-                    + " unsent bytes for the coordinator";
+                && transport.getQueuedBytes(nodeId) > Math.max(MIN_CONGESTED_BYTES, environment.queueBytes() / 4)) {
+            String cause = "its replica has " + transport.getQueuedBytes(nodeId) + " unsent bytes for the coordinator";
             return new Reply.Retry(new RequestException(RequestException.Kind.OVERLOADED, cause), ShardRuntime.NO_NODE);
         }
         return reply;
     }
 
     private void sendReply(long nodeId, long callId, int attempt, Reply reply) {
-        transport
-                .send(
-                        nodeId,
-                        Channel.REQUEST,
-                        writer -> reply.writeTo(
-                                writer.writeBoolean(true).writeLong(callId).writeVarLong(attempt)));
+        transport.send(
+                nodeId,
+                Channel.REQUEST,
+                writer -> reply.writeTo(
+                        writer.writeBoolean(true).writeLong(callId).writeVarLong(attempt)));
     }
 }

@@ -7,7 +7,6 @@ import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.ReplicaHost;
-import io.rangeview.table.replica.ShardContext;
 import io.rangeview.view.gate.ViewReader;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,7 +30,11 @@ final class RequestHandler {
         long messageNumber;
     }
 
-    RequestHandler(CoordinatorEnvironment environment, ReplicaHost replicas, ViewReader viewReader, ReadThrottle readThrottle) {
+    RequestHandler(
+            CoordinatorEnvironment environment,
+            ReplicaHost replicas,
+            ViewReader viewReader,
+            ReadThrottle readThrottle) {
         this.environment = environment;
         this.readThrottle = readThrottle;
         this.replicas = replicas;
@@ -53,12 +56,18 @@ final class RequestHandler {
                 }
             }
             case RangeRequest.BaseRead(ReadRequest read) ->
-                admitRead(callback, done -> withReplica(range, done, replica -> readBase(replica, read, deadlineNanos, done)));
+                admitRead(
+                        callback,
+                        done -> withReplica(range, done, replica -> readBase(replica, read, deadlineNanos, done)));
             case RangeRequest.ViewRead(ReadRequest read, boolean isRecentProofRequired) ->
                 admitRead(
                         callback,
                         done -> viewReader.readView(
-                                read, range, isRecentProofRequired, deadlineNanos, reply -> done.accept(checkViewPlan(read, reply))));
+                                read,
+                                range,
+                                isRecentProofRequired,
+                                deadlineNanos,
+                                reply -> done.accept(checkViewPlan(read, reply))));
             case RangeRequest.SchemaBarrier(long version) ->
                 withReplica(
                         range,

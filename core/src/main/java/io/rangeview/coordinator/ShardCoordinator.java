@@ -1,28 +1,22 @@
 package io.rangeview.coordinator;
 
-import org.agrona.collections.Long2ObjectHashMap;
-import io.rangeview.table.read.ReadThrottle;
-import io.rangeview.flow.RetryBudget;
-import io.rangeview.flow.ServiceLimits;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.coordinator.admission.ConcurrencyLimiter;
+import io.rangeview.flow.RetryBudget;
+import io.rangeview.flow.ServiceLimits;
 import io.rangeview.metrics.Counters;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
-import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardRuntime;
-import io.rangeview.table.replica.PartSender;
+import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.table.replica.ReplicaHost;
-import io.rangeview.table.replica.ShardContext;
 import io.rangeview.view.gate.ViewReader;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * Sends this node's requests for one shard's ranges to replicas, and retries them until the request timeout. Writes go to the

@@ -135,7 +135,8 @@ public final class LoadDirectory {
         long secondLowestNanos = Long.MAX_VALUE;
         for (long nodeId : replicaIds) {
             ReceivedReport report = findReport(nodeId);
-            if (transport.isReachable(nodeId) && (report == null || !report.load().isReplaying())) {
+            if (transport.isReachable(nodeId)
+                    && (report == null || !report.load().isReplaying())) {
                 long lagNanos = report == null ? 0 : report.load().viewLagNanos();
                 secondLowestNanos = Math.min(secondLowestNanos, Math.max(lowestNanos, lagNanos));
                 lowestNanos = Math.min(lowestNanos, lagNanos);

@@ -1,7 +1,6 @@
 package io.rangeview.flow;
 
 import io.rangeview.runtime.ShardRuntime;
-import io.rangeview.runtime.Urgency;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.log.RaftLog;
 

@@ -66,9 +66,8 @@ public final class Node {
 
     /** Completes once the node has applied its log and what it missed while it was down, or has waited 30 s for that. */
     public CompletableFuture<Void> awaitReplay() {
-        return CompletableFuture.allOf(shards.stream()
-                .map(shard -> shard.getReplayCompletion())
-                .toArray(CompletableFuture<?>[]::new));
+        return CompletableFuture.allOf(
+                shards.stream().map(shard -> shard.getReplayCompletion()).toArray(CompletableFuture<?>[]::new));
     }
 
     /** Moves the leadership of all ranges to other nodes, for a clean shutdown. It completes within about a second. */

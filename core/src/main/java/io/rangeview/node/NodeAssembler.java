@@ -1,14 +1,8 @@
 package io.rangeview.node;
 
-import org.jspecify.annotations.Nullable;
-import io.rangeview.request.RequestException;
-import io.rangeview.request.PartitionWrite;
-import io.rangeview.table.changelog.WriteId;
-import io.rangeview.table.replica.PartSender;
 import io.rangeview.cluster.metadata.ReplicatedMetadataService;
 import io.rangeview.cluster.time.ClockSynchronizer;
 import io.rangeview.coordinator.ClusterDatabase;
-import io.rangeview.coordinator.Database;
 import io.rangeview.flow.MaintenanceBucket;
 import io.rangeview.flow.MaintenanceBudget;
 import io.rangeview.job.JobRunner;
@@ -16,10 +10,14 @@ import io.rangeview.metrics.Counters;
 import io.rangeview.repair.JobEnvironment;
 import io.rangeview.repair.RepairShard;
 import io.rangeview.replication.RaftHost;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RequestException;
 import io.rangeview.restore.RestoreShard;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.table.FaultInjector;
+import io.rangeview.table.changelog.WriteId;
+import io.rangeview.table.replica.PartSender;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.transport.Transport;
 import io.rangeview.view.gate.ViewGate;
@@ -28,6 +26,7 @@ import io.rangeview.view.subscriber.ViewStorage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Builds a {@link Node}: the metadata service on shard 0, then each shard on its own loop, one after another. */
 final class NodeAssembler implements ViewReplicaControl {
@@ -110,7 +109,8 @@ final class NodeAssembler implements ViewReplicaControl {
                     .execute(() -> shard.addMetadataListener(shard.getRestoreShard()
                             .startPeerCopies(shardEnvironment, shard.getViews().getTargetSegments(), restoreShards)));
         }
-        ClusterDatabase database = new ClusterDatabase(metadataService, shards.stream().map(Shard::getCoordinator).toList());
+        ClusterDatabase database = new ClusterDatabase(
+                metadataService, shards.stream().map(Shard::getCoordinator).toList());
         partSender = database.getPartSender();
         future.complete(new Node(environment, List.copyOf(shards), metadataService, database, gate));
     }
@@ -132,7 +132,8 @@ final class NodeAssembler implements ViewReplicaControl {
     private CompletableFuture<?> sendPart(int range, WriteId id, PartitionWrite part) {
         PartSender sender = partSender;
         return sender == null
-                ? CompletableFuture.failedFuture(new RequestException(RequestException.Kind.UNAVAILABLE, "Its node is starting"))
+                ? CompletableFuture.failedFuture(
+                        new RequestException(RequestException.Kind.UNAVAILABLE, "Its node is starting"))
                 : sender.sendPart(range, id, part);
     }
 

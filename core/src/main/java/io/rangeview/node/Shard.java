@@ -1,26 +1,23 @@
 package io.rangeview.node;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.rangeview.flow.LoadReport;
-import io.rangeview.flow.LoadDirectory;
-import io.rangeview.coordinator.CoordinatorEnvironment;
-import io.rangeview.coordinator.admission.ReplayMonitor;
-import io.rangeview.flow.NodeHealth;
-import io.rangeview.flow.QueueProbe;
-import io.rangeview.table.replica.ApplyBacklog;
-
 import io.rangeview.cluster.LeaveCause;
 import io.rangeview.cluster.LocalReplica;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.ReplicaReconciler;
+import io.rangeview.coordinator.CoordinatorEnvironment;
 import io.rangeview.coordinator.ShardCoordinator;
+import io.rangeview.coordinator.admission.ReplayMonitor;
+import io.rangeview.flow.LoadDirectory;
+import io.rangeview.flow.LoadReport;
+import io.rangeview.flow.NodeHealth;
+import io.rangeview.flow.QueueProbe;
 import io.rangeview.repair.RepairShard;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.replication.RaftHost;
 import io.rangeview.restore.RestoreShard;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.table.replica.ApplyBacklog;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.RangeMember;
 import io.rangeview.table.replica.ReplicaHost;
@@ -31,8 +28,10 @@ import io.rangeview.view.gate.ViewReplicaControl;
 import io.rangeview.view.source.FeedSource;
 import io.rangeview.view.subscriber.ViewHost;
 import io.rangeview.view.subscriber.ViewStorage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +65,11 @@ final class Shard {
         raftHost.setMaxCachedBytes(options.queueBytes());
         ViewGate gate = shared.gate();
         ApplyBacklog applyBacklog = new ApplyBacklog(runtime);
-        this.health = new NodeHealth(runtime, context.getTransport(), new QueueProbe(runtime, environment.raftLog()), () -> applyBacklog.measureBacklogNanos(getReplicas().listReplicas()));
+        this.health = new NodeHealth(
+                runtime,
+                context.getTransport(),
+                new QueueProbe(runtime, environment.raftLog()),
+                () -> applyBacklog.measureBacklogNanos(getReplicas().listReplicas()));
         this.feedSource = new FeedSource(context, this::findReplica);
         this.replicas = new ReplicaHost(context, environment.baseStore(), raftHost, feedSource);
         this.views = new ViewHost(context, shared.viewStorage(), gate, options.queueBytes());

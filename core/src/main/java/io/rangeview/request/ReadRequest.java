@@ -1,11 +1,11 @@
 package io.rangeview.request;
 
-import io.rangeview.schema.RowKeys;
-import java.util.Arrays;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
+import java.util.Arrays;
 import java.util.List;
 
 /**

@@ -1,7 +1,6 @@
 package io.rangeview.coordinator.admission;
 
 import io.rangeview.flow.ServiceLimits;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**

@@ -1,15 +1,14 @@
 package io.rangeview.coordinator.admission;
 
-import java.util.function.Supplier;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.RangeMember;
 import io.rangeview.table.replica.ReplicaHost;
-import io.rangeview.table.replica.ShardContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Decides when a shard that has just started has applied its own log and the entries that it missed. Until then that

@@ -1,7 +1,5 @@
 package io.rangeview.table.apply;
 
-import org.jspecify.annotations.Nullable;
-import java.util.BitSet;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
@@ -12,7 +10,9 @@ import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.WriteKind;
 import io.rangeview.schema.Schema;
 import io.rangeview.table.changelog.WriteId;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The payload of a command entry in a range's Raft log: a tag byte, the leader's cluster time (8 bytes), and the fields.
@@ -37,7 +37,12 @@ public sealed interface Command {
      *
      * @param refusedViewRanges the lagging view ranges that it must not change. Only apply can tell whether it would
      */
-    record Write(long leaderTimeMicros, WriteId id, WriteKind kind, PartitionWrite write, @Nullable BitSet refusedViewRanges) implements Command {}
+    record Write(
+            long leaderTimeMicros,
+            WriteId id,
+            WriteKind kind,
+            PartitionWrite write,
+            @Nullable BitSet refusedViewRanges) implements Command {}
 
     /** Commits a logged batch. It is encoded as a {@link Write} of kind {@link WriteKind#BATCH_LOG}. */
     record LogBatch(long leaderTimeMicros, WriteId id, LoggedBatch batch) implements Command {}
@@ -69,9 +74,11 @@ public sealed interface Command {
     }
 
     /** With {@code refusedViewRanges}, the command has a tag of its own, and that bit set precedes the other fields. */
-    static byte[] encodeWrite(long leaderTimeMicros, WriteId id, EncodedWrite write, @Nullable BitSet refusedViewRanges) {
+    static byte[] encodeWrite(
+            long leaderTimeMicros, WriteId id, EncodedWrite write, @Nullable BitSet refusedViewRanges) {
         ByteWriter writer = new ByteWriter(MAX_HEADER_BYTES + write.payload().length);
-        writer.writeByte(refusedViewRanges == null ? WRITE_TAG : RESTRICTED_WRITE_TAG).writeLong(leaderTimeMicros);
+        writer.writeByte(refusedViewRanges == null ? WRITE_TAG : RESTRICTED_WRITE_TAG)
+                .writeLong(leaderTimeMicros);
         if (refusedViewRanges != null) {
             writer.writeBytes(refusedViewRanges.toByteArray());
         }

@@ -1,6 +1,5 @@
 package io.rangeview.table.apply;
 
-import java.util.BitSet;
 import io.rangeview.metrics.Counters;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadResult;
@@ -14,6 +13,7 @@ import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.internal.BatchLog;
 import io.rangeview.table.row.DriftException;
 import io.rangeview.table.row.ViewFunction;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -180,9 +180,13 @@ final class WriteApplier {
     /** The refusal is not recorded, so that a later attempt of the write may apply it. */
     private boolean isRefusedForViewLag(Command.Write command, PartitionEditor partition) {
         BitSet viewRanges = command.refusedViewRanges();
-        String cause = viewRanges == null ? null : ViewLagCheck.findRefusalCause(partition, viewRanges, state.getKeyspace().layout());
+        String cause = viewRanges == null
+                ? null
+                : ViewLagCheck.findRefusalCause(
+                        partition, viewRanges, state.getKeyspace().layout());
         if (cause != null) {
-            unrecordedOutcomes.add(new WriteOutcome(command.id(), new RequestException(RequestException.Kind.OVERLOADED, cause)));
+            unrecordedOutcomes.add(
+                    new WriteOutcome(command.id(), new RequestException(RequestException.Kind.OVERLOADED, cause)));
         }
         return cause != null;
     }

@@ -1,13 +1,13 @@
 package io.rangeview.table.read;
 
-import io.rangeview.runtime.Urgency;
-import io.rangeview.flow.ServiceLimits;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.flow.ServiceLimits;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.runtime.Urgency;
 import io.rangeview.runtime.WorkerPool;
 import io.rangeview.storage.StoreReader;
 import java.util.ArrayDeque;
@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -87,19 +86,18 @@ public final class ReadThrottle {
 
         private <T> void startTask(Supplier<T> task, Consumer<T> callback) {
             queue.runningReadCount++;
-            queue.workers
-                    .<Optional<T>>submit(
-                            () -> queue.undeliveredBytes.get() < queue.maxBytes ? Optional.of(task.get()) : Optional.empty(),
-                            result -> {
-                                queue.runningReadCount--;
-                                if (result.isPresent()) {
-                                    queue.recordDelivery(resultBytes);
-                                    callback.accept(result.get());
-                                } else {
-                                    queue.waitingReads.addFirst(new WaitingRead(this, () -> startTask(task, callback)));
-                                }
-                                queue.startWaitingReads();
-                            });
+            queue.workers.<Optional<T>>submit(
+                    () -> queue.undeliveredBytes.get() < queue.maxBytes ? Optional.of(task.get()) : Optional.empty(),
+                    result -> {
+                        queue.runningReadCount--;
+                        if (result.isPresent()) {
+                            queue.recordDelivery(resultBytes);
+                            callback.accept(result.get());
+                        } else {
+                            queue.waitingReads.addFirst(new WaitingRead(this, () -> startTask(task, callback)));
+                        }
+                        queue.startWaitingReads();
+                    });
         }
     }
 

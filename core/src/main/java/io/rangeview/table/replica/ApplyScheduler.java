@@ -1,8 +1,8 @@
 package io.rangeview.table.replica;
 
-import io.rangeview.flow.ServiceLimits;
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.flow.ServiceLimits;
 import io.rangeview.raft.Entry;
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.ShardRuntime;
@@ -161,7 +161,10 @@ final class ApplyScheduler {
         for (int index = 0; index < works.size(); index++) {
             BaseReplica replica = works.get(index).replica();
             if (index < result.batches().size()) {
-                finishBatch(replica, result.batches().get(index), result.durationsNanos().get(index));
+                finishBatch(
+                        replica,
+                        result.batches().get(index),
+                        result.durationsNanos().get(index));
             }
             applyingReplicas.remove(replica);
             replica.getMember().getBarrier().endTask();

@@ -1,7 +1,5 @@
 package io.rangeview.table.replica;
 
-import static java.util.Objects.requireNonNull;
-
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
 import io.rangeview.storage.Family;

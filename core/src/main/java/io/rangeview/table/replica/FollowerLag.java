@@ -20,7 +20,8 @@ final class FollowerLag {
         Report last = unconfirmedReports.peekLast();
         if (last == null) {
             progressNanos = nowNanos;
-        } else if (nowNanos - last.sentNanos() < SAMPLE_INTERVAL_NANOS || unconfirmedReports.size() >= MAX_SAMPLE_COUNT) {
+        } else if (nowNanos - last.sentNanos() < SAMPLE_INTERVAL_NANOS
+                || unconfirmedReports.size() >= MAX_SAMPLE_COUNT) {
             return;
         }
         unconfirmedReports.addLast(new Report(index, nowNanos));

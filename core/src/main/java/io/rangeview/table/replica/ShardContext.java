@@ -1,10 +1,10 @@
 package io.rangeview.table.replica;
 
-import io.rangeview.flow.MaintenancePriority;
-import io.rangeview.flow.LoadDirectory;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataService;
+import io.rangeview.flow.LoadDirectory;
 import io.rangeview.flow.MaintenanceBudget;
+import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.metrics.Counters;
 import io.rangeview.metrics.ShardStatistics;
 import io.rangeview.runtime.ShardRuntime;
@@ -14,9 +14,7 @@ import io.rangeview.table.apply.SchemaCache;
 import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.transport.Transport;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** What the components of one shard share. Only the shard's event loop calls it. */
 public final class ShardContext {

@@ -1,8 +1,8 @@
 package io.rangeview.table.replica;
 
-import java.util.function.LongFunction;
 import io.rangeview.table.apply.Command;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 
 /** Proposes the steps of a leader's range deletes, expiry and sweeps, each when its {@link StepScheduler} allows. */
 final class StepProposer {

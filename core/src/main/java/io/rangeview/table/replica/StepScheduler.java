@@ -54,9 +54,13 @@ final class StepScheduler {
     }
 
     private void chargeStep() {
-        budget.paceRead(priority, STEP_COST_BYTES, 0, () -> loop.schedule(loads.getMaxViewLagNanos(), () -> {
-            isBusy = false;
-            startNextStep();
-        }));
+        budget.paceRead(
+                priority,
+                STEP_COST_BYTES,
+                0,
+                () -> loop.schedule(loads.getMaxViewLagNanos(), () -> {
+                    isBusy = false;
+                    startNextStep();
+                }));
     }
 }

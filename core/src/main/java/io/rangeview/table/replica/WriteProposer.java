@@ -1,8 +1,7 @@
 package io.rangeview.table.replica;
 
 import static java.util.Objects.requireNonNull;
-import java.util.Map;
-import java.util.BitSet;
+
 import io.rangeview.flow.ServiceLimits;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.request.EncodedWrite;
@@ -14,8 +13,10 @@ import io.rangeview.schema.Schema;
 import io.rangeview.table.apply.Command;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -49,7 +50,13 @@ public final class WriteProposer {
     }
 
     /** @param isRestricted whether its entry lists view ranges that it must not change */
-    private record PendingWrite(WriteKind kind, int byteCount, long startNanos, long index, boolean isRestricted, Consumer<Reply> callback) {
+    private record PendingWrite(
+            WriteKind kind,
+            int byteCount,
+            long startNanos,
+            long index,
+            boolean isRestricted,
+            Consumer<Reply> callback) {
         PendingWrite withCallback(Consumer<Reply> newCallback) {
             return new PendingWrite(kind, byteCount, startNanos, index, isRestricted, newCallback);
         }
@@ -83,7 +90,14 @@ public final class WriteProposer {
             callback.accept(createRetry(RequestException.Kind.UNAVAILABLE, "its leadership is being transferred"));
         } else {
             pendingWrites.put(
-                    key, new PendingWrite(write.kind(), write.payload().length, context.getNowNanos(), index, refusedViewRanges != null, callback));
+                    key,
+                    new PendingWrite(
+                            write.kind(),
+                            write.payload().length,
+                            context.getNowNanos(),
+                            index,
+                            refusedViewRanges != null,
+                            callback));
             addPendingBytes(write.payload().length);
         }
     }
@@ -229,7 +243,9 @@ public final class WriteProposer {
         }
         long lagNanos = replica.getVerifier().getFollowerLagNanos();
         if (lagNanos > ServiceLimits.MIN_REFUSAL_LAG_NANOS
-                && lagNanos > ServiceLimits.drawToleratedLagNanos(context.getRuntime().random())) {
+                && lagNanos
+                        > ServiceLimits.drawToleratedLagNanos(
+                                context.getRuntime().random())) {
             return createRetry(
                     RequestException.Kind.OVERLOADED,
                     "its followers are " + TimeUnit.NANOSECONDS.toMillis(lagNanos) + " ms behind");

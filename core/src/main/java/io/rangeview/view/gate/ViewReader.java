@@ -1,6 +1,7 @@
 package io.rangeview.view.gate;
 
 import static io.rangeview.flow.ServiceLimits.PREFERRED_PROOF_AGE_NANOS;
+
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
@@ -38,7 +39,12 @@ public final class ViewReader {
     private boolean isExpiryScheduled;
 
     private record GatedRead(
-            ReadRequest request, int viewRange, long maxProofAgeNanos, ProbeStamp arrival, long deadlineNanos, Consumer<Reply> callback) {}
+            ReadRequest request,
+            int viewRange,
+            long maxProofAgeNanos,
+            ProbeStamp arrival,
+            long deadlineNanos,
+            Consumer<Reply> callback) {}
 
     public ViewReader(ShardContext context, Store store, ViewGate gate, ViewReplicaControl control) {
         this.context = context;
@@ -54,7 +60,12 @@ public final class ViewReader {
     }
 
     /** Reads within {@code viewRange}. With {@code isRecentProofRequired}, a replica that lags by 2 s or more declines. */
-    public void readView(ReadRequest request, int viewRange, boolean isRecentProofRequired, long deadlineNanos, Consumer<Reply> callback) {
+    public void readView(
+            ReadRequest request,
+            int viewRange,
+            boolean isRecentProofRequired,
+            long deadlineNanos,
+            Consumer<Reply> callback) {
         Schema schema = context.getMetadata().schema();
         Table view = schema.findTable(request.tableId());
         if (view == null || view.view() == null) {
@@ -66,7 +77,8 @@ public final class ViewReader {
         }
         long maxAgeNanos = TimeUnit.MILLISECONDS.toNanos(view.view().maxStalenessMillis());
         long requiredAgeNanos = isRecentProofRequired ? Math.min(maxAgeNanos, PREFERRED_PROOF_AGE_NANOS) : maxAgeNanos;
-        GatedRead read = new GatedRead(request, viewRange, requiredAgeNanos, ProbeStamp.readClock(clock), deadlineNanos, callback);
+        GatedRead read = new GatedRead(
+                request, viewRange, requiredAgeNanos, ProbeStamp.readClock(clock), deadlineNanos, callback);
         GateStatus status = getStatus(read);
         if (!status.isReady()) {
             callback.accept(createRefusal(status));
@@ -120,7 +132,8 @@ public final class ViewReader {
     }
 
     private void startRead(GatedRead read) {
-        ReadThrottle.Read throttledRead = context.getReadThrottle().createRead(read.request(), read.deadlineNanos(), read.callback());
+        ReadThrottle.Read throttledRead =
+                context.getReadThrottle().createRead(read.request(), read.deadlineNanos(), read.callback());
         throttledRead.submit(() -> CheckedRead.run(() -> readSnapshot(read, throttledRead)), result -> {
             Reply reply = result.value();
             if (reply == null) {

@@ -9,7 +9,6 @@ import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.view.gate.ViewGate;
-import io.rangeview.view.stream.ProbeStamp;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -1,8 +1,5 @@
 package io.rangeview.simulation.cluster;
 
-import io.rangeview.storage.StoreIterator;
-import io.rangeview.table.changelog.ChangeLog;
-import io.rangeview.table.changelog.RangeKeyspace;
 import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,8 +11,10 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.storage.Family;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
+import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,9 +36,12 @@ final class LocalAdmissionTest {
         cluster.createView(DRIVER_VIEW);
         List<Long> slowIds = getReplicaIds(DRIVER_VIEW, 0).subList(0, 2);
         int id = findKey(Shipments.TABLE, replicaIds -> Collections.disjoint(replicaIds, slowIds));
-        int freshDriver = findKey(DRIVER_VIEW, replicaIds -> replicaIds.contains(slowIds.getFirst()) && !replicaIds.containsAll(slowIds));
+        int freshDriver = findKey(
+                DRIVER_VIEW, replicaIds -> replicaIds.contains(slowIds.getFirst()) && !replicaIds.containsAll(slowIds));
         Machine coordinator = findMachine(getReplicaIds(Shipments.TABLE, id).getFirst());
-        slowIds.forEach(nodeId -> findMachine(nodeId).getDisk().setLatencyNanos(Duration.ofSeconds(4).toNanos()));
+        slowIds.forEach(nodeId -> findMachine(nodeId)
+                .getDisk()
+                .setLatencyNanos(Duration.ofSeconds(4).toNanos()));
 
         List<CompletableFuture<Void>> laggingWrites = new ArrayList<>();
         List<CompletableFuture<Void>> freshWrites = new ArrayList<>();
@@ -56,7 +58,9 @@ final class LocalAdmissionTest {
             assertThat(refusal.getKind()).isEqualTo(RequestException.Kind.OVERLOADED);
             assertThat(refusal).hasMessageContaining(DRIVER_VIEW.name());
         });
-        slowIds.forEach(nodeId -> findMachine(nodeId).getDisk().setLatencyNanos(Duration.ofMillis(1).toNanos()));
+        slowIds.forEach(nodeId -> findMachine(nodeId)
+                .getDisk()
+                .setLatencyNanos(Duration.ofMillis(1).toNanos()));
         cluster.runFor(Duration.ofSeconds(5));
         cluster.assertConvergence(6000 - refusals.size());
     }
@@ -75,8 +79,10 @@ final class LocalAdmissionTest {
         cluster.runFor(Duration.ofSeconds(2));
 
         assertThat(listFailures(writes.subList(0, 600))).isEmpty();
-        assertThat(listFailures(writes)).isNotEmpty().allSatisfy(refusal -> assertThat(refusal)
-                .hasMessageContaining("did not apply the write: its followers are"));
+        assertThat(listFailures(writes))
+                .isNotEmpty()
+                .allSatisfy(refusal ->
+                        assertThat(refusal).hasMessageContaining("did not apply the write: its followers are"));
     }
 
     @Test
@@ -88,7 +94,9 @@ final class LocalAdmissionTest {
                 .findFirst()
                 .orElseThrow();
         AtomicInteger attemptCount = new AtomicInteger();
-        cluster.getCluster().getNetwork().setFilter((_, _, channel, _) -> channel == Channel.REQUEST && attemptCount.incrementAndGet() > 0);
+        cluster.getCluster()
+                .getNetwork()
+                .setFilter((_, _, channel, _) -> channel == Channel.REQUEST && attemptCount.incrementAndGet() > 0);
 
         for (int stop = 0; stop < 2000; stop++) {
             var _ = cluster.startWrite(coordinator, 0, List.of(createUpsert(stop, 0, 1)));
@@ -109,26 +117,32 @@ final class LocalAdmissionTest {
                     .toList();
             cluster.waitFor(cluster.startWrite(coordinator, 0, upserts));
         }
-        cluster.getMachines().forEach(machine -> machine.getDisk().setLatencyNanos(Duration.ofMillis(50).toNanos()));
+        cluster.getMachines()
+                .forEach(machine ->
+                        machine.getDisk().setLatencyNanos(Duration.ofMillis(50).toNanos()));
         Machine follower = findMachine(getReplicaIds(Shipments.TABLE, 0).getLast());
         follower.getDisk().setLatencyNanos(Duration.ofSeconds(3).toNanos());
 
         byte[] prefix = RowKeys.encodeRowKey(Shipments.TABLE, List.of(Values.encodeInt(0)), List.of());
-        var delete = cluster.startWrite(coordinator, 0, List.of(new RowOperation.DeleteRange(KeyRange.ofPrefix(prefix))));
+        var delete =
+                cluster.startWrite(coordinator, 0, List.of(new RowOperation.DeleteRange(KeyRange.ofPrefix(prefix))));
         cluster.runFor(Duration.ofSeconds(8));
         follower.getDisk().setLatencyNanos(Duration.ofMillis(1).toNanos());
         cluster.runFor(Duration.ofSeconds(8));
 
-        assertThat(listFailures(List.of(delete))).singleElement().satisfies(failure -> assertThat(failure)
-                .hasMessageContaining("it deletes many rows in steps"));
+        assertThat(listFailures(List.of(delete)))
+                .singleElement()
+                .satisfies(failure -> assertThat(failure).hasMessageContaining("it deletes many rows in steps"));
         assertThat(cluster.listStoredRows(follower, Shipments.TABLE)).isEmpty();
         assertThat(findLargestRecordRowCount(follower)).isBetween(512, 1024 + 514);
     }
 
     private int findLargestRecordRowCount(Machine machine) {
-        RangeKeyspace keyspace = new RangeKeyspace(cluster.getCluster().getLatestMetadata().getLayout(), getRange(Shipments.TABLE, 0));
+        RangeKeyspace keyspace =
+                new RangeKeyspace(cluster.getCluster().getLatestMetadata().getLayout(), getRange(Shipments.TABLE, 0));
         int largestCount = 0;
-        try (StoreIterator iterator = new ChangeLog(machine.getDisk().getBaseStore(), keyspace).openIterator(0, false)) {
+        try (StoreIterator iterator =
+                new ChangeLog(machine.getDisk().getBaseStore(), keyspace).openIterator(0, false)) {
             while (iterator.next()) {
                 int rowCount = ChangeLogRecord.decode(iterator.getValue()).entries().stream()
                         .mapToInt(entry -> entry.rowChanges().size())
@@ -148,7 +162,10 @@ final class LocalAdmissionTest {
     }
 
     private int findKey(Table table, Predicate<List<Long>> replicaPredicate) {
-        return IntStream.range(0, 1000).filter(key -> replicaPredicate.test(getReplicaIds(table, key))).findFirst().orElseThrow();
+        return IntStream.range(0, 1000)
+                .filter(key -> replicaPredicate.test(getReplicaIds(table, key)))
+                .findFirst()
+                .orElseThrow();
     }
 
     private int getRange(Table table, int key) {
@@ -157,10 +174,17 @@ final class LocalAdmissionTest {
     }
 
     private List<Long> getReplicaIds(Table table, int key) {
-        return cluster.getCluster().getLatestMetadata().ranges().get(getRange(table, key)).replicas();
+        return cluster.getCluster()
+                .getLatestMetadata()
+                .ranges()
+                .get(getRange(table, key))
+                .replicas();
     }
 
     private Machine findMachine(long nodeId) {
-        return cluster.getMachines().stream().filter(machine -> machine.getDisk().getNodeId() == nodeId).findFirst().orElseThrow();
+        return cluster.getMachines().stream()
+                .filter(machine -> machine.getDisk().getNodeId() == nodeId)
+                .findFirst()
+                .orElseThrow();
     }
 }

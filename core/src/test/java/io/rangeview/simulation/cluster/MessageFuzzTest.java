@@ -165,9 +165,11 @@ final class MessageFuzzTest {
                 cluster.waitFor(cluster.startRead(machine, DRIVER_VIEW, range, true));
             }
         }
-        cluster.getMachine(1).getDisk().getBaseStore().setNearWriteStall(true);
+        cluster.getMachine(1).getDisk().setLatencyNanos(Duration.ofMillis(500).toNanos());
+        cluster.writeRows(cluster.getMachine(0), ROW_COUNT, 5, 10);
+        cluster.runFor(Duration.ofSeconds(2));
+        cluster.getMachine(1).getDisk().setLatencyNanos(Duration.ofMillis(1).toNanos());
         cluster.runJob(JobKind.REPAIR, JobSpecification.ALL_VIEWS);
-        cluster.getMachine(1).getDisk().getBaseStore().setNearWriteStall(false);
         cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
         assertThat(messagesByChannel.keySet()).isEqualTo(CHANNELS);
     }

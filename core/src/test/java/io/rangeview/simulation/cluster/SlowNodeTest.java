@@ -4,7 +4,6 @@ import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangeview.node.NodeStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,8 +62,16 @@ final class SlowNodeTest {
     private static void setSlow(ShipmentCluster cluster, Machine machine, Cause cause, boolean isSlow) {
         switch (cause) {
             case CPU -> machine.getProcess().getProcessor().setCostFactor(isSlow ? 50 : 1);
-            case DISK -> machine.getDisk().setLatencyNanos(Duration.ofMillis(isSlow ? 100 : 1).toNanos());
-            case LINK -> cluster.getCluster().getNetwork().setSlowLink(machine.getAddress(), Duration.ofMillis(isSlow ? 200 : 0).toNanos(), isSlow ? 0.05 : 0);
+            case DISK ->
+                machine.getDisk()
+                        .setLatencyNanos(Duration.ofMillis(isSlow ? 100 : 1).toNanos());
+            case LINK ->
+                cluster.getCluster()
+                        .getNetwork()
+                        .setSlowLink(
+                                machine.getAddress(),
+                                Duration.ofMillis(isSlow ? 200 : 0).toNanos(),
+                                isSlow ? 0.05 : 0);
         }
     }
 
@@ -73,7 +80,10 @@ final class SlowNodeTest {
         List<CompletableFuture<Long>> latencies = new ArrayList<>();
         for (int index = 0; index < seconds * WRITES_PER_SECOND; index++) {
             long startNanos = cluster.getSimulator().getNowNanos();
-            latencies.add(cluster.startWrite(coordinators.get(index % coordinators.size()), index, List.of(createUpsert(0, index % 100, 10)))
+            latencies.add(cluster.startWrite(
+                            coordinators.get(index % coordinators.size()),
+                            index,
+                            List.of(createUpsert(0, index % 100, 10)))
                     .thenApply(_ -> cluster.getSimulator().getNowNanos() - startNanos));
             cluster.runFor(Duration.ofSeconds(1).dividedBy(WRITES_PER_SECOND));
         }
