@@ -68,12 +68,11 @@ that commit with these fixes alone applied, and an unchanged limit:
 
 ## Limits of the faults
 
-A seed replays only on the commit that produced it. Three cases are beyond what the product promises:
+A seed replays only on the commit that produced it. Two cases need an operator:
 
 | Case | The simulation |
 | --- | --- |
-| An old copy within the [limit of detection](old-disk-detection.md#limits) | Does not restore it, and counts it as `old_disk_beyond_limit`: about three copies in ten, because faults are aimed there. `LossLimits` reads the copy's own witness set, so only `WitnessSetTest` shows that the set is right |
-| The death of a node that another needs as a witness | Does not inject it |
+| A node dies for good just before or after another restarts, so that a group [waits for it](old-disk-detection.md#exclusion) | Runs `confirm-disks` once a status names only destroyed nodes as awaited |
 | A replica skips a write while another is down for longer than the log reaches | Overrides the range from the intact replica, but only if those two have held different chains for 20 s after all faults, and the third has not served. The one that skipped may itself be waiting for a snapshot: nothing then shows which copy is right, so the other still serves none. No write may be lost. It happened in 7 of 220 drift runs |
 
 The `override` scenario destroys two replicas of a range, and allows the loss of the writes from one second before the

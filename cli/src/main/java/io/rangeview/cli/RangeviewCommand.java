@@ -1,5 +1,6 @@
 package io.rangeview.cli;
 
+import io.rangeview.cli.operations.ConfirmDisksCommand;
 import io.rangeview.cli.benchmark.BenchCommand;
 import io.rangeview.cli.benchmark.BenchShapesCommand;
 import io.rangeview.cli.chaos.ChaosCommand;
@@ -54,6 +55,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             RebuildCommand.class,
             JobsCommand.class,
             RemoveNodeCommand.class,
+            ConfirmDisksCommand.class,
             RecoverRangeCommand.class,
             ShellCommand.class,
             ImportCommand.class,

@@ -7,14 +7,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number counts from 1 in joining order and is never reused
  * @param leaveCause null while {@code state} is {@code ACTIVE}
+ * @param wasUnreachableAtRemoval an operator removed it while it was unreachable, and it has not returned since
  */
 public record Member(
         NodeInfo info,
         int number,
         MemberState state,
-        @Nullable LeaveCause leaveCause) {
+        @Nullable LeaveCause leaveCause,
+        boolean wasUnreachableAtRemoval) {
     public Member(NodeInfo info, int number, MemberState state) {
-        this(info, number, state, state == MemberState.ACTIVE ? null : LeaveCause.OPERATOR);
+        this(info, number, state, state == MemberState.ACTIVE ? null : LeaveCause.OPERATOR, false);
     }
 
     public long getId() {
@@ -27,6 +29,16 @@ public record Member(
 
     /** Returns this member as leaving, or as active if {@code cause} is null. */
     public Member withLeaveCause(@Nullable LeaveCause cause) {
-        return new Member(info, number, cause == null ? MemberState.ACTIVE : MemberState.LEAVING, cause);
+        return new Member(info, number, cause == null ? MemberState.ACTIVE : MemberState.LEAVING, cause, false);
+    }
+
+    /** Returns this member as removed by an operator. */
+    public Member withRemoval(boolean isUnreachable) {
+        return new Member(info, number, MemberState.LEAVING, LeaveCause.OPERATOR, isUnreachable);
+    }
+
+    /** Returns whether another node has taken its address, or an operator has given it up. */
+    public boolean isDiskLost() {
+        return leaveCause == LeaveCause.REPLACED || wasUnreachableAtRemoval;
     }
 }

@@ -1,5 +1,6 @@
 package io.rangeview.node;
 
+import org.jspecify.annotations.Nullable;
 import io.rangeview.codec.Encodable;
 import io.rangeview.metrics.Counters;
 import io.rangeview.table.FaultInjector;
@@ -47,8 +48,8 @@ record FaultInjectingTransport(Transport delegate, FaultInjector faults, Counter
     }
 
     @Override
-    public InetSocketAddress getLocalAddress() {
-        return delegate.getLocalAddress();
+    public @Nullable InetSocketAddress findPeerAddress(long nodeId) {
+        return delegate.findPeerAddress(nodeId);
     }
 
     @Override

@@ -78,6 +78,7 @@ final class NodeAssembler implements ViewReplicaControl {
     }
 
     private void addShard(ShardContext context, RaftHost raftHost, ReplicatedMetadataService metadataService) {
+        metadataService.supplyDiskEvidence(context.getRuntime(), context.getTransport(), raftHost);
         Shard shard = new Shard(context, raftHost, environment, sharedState);
         shard.start();
         shards.add(shard);

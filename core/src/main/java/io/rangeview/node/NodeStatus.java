@@ -1,5 +1,6 @@
 package io.rangeview.node;
 
+import io.rangeview.replication.QuorumStatus;
 import io.rangeview.metrics.Access;
 import io.rangeview.metrics.Counters;
 import io.rangeview.metrics.LatencyHistogram;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The state of one node's replicas, as JSON for the admin API. Counts start at zero with each start of the node.
  *
  * @param replicas this node's base replicas, by ascending range
+ * @param quorums of its replicas that are unverified, wait, or do not count a voter; the metadata replica included
  * @param views by ascending view id
  * @param latencies of the successful requests that this node coordinated
  */
@@ -20,6 +22,7 @@ public record NodeStatus(
         long nodeId,
         long metadataVersion,
         List<Replica> replicas,
+        List<QuorumStatus> quorums,
         List<View> views,
         Map<String, Long> counters,
         Map<Access, LatencyHistogram> latencies,
@@ -85,6 +88,6 @@ public record NodeStatus(
 
     public NodeStatus withFreeDiskBytes(long byteCount) {
         return new NodeStatus(
-                nodeId, metadataVersion, replicas, views, counters, latencies, partitions, diskBytes, byteCount, clock);
+                nodeId, metadataVersion, replicas, quorums, views, counters, latencies, partitions, diskBytes, byteCount, clock);
     }
 }

@@ -2,6 +2,7 @@ package io.rangeview.node;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.replication.QuorumStatus;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.metrics.Access;
 import io.rangeview.metrics.Counters;
@@ -34,6 +35,7 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
     /** One shard's part of the status. */
     record ShardStatus(
             List<NodeStatus.Replica> replicas,
+            List<QuorumStatus> quorums,
             Map<Integer, ShardView> viewsById,
             Map<Access, LatencyHistogram> latencies,
             PartitionReport partitions) {}
@@ -59,7 +61,7 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                             shard.getViews().countUnreadableSegments(view.id(), getMaxAgeNanos(view)),
                             statistics.getRefusedReadCount(view.id())));
         }
-        return new ShardStatus(replicas, viewsById, statistics.getLatencies(), describePartitions(shard.getContext()));
+        return new ShardStatus(replicas, shard.getRaftHost().listQuorumStatuses(), viewsById, statistics.getLatencies(), describePartitions(shard.getContext()));
     }
 
     /** The result has no free disk space, because measuring that blocks. */
@@ -85,6 +87,7 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                 getRuntime().nodeId(),
                 metadata.version(),
                 replicas,
+                shardStatuses.stream().flatMap(status -> status.quorums().stream()).toList(),
                 views,
                 counters.toMap(),
                 latencies,

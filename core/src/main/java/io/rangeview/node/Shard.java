@@ -90,7 +90,6 @@ final class Shard {
     }
 
     void start() {
-        addMetadataListener(this::markLostNodes);
         addMetadataListener(replicas::handleMetadataChange);
         addMetadataListener(views::handleMetadataChange);
         context.getMetadataService().addListener(getLoop(), metadata -> {
@@ -118,6 +117,10 @@ final class Shard {
 
     ShardContext getContext() {
         return context;
+    }
+
+    RaftHost getRaftHost() {
+        return raftHost;
     }
 
     ReplicaHost getReplicas() {
@@ -191,13 +194,5 @@ final class Shard {
                         && restoreShard.areViewsReadyForPromotion(range);
             }
         };
-    }
-
-    private void markLostNodes() {
-        for (Member member : context.getMetadata().members()) {
-            if (!member.isActive() && member.leaveCause() != LeaveCause.DOWN_TIMEOUT) {
-                raftHost.markNodeLost(member.getId());
-            }
-        }
     }
 }

@@ -1,5 +1,6 @@
 package io.rangeview.replication;
 
+import java.util.function.Supplier;
 import io.rangeview.raft.RaftOptions;
 import io.rangeview.replication.audit.DiskAudit;
 import io.rangeview.runtime.ShardRuntime;
@@ -11,7 +12,7 @@ record HostContext(
         ShardRuntime runtime,
         Transport transport,
         RaftOptions options,
-        DiskAudit audit,
+        Supplier<DiskEvidence> diskEvidence,
         Outbox outbox,
         TurnScheduler scheduler,
         IntConsumer leadershipListener) {}

@@ -1,5 +1,6 @@
 package io.rangeview.replication;
 
+import io.rangeview.raft.RecoveredState;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryLoad;
@@ -29,7 +30,7 @@ final class HostedGroup implements RaftGroup {
     private final StateMachineNotifier notifier;
     private final CommittedEntryLoader loader;
     private final RaftNode node;
-    private final PeerVerification verification;
+    private final QuorumWait quorumWait;
     private long appliedIndex;
     private long durableIndex;
     private long announcedTerm;
@@ -50,9 +51,11 @@ final class HostedGroup implements RaftGroup {
         ShardRuntime runtime = host.runtime();
         notifier = new StateMachineNotifier(stateMachine, reads, () -> isOpen);
         loader = new CommittedEntryLoader(log, runtime.foregroundWorkers(), this::handleLoadedCommits);
+        RecoveredState state = log.recoverState(epoch);
+        quorumWait = new QuorumWait(groupId, state.hardState().term() == 0, host.transport(), host.diskEvidence());
         node = new RaftNode(
-                runtime.nodeId(), host.options(), log.recoverState(epoch), applied, new Output(), runtime.random());
-        verification = new PeerVerification(groupId, host.transport(), host.audit(), node);
+                runtime.nodeId(), host.options(), state, applied, new Output(), runtime.random(), quorumWait::isExcused);
+        quorumWait.verifySoleVoter(node);
         appliedIndex = applied.index();
         durableIndex = applied.index();
     }
@@ -197,9 +200,7 @@ final class HostedGroup implements RaftGroup {
         boolean isFlushRequired = node.handleTick(tickNumber);
         boolean hasExpiredReads = reads.handleTick();
         boolean isUnverified = !node.isVerified();
-        if (isUnverified) {
-            verification.handleTick();
-        }
+        quorumWait.handleTick(node);
         if (isFlushRequired || hasExpiredReads || isUnverified) {
             scheduleFlush();
         }
@@ -208,11 +209,21 @@ final class HostedGroup implements RaftGroup {
     void handleReachabilityChange(long nodeId, boolean isReachable) {
         if (isReachable) {
             node.handleConnection(nodeId);
-            verification.handleConnection(nodeId);
+            quorumWait.handleConnection(nodeId);
         } else {
             node.handleDisconnection(nodeId);
         }
         scheduleFlush();
+    }
+
+    void confirmDisks() {
+        quorumWait.confirmDisks(node);
+        scheduleFlush();
+    }
+
+    @Nullable
+    QuorumStatus findQuorumStatus() {
+        return quorumWait.findStatus(node);
     }
 
     void handleSync(SyncPoint point) {

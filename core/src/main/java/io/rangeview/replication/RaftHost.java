@@ -1,5 +1,6 @@
 package io.rangeview.replication;
 
+import java.util.Objects;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Message;
@@ -7,7 +8,6 @@ import io.rangeview.raft.RaftOptions;
 import io.rangeview.replication.audit.BatchHeader;
 import io.rangeview.replication.audit.DiskAudit;
 import io.rangeview.replication.audit.NodeValueKeys;
-import io.rangeview.replication.audit.WitnessSet;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.log.RaftLog;
@@ -35,7 +35,6 @@ public final class RaftHost {
     static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int MAINTENANCE_TICKS = 6;
 
-    /** With one maintenance interval to announce a sync count, a peer saves it within 900 ms. */
     private static final int SAVE_RECORDS_TICKS = 2 * MAINTENANCE_TICKS;
 
     private final ShardRuntime runtime;
@@ -49,7 +48,7 @@ public final class RaftHost {
     private final Int2ObjectHashMap<HostedGroup> groups = new Int2ObjectHashMap<>();
     private IntConsumer leadershipListener = _ -> {};
     private long tickNumber;
-    private long announcedSyncCount;
+    private DiskEvidence diskEvidence = DiskEvidence.NONE;
     private long maxCachedBytes = Long.MAX_VALUE;
 
     public RaftHost(ShardRuntime runtime, Transport transport, RaftLog raftLog) {
@@ -62,11 +61,11 @@ public final class RaftHost {
         this.transport = transport;
         this.raftLog = raftLog;
         keys = new NodeValueKeys(runtime.shardIndex());
-        audit = new DiskAudit(runtime, raftLog, transport.getLocalAddress());
+        audit = new DiskAudit(runtime, raftLog);
         outbox = new Outbox(transport, audit);
         scheduler = new TurnScheduler(runtime.loop(), raftLog, outbox, audit);
         context = new HostContext(
-                runtime, transport, options, audit, outbox, scheduler, groupId -> leadershipListener.accept(groupId));
+                runtime, transport, options, () -> diskEvidence, outbox, scheduler, groupId -> leadershipListener.accept(groupId));
         transport.setHandler(Channel.RAFT, this::handleBatch);
         transport.addPeerListener(this::handleReachabilityChange);
         runtime.loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
@@ -111,9 +110,30 @@ public final class RaftHost {
         raftLog.requestSync(runtime.loop(), audit::handleSync);
     }
 
-    /** Reports that the node's disk will never return, so that no replica waits for it to vouch for this node's disk. */
-    public void markNodeLost(long nodeId) {
-        audit.getWitnesses().markLost(nodeId);
+    public void setDiskEvidence(DiskEvidence evidence) {
+        diskEvidence = evidence;
+    }
+
+    /** Returns whether the peer has sent its record of this node's disk since the start, and the disk contains it. */
+    public boolean isDiskCheckedBy(long peerId) {
+        return audit.isCheckedBy(peerId);
+    }
+
+    /**
+     * Lets the open groups continue without the voters that are unreachable now. Committed entries can be lost if a
+     * reachable voter runs on an old copy of its disk.
+     */
+    public void confirmDisks() {
+        for (HostedGroup group : groups.values()) {
+            group.confirmDisks();
+        }
+    }
+
+    public List<QuorumStatus> listQuorumStatuses() {
+        return groups.values().stream()
+                .map(HostedGroup::findQuorumStatus)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /** Limits the committed entries that all groups together keep in memory. The others are read from the log. */
@@ -184,8 +204,6 @@ public final class RaftHost {
         divideCache();
         if (tickNumber % MAINTENANCE_TICKS == 0) {
             maintainLog();
-            maintainWitnesses();
-            announceDiskVersion();
         }
         if (tickNumber % SAVE_RECORDS_TICKS == 0 && audit.saveRecords()) {
             raftLog.requestSync(runtime.loop(), () -> {});
@@ -212,41 +230,6 @@ public final class RaftHost {
             HostedGroup group = groups.get(groupId);
             if (group != null) {
                 group.requireFlush();
-            }
-        }
-    }
-
-    private void maintainWitnesses() {
-        WitnessSet witnesses = audit.getWitnesses();
-        if (!witnesses.areChangesAllowed() && (audit.haveWitnessesVouched() || areAllGroupsVerified())) {
-            witnesses.allowChanges();
-        }
-        if (audit.maySend() && witnesses.startRound(audit.getReportedSyncCount())) {
-            raftLog.requestSync(runtime.loop(), () -> {});
-        }
-    }
-
-    private boolean areAllGroupsVerified() {
-        return !groups.isEmpty()
-                && groups.values().stream().allMatch(HostedGroup::isVerified)
-                && groups.keySet().containsAll(getStoredGroupIds());
-    }
-
-    /** Repeats unfinished exchanges, and tells all voters, not only the leaders, of a new sync count. */
-    private void announceDiskVersion() {
-        for (long peerId : transport.getReachablePeers()) {
-            if (audit.isExchangePending(peerId)) {
-                outbox.addHeader(peerId);
-            }
-        }
-        if (audit.getReportedSyncCount() != announcedSyncCount) {
-            announcedSyncCount = audit.getReportedSyncCount();
-            for (HostedGroup group : groups.values()) {
-                for (long voterId : group.getMembership().voters()) {
-                    if (voterId != runtime.nodeId()) {
-                        outbox.addHeader(voterId);
-                    }
-                }
             }
         }
     }

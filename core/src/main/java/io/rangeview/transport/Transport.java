@@ -1,5 +1,6 @@
 package io.rangeview.transport;
 
+import org.jspecify.annotations.Nullable;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.Encodable;
 import java.net.InetSocketAddress;
@@ -65,8 +66,9 @@ public interface Transport {
 
     void addPeerListener(PeerListener listener);
 
-    /** Returns the address at which this node listens. */
-    InetSocketAddress getLocalAddress();
+    /** Returns the address at which a connected peer listens, or null if it has no connection. */
+    @Nullable
+    InetSocketAddress findPeerAddress(long nodeId);
 
     /** Returns whether the node is this one, or is connected and has sent any bytes within about a second. */
     boolean isReachable(long nodeId);

@@ -45,6 +45,7 @@ final class SimulatedMember {
         service.start();
         for (ShardRuntime shard : process.getShards()) {
             Transport transport = process.getTransport(shard.shardIndex());
+            service.supplyDiskEvidence(shard, transport, raftHosts.get(shard.shardIndex()));
             if (shard.shardIndex() > 0) {
                 service.maintainPeerAddresses(shard.loop(), transport);
             }

@@ -3,7 +3,6 @@ package io.rangeview.replication;
 import io.rangeview.replication.audit.DiskVersion;
 import io.rangeview.replication.audit.NodeValueKeys;
 import io.rangeview.replication.audit.StartHistory;
-import io.rangeview.replication.audit.WitnessSet;
 import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.storage.log.RaftLog;
@@ -18,7 +17,6 @@ public final class DiskRecords {
     private final long nodeId;
     private final NodeValueKeys keys;
     private final Map<Long, Long> values;
-    private final WitnessSet witnesses;
     private final StartHistory history;
 
     public DiskRecords(SimulatedDisk disk, int shardIndex) {
@@ -27,17 +25,7 @@ public final class DiskRecords {
         nodeId = disk.getNodeId();
         keys = new NodeValueKeys(shardIndex);
         values = raftLog.getNodeValues();
-        witnesses = new WitnessSet(raftLog, keys);
         history = new StartHistory(raftLog, keys, -1);
-    }
-
-    public List<Long> getWitnessIds() {
-        return witnesses.getWitnessIdsAtStart();
-    }
-
-    /** Returns whether the peers that satisfy {@code isVouching} are enough to verify this disk after a start. */
-    public boolean hasWitnessMajority(LongPredicate isVouching) {
-        return witnesses.hasMajority(isVouching);
     }
 
     /** Returns whether {@code peer} has saved a version of this node that this disk lacks. */

@@ -73,8 +73,8 @@ class MessageCodecTest {
 
     @Test
     void rejectsUnknownFormatVersion() {
-        assertThatThrownBy(() -> BatchHeader.readFrom(new ByteReader(new byte[] {2})))
+        assertThatThrownBy(() -> BatchHeader.readFrom(new ByteReader(new byte[] {3})))
                 .isInstanceOf(DecodingException.class)
-                .hasMessageContaining("must be 1, got 2");
+                .hasMessageContaining("must be 2, got 3");
     }
 }

@@ -2,6 +2,10 @@ package io.rangeview.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.atomic.AtomicInteger;
+import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.replication.audit.StartHistory;
 import io.rangeview.simulation.SimulatedDisk;
@@ -9,8 +13,11 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Detection of old disks, and the three ways in which a restarted replica becomes verified. */
+/** Detection of old disks, and when a group continues after restarts. */
 class OldDiskTest {
+    private static final Duration REFUSAL_DURATION = Duration.ofSeconds(10);
+    private static final int EXCLUSION_MILLIS = 3500;
+
     private final TestCluster cluster = TestCluster.createWithOneGroup(1, 3);
     private final TestNode first = cluster.nodes.get(0);
     private final TestNode second = cluster.nodes.get(1);
@@ -35,7 +42,7 @@ class OldDiskTest {
     }
 
     @Test
-    void detectsOldDiskByOtherFollowersSavedRecordWhileLeaderIsDead() {
+    void commitsNothingWithOldDiskWhileLeaderIsDeadAndDetectsItAtItsReturn() {
         TestNode.Backup backup = third.createBackup();
         cluster.commitCommands(0, 5);
         cluster.runForMillis(1000);
@@ -43,8 +50,9 @@ class OldDiskTest {
         second.process.cutPower();
         second.start();
         restartFromBackup(third, backup);
+        assertThat(cluster.tryCommit(0, REFUSAL_DURATION)).isFalse();
+        first.start();
         waitUntilDetected(third);
-        assertThat(cluster.tryCommit(0, Duration.ofSeconds(10))).isFalse();
     }
 
     @Test
@@ -115,9 +123,10 @@ class OldDiskTest {
     }
 
     @Test
-    void staysAvailableWhenOneNodeIsDeadAndAnotherRestarts() {
+    void staysAvailableWhenOneNodeIsDeadAndExcludedAndAnotherRestarts() {
         first.process.cutPower();
         cluster.commitCommands(0, 1);
+        cluster.runForMillis(EXCLUSION_MILLIS);
         for (TestNode node : List.of(second, third)) {
             node.process.cutPower();
             node.start();
@@ -127,16 +136,90 @@ class OldDiskTest {
     }
 
     @Test
-    void becomesAvailableWhenThirdFounderIsConnectedButNeverOpensTheGroup() {
-        AppliedPosition position = TestCluster.createFoundingPosition(cluster.nodes);
-        first.openGroup(1, 0, position);
-        second.openGroup(1, 0, position);
-        assertThat(cluster.measureDuration(() -> cluster.commitCommands(1, 1)))
-                .isBetween(Duration.ofSeconds(4), Duration.ofSeconds(6));
+    void waitsForNodeThatDiedJustBeforeRestartUntilOperatorConfirmsDisks() {
+        first.process.cutPower();
+        third.process.cutPower();
+        third.start();
+        assertThat(cluster.tryCommit(0, REFUSAL_DURATION)).isFalse();
+        assertThat(third.getHost(0).listQuorumStatuses())
+                .containsExactly(
+                        new QuorumStatus(0, false, List.of(), WaitCause.UNREACHABLE_VOTER, List.of(first.getId())));
+
+        List.of(second, third).forEach(node -> node.getHost(0).confirmDisks());
+        assertThat(cluster.measureDuration(() -> cluster.commitCommands(0, 1))).isLessThan(Duration.ofSeconds(3));
     }
 
     @Test
-    void restartsFiveVotersWithTwoMissingAndDetectsTheirOldDisksLater() {
+    void confirmationEndsWhenExcusedNodeReturns() {
+        first.process.cutPower();
+        cluster.runForMillis(1500);
+        List.of(second, third).forEach(node -> node.getHost(0).confirmDisks());
+        first.start();
+        cluster.waitUntilVerified(0);
+        cluster.runForMillis(1000);
+        first.process.cutPower();
+        third.process.cutPower();
+        third.start();
+        assertThat(cluster.tryCommit(0, REFUSAL_DURATION)).isFalse();
+    }
+
+    /** The second node misses the writes after the copy, and the first, which has them, is down at the restore. */
+    @ParameterizedTest(name = "the lagging node leaves {0} ms before the copy")
+    @ValueSource(ints = {0, 500, 2900, 3100, 3300, 8000})
+    void waitsForOnlyCurrentReplicaWheneverDiskWasCopied(int absenceMillis) {
+        second.process.kill();
+        cluster.runForMillis(absenceMillis);
+        TestNode.Backup backup = third.createBackup();
+        cluster.commitCommands(0, 20);
+        first.process.kill();
+        second.start();
+        restartFromBackup(third, backup);
+        assertThat(cluster.tryCommit(0, REFUSAL_DURATION)).isFalse();
+        third.process.kill();
+        third.start();
+        assertThat(cluster.tryCommit(0, REFUSAL_DURATION)).isFalse();
+    }
+
+    /** The second node and the copy see the same as in a restart beside a dead node, so the first must not commit. */
+    @Test
+    void excludedNodeCommitsNothingWhileAnotherVoterIsCutOff() {
+        first.process.kill();
+        cluster.runForMillis(EXCLUSION_MILLIS + 1000);
+        first.start();
+        cluster.network.isolate(second.address);
+        assertThat(cluster.tryCommit(0, REFUSAL_DURATION)).isFalse();
+    }
+
+    @Test
+    void sendsNothingToPeerThatSharesNoGroup() {
+        TestCluster large = new TestCluster(1, 4, 1);
+        large.foundGroup(0, large.nodes.subList(0, 3));
+        large.runForMillis(1000);
+        long outsiderId = large.nodes.getLast().getId();
+        AtomicInteger messageCount = new AtomicInteger();
+        large.network.setFilter((senderId, receiverId, _, _) -> {
+            messageCount.addAndGet(senderId == outsiderId || receiverId == outsiderId ? 1 : 0);
+            return false;
+        });
+        for (int round = 0; round < 30; round++) {
+            large.commitCommands(0, 1);
+            large.runForMillis(100);
+        }
+        assertThat(messageCount).hasValue(0);
+    }
+
+    @Test
+    void waitsForThirdFounderUntilItOpensTheGroup() {
+        AppliedPosition position = TestCluster.createFoundingPosition(cluster.nodes);
+        first.openGroup(1, 0, position);
+        second.openGroup(1, 0, position);
+        assertThat(cluster.tryCommit(1, REFUSAL_DURATION)).isFalse();
+        third.openGroup(1, 0, position);
+        assertThat(cluster.measureDuration(() -> cluster.commitCommands(1, 1))).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void restartsFiveVotersWithTwoExcludedAndRecoversFromTheirOldDisks() {
         TestCluster large = new TestCluster(1, 5, 2);
         large.foundGroup(-1, large.nodes);
         large.commitCommands(-1, 1);
@@ -145,7 +228,9 @@ class OldDiskTest {
                 missingNodes.stream().map(TestNode::createBackup).toList();
         large.commitCommands(-1, 5);
         large.runForMillis(1000);
-        large.nodes.forEach(node -> node.process.cutPower());
+        missingNodes.forEach(node -> node.process.cutPower());
+        large.runForMillis(EXCLUSION_MILLIS + 1000);
+        large.nodes.subList(2, 5).forEach(node -> node.process.cutPower());
         large.nodes.subList(2, 5).forEach(TestNode::start);
         large.commitCommands(-1, 1);
 
@@ -153,8 +238,9 @@ class OldDiskTest {
             missingNodes.get(index).restoreBackup(backups.get(index));
             missingNodes.get(index).start();
         }
-        large.waitUntil(
-                "both old disks are detected", () -> missingNodes.stream().noneMatch(TestNode::isAlive));
+        // Followers exchange no batches, so only the former leader's disk is certain to contradict a record.
+        large.waitUntil("the old disk is detected", () -> !missingNodes.getFirst().isAlive());
+        large.waitUntilVerified(-1);
         large.commitCommands(-1, 1);
     }
 

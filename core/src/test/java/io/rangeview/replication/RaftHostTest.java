@@ -21,6 +21,8 @@ class RaftHostTest {
         assertThat(cluster.measureDuration(() -> cluster.commitCommands(1, 3))).isLessThan(Duration.ofMillis(50));
         first.process.cutPower();
         first.start();
+        assertThat(cluster.tryCommit(1, Duration.ofSeconds(10))).isFalse();
+        first.getHost(1).confirmDisks();
         cluster.commitCommands(1, 1);
         first.getReplica(1).startRead();
         cluster.runForMillis(1);
@@ -141,13 +143,13 @@ class RaftHostTest {
     @Test
     void refusesVotesAfterRemovalEvenAcrossRestart() {
         third.removeGroup(0);
-        first.process.kill();
+        first.process.pause();
         cluster.runForMillis(100);
         third.process.kill();
         third.start();
         third.openGroup(0, 0, TestCluster.createFoundingPosition(cluster.nodes));
         assertThat(cluster.tryCommit(0, Duration.ofSeconds(10))).isFalse();
-        first.start();
+        first.process.resume();
         cluster.commitCommands(0, 1);
         cluster.waitUntilVerified(0);
     }

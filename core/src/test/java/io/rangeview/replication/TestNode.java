@@ -57,6 +57,7 @@ public final class TestNode {
             process.getTransport(shardIndex).setPeerAddresses(cluster.listAddresses());
             ShardRuntime runtime = withOldDiskHandler(process.getShard(shardIndex));
             hosts.add(new RaftHost(runtime, process.getTransport(shardIndex), process.getRaftLog()));
+            hosts.getLast().setDiskEvidence(new ReportedDisks());
         }
         new TreeMap<>(durablePositions).forEach((groupId, position) -> openGroup(groupId, 0, position));
     }
@@ -96,6 +97,19 @@ public final class TestNode {
                 shard.foregroundWorkers(),
                 shard.backgroundWorkers(),
                 shard.random());
+    }
+
+    /** The server replaces a disk that it has found old, and its peers then take that disk as lost. */
+    private final class ReportedDisks implements DiskEvidence {
+        @Override
+        public boolean isDiskLost(long nodeId) {
+            return cluster.nodes.stream().anyMatch(node -> node.getId() == nodeId && node.oldDiskReason != null);
+        }
+
+        @Override
+        public boolean isSoleVoterCurrent(int groupId, boolean isFirstOpen) {
+            return isFirstOpen;
+        }
     }
 
     private final class FailStopLoop implements EventLoop {

@@ -1,5 +1,6 @@
 package io.rangeview.simulation;
 
+import org.jspecify.annotations.Nullable;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
@@ -145,8 +146,9 @@ public final class SimulatedTransport implements Transport {
     }
 
     @Override
-    public InetSocketAddress getLocalAddress() {
-        return process.getAddress();
+    public @Nullable InetSocketAddress findPeerAddress(long nodeId) {
+        Endpoint endpoint = endpoints.get(nodeId);
+        return endpoint == null ? null : endpoint.remote.getOwner().process.getAddress();
     }
 
     @Override

@@ -45,11 +45,6 @@ final class Follower implements Role {
         return leaderId != Replica.NO_NODE && silentTicks < replica.options.stickinessTicks();
     }
 
-    /** Returns whether a confirmed leader is catching this unverified replica up. */
-    boolean isAwaitingCatchUp() {
-        return verificationIndex != NO_INDEX && hasLiveLeader();
-    }
-
     /** Campaigns after {@code tickCount} ticks at the latest, or at the next flush for 0, unless a leader appears. */
     void shortenElectionTimeout(int tickCount) {
         electionTicks = Math.min(electionTicks, silentTicks + tickCount);

@@ -11,6 +11,7 @@ final class Leader implements Role {
     private final MemberTable members;
     private final LeadershipConfirmations confirmations;
     private final LeadershipTransfer transfer;
+    private final VoterExclusion exclusion;
     private final long termStartIndex;
     private boolean isHeartbeatDue = true;
     private int removedTicks;
@@ -27,6 +28,7 @@ final class Leader implements Role {
         members.updateMembers();
         confirmations = new LeadershipConfirmations(replica, members, termStartIndex);
         transfer = new LeadershipTransfer(replica, members);
+        exclusion = new VoterExclusion(replica, members);
     }
 
     @Override
@@ -44,12 +46,14 @@ final class Leader implements Role {
 
     boolean changeMembership(Membership target) {
         Membership current = replica.getMembership();
-        if (transfer.isInProgress() || !isMembershipSettled() || current.isJoint() || isRemoved()) {
+        boolean hasCountedMajority =
+                target.hasMajority(nodeId -> !current.suspendedVoters().contains(nodeId));
+        if (!mayChangeMembership() || !hasCountedMajority) {
             return false;
         }
         boolean hasSameVoters = new HashSet<>(current.voters()).equals(new HashSet<>(target.voters()));
         List<Long> outgoingVoters = hasSameVoters ? List.of() : current.voters();
-        appendMembership(new Membership(target.version(), target.voters(), outgoingVoters, target.learners()));
+        appendMembership(current.withNodes(target, outgoingVoters));
         return true;
     }
 
@@ -129,6 +133,9 @@ final class Leader implements Role {
     @Override
     public void flush() {
         advanceCommitIndex();
+        if (isHeartbeatDue || exclusion.isTransitionPending()) {
+            advanceExclusion();
+        }
         for (ReplicationStream stream : members.getStreams()) {
             if (members.isResponsive(stream)) {
                 stream.sendUpdates();
@@ -159,8 +166,14 @@ final class Leader implements Role {
         }
         Membership membership = replica.getMembership();
         if (membership.isJoint() && isMembershipSettled()) {
-            appendMembership(
-                    new Membership(membership.version(), membership.voters(), List.of(), membership.learners()));
+            appendMembership(membership.withNodes(membership, List.of()));
+        }
+    }
+
+    private void advanceExclusion() {
+        Membership next = mayChangeMembership() ? exclusion.findNextMembership() : null;
+        if (next != null) {
+            appendMembership(next);
         }
     }
 
@@ -172,6 +185,13 @@ final class Leader implements Role {
             }
         }
         isHeartbeatDue = false;
+    }
+
+    private boolean mayChangeMembership() {
+        return !transfer.isInProgress()
+                && isMembershipSettled()
+                && !replica.getMembership().isJoint()
+                && !isRemoved();
     }
 
     private boolean isMembershipSettled() {

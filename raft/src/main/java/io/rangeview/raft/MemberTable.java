@@ -61,6 +61,14 @@ final class MemberTable {
         return computeQuorumValue(progress -> progress.round, Long.MAX_VALUE, confirmingId);
     }
 
+    /** Returns the highest round that every required voter has acknowledged, verified or not. */
+    long computeRequiredRound() {
+        return replica.getQuorum()
+                .computeRequiredValue(
+                        nodeId -> nodeId == replica.id ? Long.MAX_VALUE : getProgress(nodeId).round.getValue(),
+                        replica.isDiskLost);
+    }
+
     long computeTicksWithoutQuorum() {
         return tickCount - computeQuorumValue(progress -> progress.responseTick, tickCount, Replica.NO_NODE);
     }
@@ -105,7 +113,8 @@ final class MemberTable {
                                 : field.apply(getProgress(nodeId)).getVerifiedValue(),
                         nodeId -> nodeId == replica.id || nodeId == confirmingId
                                 ? ownValue
-                                : field.apply(getProgress(nodeId)).getValue());
+                                : field.apply(getProgress(nodeId)).getValue(),
+                        replica.isDiskLost);
     }
 
     private MemberProgress getProgress(long voterId) {

@@ -1,5 +1,6 @@
 package io.rangeview.raft;
 
+import java.util.function.Predicate;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -12,21 +13,38 @@ import java.util.Set;
  * need a majority of {@code voters} and a majority of {@code outgoingVoters}.
  *
  * <p>Encoding: {@code [formatVersion:1][version:8]}, then for each list {@code [count:2][nodeId:8]...}, big-endian.
+ * Format version 1 lacks the last two lists, and is written while they are empty.
  *
  * @param version chosen by the caller of a membership change; the joint and the final membership both carry it
  * @param voters the first one campaigns first when the group is founded
  * @param learners nodes that receive the log and do not vote
+ * @param suspendedVoters voters whose replies count toward no verified majority, see {@link VoterExclusion}
+ * @param excludedVoters suspended voters for which no {@link Quorum} waits
  */
-public record Membership(long version, List<Long> voters, List<Long> outgoingVoters, List<Long> learners) {
+public record Membership(
+        long version,
+        List<Long> voters,
+        List<Long> outgoingVoters,
+        List<Long> learners,
+        List<Long> suspendedVoters,
+        List<Long> excludedVoters) {
     /** The membership of a replica that does not know its group's nodes yet. */
     public static final Membership EMPTY = new Membership(0, List.of(), List.of(), List.of());
 
-    private static final byte FORMAT_VERSION = 1;
+    private static final byte FORMAT_VERSION = 2;
+    private static final byte FORMAT_VERSION_WITHOUT_SUSPENSION = 1;
 
     public Membership {
         voters = List.copyOf(voters);
         outgoingVoters = List.copyOf(outgoingVoters);
         learners = List.copyOf(learners);
+        suspendedVoters = List.copyOf(suspendedVoters);
+        excludedVoters = List.copyOf(excludedVoters);
+    }
+
+    /** Creates a membership in which no voter is suspended. */
+    public Membership(long version, List<Long> voters, List<Long> outgoingVoters, List<Long> learners) {
+        this(version, voters, outgoingVoters, learners, List.of(), List.of());
     }
 
     /** Returns a membership of {@code voters} only. */
@@ -43,6 +61,11 @@ public record Membership(long version, List<Long> voters, List<Long> outgoingVot
         return voters.contains(nodeId) || outgoingVoters.contains(nodeId);
     }
 
+    /** Returns whether the nodes that satisfy {@code isCounted} are a majority of both voter sets. */
+    public boolean hasMajority(Predicate<Long> isCounted) {
+        return hasMajorityOf(voters, isCounted) && (!isJoint() || hasMajorityOf(outgoingVoters, isCounted));
+    }
+
     public boolean isMember(long nodeId) {
         return isVoter(nodeId) || learners.contains(nodeId);
     }
@@ -55,11 +78,27 @@ public record Membership(long version, List<Long> voters, List<Long> outgoingVot
         return List.copyOf(members);
     }
 
+    /** Returns the nodes of {@code target} with {@code newOutgoingVoters}. Each remaining voter keeps its suspension. */
+    Membership withNodes(Membership target, List<Long> newOutgoingVoters) {
+        Predicate<Long> isRetained = nodeId -> target.voters.contains(nodeId) || newOutgoingVoters.contains(nodeId);
+        return new Membership(
+                target.version,
+                target.voters,
+                newOutgoingVoters,
+                target.learners,
+                suspendedVoters.stream().filter(isRetained).toList(),
+                excludedVoters.stream().filter(isRetained).toList());
+    }
+
     public byte[] toBytes() {
-        int nodeCount = voters.size() + outgoingVoters.size() + learners.size();
-        ByteBuffer buffer = ByteBuffer.allocate(1 + Long.BYTES + 3 * Short.BYTES + nodeCount * Long.BYTES);
-        buffer.put(FORMAT_VERSION).putLong(version);
-        for (List<Long> nodeIds : List.of(voters, outgoingVoters, learners)) {
+        boolean hasSuspension = !suspendedVoters.isEmpty();
+        List<List<Long>> lists = hasSuspension
+                ? List.of(voters, outgoingVoters, learners, suspendedVoters, excludedVoters)
+                : List.of(voters, outgoingVoters, learners);
+        int nodeCount = lists.stream().mapToInt(List::size).sum();
+        ByteBuffer buffer = ByteBuffer.allocate(1 + Long.BYTES + lists.size() * Short.BYTES + nodeCount * Long.BYTES);
+        buffer.put(hasSuspension ? FORMAT_VERSION : FORMAT_VERSION_WITHOUT_SUSPENSION).putLong(version);
+        for (List<Long> nodeIds : lists) {
             buffer.putChar((char) nodeIds.size());
             nodeIds.forEach(buffer::putLong);
         }
@@ -71,14 +110,25 @@ public record Membership(long version, List<Long> voters, List<Long> outgoingVot
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
         try {
             byte formatVersion = buffer.get();
-            if (formatVersion != FORMAT_VERSION) {
+            if (formatVersion != FORMAT_VERSION && formatVersion != FORMAT_VERSION_WITHOUT_SUSPENSION) {
                 throw new IllegalArgumentException(
-                        "membership format version must be " + FORMAT_VERSION + ", got " + formatVersion);
+                        "membership format version must be from 1 to " + FORMAT_VERSION + ", got " + formatVersion);
             }
-            return new Membership(buffer.getLong(), readNodeIds(buffer), readNodeIds(buffer), readNodeIds(buffer));
+            boolean hasSuspension = formatVersion == FORMAT_VERSION;
+            return new Membership(
+                    buffer.getLong(),
+                    readNodeIds(buffer),
+                    readNodeIds(buffer),
+                    readNodeIds(buffer),
+                    hasSuspension ? readNodeIds(buffer) : List.of(),
+                    hasSuspension ? readNodeIds(buffer) : List.of());
         } catch (BufferUnderflowException exception) {
             throw new IllegalArgumentException("membership of " + bytes.length + " bytes is truncated", exception);
         }
+    }
+
+    private static boolean hasMajorityOf(List<Long> nodeIds, Predicate<Long> isCounted) {
+        return nodeIds.stream().filter(isCounted).count() > nodeIds.size() / 2;
     }
 
     private static List<Long> readNodeIds(ByteBuffer buffer) {

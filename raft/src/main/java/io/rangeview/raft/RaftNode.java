@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A replica starts <em>unverified</em>, because its disk may be older than its promises, and counts only in a
  * unanimous {@link Quorum}. It becomes verified when a confirmed leader has caught it up, when it is elected, or when
- * the caller vouches for its disk with {@link #markVerified}.
+ * the caller declares its disk current with {@link #markVerified}, which a sole voter needs.
  */
 public final class RaftNode {
     private final Replica replica;
@@ -24,6 +24,8 @@ public final class RaftNode {
      * Opens a replica.
      *
      * @param applied what the state machine durably holds, which may be ahead of the log or behind its base
+     * @param isDiskLost whether a node's disk is known to be lost, so that no quorum waits for it. Commits then survive
+     *     no second lost or old disk.
      */
     public RaftNode(
             long nodeId,
@@ -31,8 +33,9 @@ public final class RaftNode {
             RecoveredState state,
             AppliedPosition applied,
             RaftOutput output,
-            RandomGenerator random) {
-        replica = new Replica(nodeId, options, state, output, random);
+            RandomGenerator random,
+            LongPredicate isDiskLost) {
+        replica = new Replica(nodeId, options, state, output, random, isDiskLost);
         log = replica.log;
         maxCachedBytes = options.maxCachedBytes();
         restoreFromSnapshot(applied);
@@ -110,22 +113,18 @@ public final class RaftNode {
         return replica.isVerified();
     }
 
-    /**
-     * Returns whether {@link #markVerified} is appropriate: no leader is catching the replica up, and it forms a
-     * majority together with the voters that satisfy {@code hasVouched}.
-     */
-    public boolean canBeVerifiedBy(LongPredicate hasVouched) {
-        if (replica.getHardState().isLogDiscarded()
-                || (replica.getRole() instanceof Follower follower && follower.isAwaitingCatchUp())) {
-            return false;
-        }
-        LongPredicate isCounted = nodeId -> nodeId == replica.id || hasVouched.test(nodeId);
-        return replica.getQuorum().isReached(isCounted, isCounted);
+    /** Returns whether this replica is unverified and the only voter, outgoing ones aside, so that it waits for {@link #markVerified}. */
+    public boolean isUnverifiedSoleVoter() {
+        return !isVerified() && getMembership().voters().equals(List.of(replica.id));
     }
 
     /** Declares that this replica's disk has lost none of its promises. */
     public void markVerified() {
+        boolean isElectionDue = isUnverifiedSoleVoter();
         replica.markVerified();
+        if (isElectionDue) {
+            replica.becomeFollower(getTerm(), Replica.NO_NODE).shortenElectionTimeout(0);
+        }
     }
 
     /** Returns the new entry's index, or -1 if this replica is not the leader or is transferring leadership. */
@@ -138,7 +137,10 @@ public final class RaftNode {
         return replica.reads.addRead();
     }
 
-    /** Returns whether a change to {@code target} has started; only a leader without another change starts one. */
+    /**
+     * Returns whether a change to {@code target} has started. Only a leader without another change starts one, and only
+     * if fewer than half of the target's voters are suspended.
+     */
     public boolean changeMembership(Membership target) {
         int nodeCount = target.voters().size() + target.learners().size();
         if (target.isJoint() || target.voters().isEmpty() || new HashSet<>(target.listMembers()).size() != nodeCount) {

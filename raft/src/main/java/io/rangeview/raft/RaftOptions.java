@@ -39,6 +39,11 @@ public record RaftOptions(
         }
     }
 
+    /** Returns how long a voter may send no verified reply before the leader excludes it: 3 s by default. */
+    int getExclusionTicks() {
+        return 2 * quorumTimeoutTicks;
+    }
+
     /** Returns these timeouts with other memory limits. */
     public RaftOptions withLimits(int appendBytes, int inflightBytes, int inflightEntries, int cachedBytes) {
         return new RaftOptions(

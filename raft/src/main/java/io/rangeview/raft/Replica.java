@@ -1,5 +1,6 @@
 package io.rangeview.raft;
 
+import java.util.function.LongPredicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -17,6 +18,7 @@ final class Replica {
     final RandomGenerator random;
     final ReplicaLog log;
     final ReadRequests reads;
+    final LongPredicate isDiskLost;
 
     private final List<WithheldMessage> withheldMessages = new ArrayList<>();
     private HardState hardState;
@@ -31,8 +33,9 @@ final class Replica {
     private boolean isEligible = true;
     private long replicatedIndex;
 
-    Replica(long id, RaftOptions options, RecoveredState state, RaftOutput output, RandomGenerator random) {
+    Replica(long id, RaftOptions options, RecoveredState state, RaftOutput output, RandomGenerator random, LongPredicate isDiskLost) {
         this.id = id;
+        this.isDiskLost = isDiskLost;
         this.options = options;
         this.output = output;
         this.random = random;
@@ -118,7 +121,7 @@ final class Replica {
         changeRole(new Candidate(this, false));
     }
 
-    /** The quorum that elected this replica has vouched for its log and term, which verifies it. */
+    /** The quorum that elected this replica has confirmed its log and term, which verifies it. */
     void becomeLeader() {
         isVerified = true;
         changeRole(new Leader(this));
@@ -130,9 +133,14 @@ final class Replica {
         withheldMessages.add(new WithheldMessage(candidateId, response));
     }
 
-    /** Verifies a replica that {@code leaderId} has caught up. A forgotten vote in this term is not cast again. */
+    /**
+     * Verifies a replica that {@code leaderId} has caught up. A forgotten vote in this term is not cast again.
+     *
+     * <p>One with a discarded log is verified only by the next call, after its hard state is durable. It could otherwise
+     * be promoted, restart as a voter that refuses to vote, and block every unanimous election.
+     */
     void markCaughtUp(long leaderId) {
-        isVerified = true;
+        isVerified = !hardState.isLogDiscarded();
         if (hardState.votedFor() == NO_NODE || hardState.isLogDiscarded()) {
             saveHardState(new HardState(getTerm(), leaderId, false));
         }

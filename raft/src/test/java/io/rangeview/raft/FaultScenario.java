@@ -26,7 +26,7 @@ final class FaultScenario {
     private final SimulatedGroup group;
     private final SplittableRandom random;
     private final OldDisks oldDisks;
-    private final boolean isVouchingEnabled;
+    private final int maxStepMillis;
     private final Map<Long, DiskImage> diskCopies = new HashMap<>();
     private final Set<Long> discardedNodes = new HashSet<>();
     private SimulatedReplica damagedReplica;
@@ -39,7 +39,8 @@ final class FaultScenario {
                 ? RaftOptions.DEFAULT
                 : RaftOptions.DEFAULT.withLimits(random.nextInt(1, 300), 1000, random.nextInt(2, 20), 500);
         group = new SimulatedGroup(seed, random.nextInt(getMinVoterCount(), 6), NODE_COUNT, options);
-        isVouchingEnabled = random.nextInt(4) > 0;
+        // Long steps let faults outlast the timeout after which a voter is excluded.
+        maxStepMillis = random.nextBoolean() ? 40 : 200;
     }
 
     SimulatedGroup getGroup() {
@@ -54,8 +55,8 @@ final class FaultScenario {
             if (random.nextInt(faultInterval) == 0) {
                 injectFault();
             }
-            verifyIntactReplicas();
-            group.runFor(random.nextInt(40));
+            forgetRecoveredReplica();
+            group.runFor(random.nextInt(maxStepMillis));
         }
     }
 
@@ -93,7 +94,7 @@ final class FaultScenario {
     private void injectFault() {
         SimulatedReplica leader = group.findLeader();
         SimulatedReplica replica = leader != null && random.nextInt(3) == 0 ? leader : pickReplica();
-        switch (random.nextInt(22)) {
+        switch (random.nextInt(23)) {
             case 0, 1 -> crashIfRunning(replica);
             case 2, 3 -> group.replicas.forEach(this::startIfStopped);
             case 4 -> restartAll();
@@ -111,6 +112,7 @@ final class FaultScenario {
                         .forEach(running -> running.compactLog(random.nextInt(20)));
             case 18 -> discardIfRemoved(replica);
             case 19 -> diskCopies.put(replica.id, replica.copyDisk());
+            case 20 -> reportLostDisk(replica);
             default -> restartWithOldDisk(replica);
         }
     }
@@ -148,7 +150,10 @@ final class FaultScenario {
     }
 
     private void discardIfRemoved(SimulatedReplica replica) {
-        if (!group.checker.mayBeMember(replica.id)) {
+        // The checker does not know a membership that the leader has not written yet.
+        SimulatedReplica leader = group.findLeader();
+        boolean isBeingAdded = leader != null && leader.getNode().getMembership().isMember(replica.id);
+        if (!isBeingAdded && !group.checker.mayBeMember(replica.id)) {
             crashIfRunning(replica);
             replica.discardLog();
             diskCopies.remove(replica.id);
@@ -169,20 +174,19 @@ final class FaultScenario {
         startIfStopped(replica);
     }
 
-    /** Stands in for the peers' sync count records, which vouch only for disks that have lost nothing. */
-    private void verifyIntactReplicas() {
+    private void forgetRecoveredReplica() {
         if (damagedReplica != null
                 && damagedReplica.isRunning()
                 && damagedReplica.getNode().isVerified()) {
             damagedReplica = null;
         }
-        SimulatedReplica replica = pickReplica();
-        if (isVouchingEnabled
-                && replica.isRunning()
-                && !replica.equals(damagedReplica)
-                && replica.getNode()
-                        .canBeVerifiedBy(nodeId -> group.getReplica(nodeId).isRunning())) {
-            replica.handleInput(RaftNode::markVerified);
+    }
+
+    /** Without old disks, even a wrong report of a lost disk is safe, because every quorum is a majority. */
+    private void reportLostDisk(SimulatedReplica replica) {
+        group.lostNodeIds.clear();
+        if (oldDisks == OldDisks.NONE) {
+            group.lostNodeIds.add(replica.id);
         }
     }
 

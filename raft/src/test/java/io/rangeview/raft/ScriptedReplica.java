@@ -22,7 +22,7 @@ final class ScriptedReplica implements RaftOutput {
 
     ScriptedReplica(RaftOptions options, List<Long> voters) {
         AppliedPosition founding = new AppliedPosition(0, 0, Membership.ofVoters(0, voters));
-        node = new RaftNode(1, options, RecoveredState.EMPTY, founding, this, new SplittableRandom(1));
+        node = new RaftNode(1, options, RecoveredState.EMPTY, founding, this, new SplittableRandom(1), _ -> false);
         node.markVerified();
         completeSyncs();
     }

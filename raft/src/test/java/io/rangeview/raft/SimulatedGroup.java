@@ -30,6 +30,9 @@ final class SimulatedGroup {
     final SafetyChecker checker;
     final List<SimulatedReplica> replicas = new ArrayList<>();
 
+    /** The nodes whose disks every replica takes as lost. */
+    final Set<Long> lostNodeIds = new HashSet<>();
+
     /** The probability of each of loss, duplication and a long delay. */
     double faultProbability;
 

@@ -59,7 +59,7 @@ final class SimulatedReplica implements RaftOutput {
     void start() {
         currentImage = durableImage.createCopy();
         applied = durableImage.applied;
-        node = new RaftNode(id, group.options, currentImage.recoverState(), applied, this, group.random);
+        node = new RaftNode(id, group.options, currentImage.recoverState(), applied, this, group.random, group.lostNodeIds::contains);
         node.setEligibleForLeadership(isEligible);
         scheduleFlush();
     }
@@ -95,6 +95,9 @@ final class SimulatedReplica implements RaftOutput {
     }
 
     void handleTick(long tickNumber) {
+        if (isRunning() && node.isUnverifiedSoleVoter()) {
+            handleInput(RaftNode::markVerified); // No scenario restores the disk of a sole voter.
+        }
         if (isRunning() && node.handleTick(tickNumber)) {
             scheduleFlush();
         }

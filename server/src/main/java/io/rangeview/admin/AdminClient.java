@@ -87,6 +87,11 @@ public final class AdminClient {
         sendRequest("POST", "/v1/nodes/" + address + "/remove", Map.of(), MessageResponse.class);
     }
 
+    /** May lose acknowledged writes if a running node was restored from an old copy of its disk. */
+    public void confirmDisks() {
+        sendRequest("POST", "/v1/confirm-disks", Map.of(), MessageResponse.class);
+    }
+
     /** May lose acknowledged writes: see {@link RangeOverrideRequest}. */
     public void overrideRange(int range, String survivorAddress, boolean isForced) {
         RangeOverrideRequest request = new RangeOverrideRequest(survivorAddress, isForced);

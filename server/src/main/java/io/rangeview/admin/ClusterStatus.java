@@ -1,5 +1,6 @@
 package io.rangeview.admin;
 
+import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.node.PartitionReport;
 import java.util.List;
 
@@ -8,6 +9,8 @@ import java.util.List;
  *
  * @param healthy every range has all its replicas on live nodes, and every view replica is complete and fresh
  * @param problems why {@code healthy} is false, one sentence each
+ * @param waits what the ranges and the metadata group without a leader wait for
+ * @param exclusions the voters that groups currently continue without
  */
 public record ClusterStatus(
         boolean healthy,
@@ -17,6 +20,8 @@ public record ClusterStatus(
         long metadataVersion,
         List<NodeSummary> nodes,
         List<RangeSummary> ranges,
+        List<Wait> waits,
+        List<Exclusion> exclusions,
         List<ViewSummary> views,
         List<JobStatus> jobs,
         PartitionReport partitions) {
@@ -62,6 +67,22 @@ public record ClusterStatus(
             int readyReplicaCount,
             String leader,
             String moveTarget) {}
+
+    /**
+     * Groups that wait for the same nodes.
+     *
+     * @param metadata whether the metadata group is one of them
+     * @param nodes the unreachable voters. For {@code SOLE_VOTER}, the voter itself
+     * @param command ends the wait if the nodes cannot be started
+     */
+    public record Wait(WaitCause cause, boolean metadata, List<Integer> ranges, List<String> nodes, String command) {}
+
+    /**
+     * A node that the logs of some groups have excluded, so that their other voters can restart without it.
+     *
+     * @param metadata whether the metadata group is one of them
+     */
+    public record Exclusion(String node, boolean metadata, List<Integer> ranges) {}
 
     /**
      * One view. A view replica is one range of the view on one node.

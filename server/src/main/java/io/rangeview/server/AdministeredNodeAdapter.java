@@ -79,6 +79,11 @@ final class AdministeredNodeAdapter implements AdministeredNode {
     }
 
     @Override
+    public void confirmDisks() {
+        node.getMetadataService().confirmDisks();
+    }
+
+    @Override
     public CqlStatistics getCqlStatistics() {
         CqlServer server = cqlServer;
         return server == null

@@ -1,5 +1,6 @@
 package io.rangeview.cli.chaos;
 
+import io.rangeview.admin.AdminClient;
 import io.rangeview.admin.BlockedPeers;
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.cli.local.LocalNode;
@@ -17,6 +18,9 @@ final class ProcessFaults {
     private static final int MIN_OUTAGE_SECONDS = 11;
 
     private static final int MAX_OUTAGE_SECONDS = 14;
+
+    /** An election, and the 3 s after which the new leader excludes a silent voter. */
+    private static final int EXCLUSION_SECONDS = 4;
 
     private final RoundContext context;
     private final ChaosCluster cluster;
@@ -75,18 +79,30 @@ final class ProcessFaults {
         crashNodes(selectTwoReplicas());
     }
 
-    /** Restarts one replica of a range while another stays dead. The restarted one must count in a quorum again. */
+    /**
+     * Restarts one replica of a range while another stays dead. Once the logs have excluded the dead node, the restarted
+     * one must count in a quorum again by itself. After an earlier restart it must do so after {@code confirm-disks}.
+     */
     void restartBesideDeadNode() throws IOException, InterruptedException {
         List<LocalNode> replicas = selectTwoReplicas();
         context.killNodes(List.of(replicas.getFirst()));
         context.sleepBetween(1, 3);
+        boolean isRestoring = context.round().activity() == Activity.RESTORE;
+        boolean isConfirmationAllowed = context.random().nextBoolean();
+        if (!isRestoring && !isConfirmationAllowed) {
+            context.sleepBetween(EXCLUSION_SECONDS, EXCLUSION_SECONDS + 1);
+        }
         context.killNodes(List.of(replicas.getLast()));
-        if (context.round().activity() == Activity.RESTORE) {
+        if (isRestoring) {
             // A third copy is missing, so a range may have no majority until the dead node returns.
             cluster.launchNodes(List.of(replicas.getLast()));
             context.sleepBetween(4, 8);
         } else {
             context.startNodes(List.of(replicas.getLast()));
+            if (isConfirmationAllowed) {
+                cluster.callNode(replicas.getLast(), AdminClient::confirmDisks);
+                timeline.recordEvent("confirm-disks");
+            }
             cluster.waitForStatus(
                     "every range has a leader without the dead node",
                     status -> status.ranges().stream()

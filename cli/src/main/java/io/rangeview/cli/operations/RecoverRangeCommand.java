@@ -76,6 +76,9 @@ public final class RecoverRangeCommand extends BaseCommand {
         if (!isDataLossAccepted) {
             throw new CommandException("nothing was changed; add --accept-data-loss to proceed");
         }
+        if (client.getStatus().waits().stream().anyMatch(ClusterStatus.Wait::metadata)) {
+            client.connectToLiveNode().confirmDisks(); // An override needs a metadata leader.
+        }
         for (Recovery recovery : recoveries) {
             client.connectToLiveNode().overrideRange(recovery.range(), recovery.survivorAddress(), keptAddress != null);
         }

@@ -13,6 +13,7 @@ sealed interface MetadataMessage extends Encodable {
     int SUBMIT_TYPE = 0;
     int REPORT_TYPE = 1;
     int SNAPSHOT_TYPE = 2;
+    int DISK_CONFIRMATION_TYPE = 3;
 
     static MetadataMessage readFrom(ByteReader reader) {
         int type = reader.readByte();
@@ -25,6 +26,7 @@ sealed interface MetadataMessage extends Encodable {
                         reader.readVarLong(),
                         new DiskUsage(reader.readLong(), reader.readLong()));
             case SNAPSHOT_TYPE -> new Snapshot(reader.readBytes());
+            case DISK_CONFIRMATION_TYPE -> new DiskConfirmation();
             default -> throw new DecodingException("unknown metadata message type " + type);
         };
     }
@@ -59,6 +61,14 @@ sealed interface MetadataMessage extends Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(SNAPSHOT_TYPE).writeBytes(content);
+        }
+    }
+
+    /** An operator's statement that no reachable node runs on an old copy of its disk. It needs no leader. */
+    record DiskConfirmation() implements MetadataMessage {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(DISK_CONFIRMATION_TYPE);
         }
     }
 }

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
  *
  * @param isFounder true only for the node id that creates the cluster; any other empty disk with this setting would
  *     create a second cluster
+ * @param isDirectoryCopied whether the data directory is known to be a copy of the one that the node last ran on
  * @param seeds internode addresses through which this node joins
  * @param nodeDownTimeout how long a member may be unreachable before its replicas are restored on the others
  * @param maxMovesPerReceiver the most replicas that one node copies at a time
@@ -22,6 +23,7 @@ public record MetadataOptions(
         ClusterIdentity identity,
         NodeInfo self,
         boolean isFounder,
+        boolean isDirectoryCopied,
         List<InetSocketAddress> seeds,
         Duration nodeDownTimeout,
         Duration backgroundRepairInterval,
@@ -39,7 +41,7 @@ public record MetadataOptions(
         return new MetadataOptions(
                 identity,
                 self,
-                isFounder,
+                isFounder, false,
                 seeds,
                 DEFAULT_NODE_DOWN_TIMEOUT,
                 DEFAULT_BACKGROUND_REPAIR_INTERVAL,
@@ -51,7 +53,7 @@ public record MetadataOptions(
         return new MetadataOptions(
                 identity,
                 self,
-                isFounder,
+                isFounder, isDirectoryCopied,
                 seeds,
                 timeout,
                 backgroundRepairInterval,
@@ -62,14 +64,14 @@ public record MetadataOptions(
     /** Sets the time between automatic repairs of everything; zero disables them. */
     public MetadataOptions withBackgroundRepairInterval(Duration interval) {
         return new MetadataOptions(
-                identity, self, isFounder, seeds, nodeDownTimeout, interval, maxMovesPerReceiver, diskUsageSupplier);
+                identity, self, isFounder, isDirectoryCopied, seeds, nodeDownTimeout, interval, maxMovesPerReceiver, diskUsageSupplier);
     }
 
     public MetadataOptions withMaxMovesPerReceiver(int moveCount) {
         return new MetadataOptions(
                 identity,
                 self,
-                isFounder,
+                isFounder, isDirectoryCopied,
                 seeds,
                 nodeDownTimeout,
                 backgroundRepairInterval,
@@ -81,11 +83,16 @@ public record MetadataOptions(
         return new MetadataOptions(
                 identity,
                 self,
-                isFounder,
+                isFounder, isDirectoryCopied,
                 seeds,
                 nodeDownTimeout,
                 backgroundRepairInterval,
                 maxMovesPerReceiver,
                 supplier);
+    }
+
+    public MetadataOptions withDirectoryCopied(boolean isCopied) {
+        return new MetadataOptions(
+                identity, self, isFounder, isCopied, seeds, nodeDownTimeout, backgroundRepairInterval, maxMovesPerReceiver, diskUsageSupplier);
     }
 }

@@ -17,7 +17,7 @@ record NodeTransitions(MetadataDraft draft) {
         if (member == null) {
             return metadata.findRemovedNode(info.id()) == null;
         }
-        return !member.info().equals(info) || (!member.isActive() && member.leaveCause() != LeaveCause.OPERATOR);
+        return !member.info().equals(info) || member.isDiskLost() || (!member.isActive() && member.leaveCause() != LeaveCause.OPERATOR);
     }
 
     CommandResult joinNode(NodeInfo info) {
@@ -28,10 +28,9 @@ record NodeTransitions(MetadataDraft draft) {
         Member member = metadata.findMember(info.id());
         if (member == null || member.leaveCause() == LeaveCause.REPLACED) {
             for (Member other : metadata.members()) {
-                if (other.getId() != info.id()
-                        && other.info().hasSameEndpoint(info)
-                        && other.leaveCause() != LeaveCause.OPERATOR) {
-                    replaceMember(other, other.withLeaveCause(LeaveCause.REPLACED));
+                if (other.getId() != info.id() && other.info().hasSameEndpoint(info)) {
+                    boolean isRemoved = other.leaveCause() == LeaveCause.OPERATOR;
+                    replaceMember(other, isRemoved ? other.withRemoval(true) : other.withLeaveCause(LeaveCause.REPLACED));
                 }
             }
         }
@@ -68,7 +67,7 @@ record NodeTransitions(MetadataDraft draft) {
                         + " has no reachable majority; restart its replicas or override the range first");
             }
         }
-        replaceMember(member, member.withLeaveCause(LeaveCause.OPERATOR));
+        replaceMember(member, member.withRemoval(!draft.isReachable(nodeId)));
         return CommandResult.ACCEPTED;
     }
 

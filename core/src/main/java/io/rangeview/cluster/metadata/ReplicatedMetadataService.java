@@ -70,6 +70,7 @@ public final class ReplicatedMetadataService implements MetadataService {
     private final NodeReporter reporter;
     private final MetadataLeader leader;
     private final List<Subscription> subscriptions = new CopyOnWriteArrayList<>();
+    private final List<Runnable> confirmationListeners = new CopyOnWriteArrayList<>();
     private final CompletableFuture<RemovedNode> removal = new CompletableFuture<>();
     private volatile ClusterMetadata metadata;
     private volatile long leaderId;
@@ -119,6 +120,23 @@ public final class ReplicatedMetadataService implements MetadataService {
         });
     }
 
+    /** Gives one shard's Raft host the cluster's knowledge of disks. Call it on that shard's event loop. */
+    public void supplyDiskEvidence(ShardRuntime shard, Transport shardTransport, RaftHost raftHost) {
+        MemberDiskEvidence evidence = new MemberDiskEvidence(shard, shardTransport, raftHost, this, options);
+        evidence.start();
+        raftHost.setDiskEvidence(evidence);
+        confirmationListeners.add(() -> shard.loop().execute(raftHost::confirmDisks));
+    }
+
+    /** Calls {@link RaftHost#confirmDisks} on every shard of every reachable node, this one included. */
+    public void confirmDisks() {
+        runtime.loop().execute(() -> {
+            MetadataMessage message = new MetadataMessage.DiskConfirmation();
+            transport.getReachablePeers().forEach(peerId -> transport.send(peerId, Channel.METADATA, message));
+            transport.send(runtime.nodeId(), Channel.METADATA, message);
+        });
+    }
+
     /** Returns a future that completes when this node learns that it is no longer a member. */
     public CompletableFuture<RemovedNode> getRemoval() {
         return removal;
@@ -163,6 +181,10 @@ public final class ReplicatedMetadataService implements MetadataService {
             case MetadataMessage.NodeReport report -> {
                 leader.recordDiskUsage(senderId, report.diskUsage());
                 reporter.handleReport(report);
+            }
+            case MetadataMessage.DiskConfirmation _ -> {
+                LOGGER.info("An operator has confirmed through node {} that no reachable disk is an old copy", senderId);
+                confirmationListeners.forEach(Runnable::run);
             }
         }
     }

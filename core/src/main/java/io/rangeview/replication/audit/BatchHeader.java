@@ -11,12 +11,11 @@ import io.rangeview.codec.DecodingException;
  * @param current the sender's disk
  * @param observed the latest version of the recipient's disk that the sender has accepted
  * @param checked the recipient's last {@code observed}, which the sender found in its own history
- * @param addressHash identifies the sender's address, so that peers notice a new disk at the address of an earlier one
  * @param isReplyRequested whether the sender needs a header in return to complete the exchange
  */
 public record BatchHeader(
-        DiskVersion current, DiskVersion observed, DiskVersion checked, long addressHash, boolean isReplyRequested) {
-    private static final int FORMAT_VERSION = 1;
+        DiskVersion current, DiskVersion observed, DiskVersion checked, boolean isReplyRequested) {
+    private static final int FORMAT_VERSION = 2;
 
     public static BatchHeader readFrom(ByteReader in) {
         int formatVersion = in.readByte();
@@ -27,7 +26,6 @@ public record BatchHeader(
                 DiskVersion.readFrom(in),
                 DiskVersion.readFrom(in),
                 DiskVersion.readFrom(in),
-                in.readLong(),
                 in.readBoolean());
     }
 
@@ -36,6 +34,6 @@ public record BatchHeader(
         current.writeTo(out);
         observed.writeTo(out);
         checked.writeTo(out);
-        out.writeLong(addressHash).writeBoolean(isReplyRequested);
+        out.writeBoolean(isReplyRequested);
     }
 }

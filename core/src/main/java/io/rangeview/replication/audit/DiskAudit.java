@@ -14,39 +14,36 @@ import org.agrona.collections.Long2ObjectHashMap;
  *
  * <p>Every {@link BatchHeader} carries the sender's disk version, and the recipient records the latest. After a node
  * restarts, a peer keeps its old record and ignores the node's Raft messages until the node has found that record in
- * its {@link StartHistory} and echoed it. The peer then records the new incarnation, and its headers from then on
- * <em>vouch</em> for the node. A node that does not find the record has an old disk, and sends nothing more.
+ * its {@link StartHistory} and echoed it. The peer then records the new incarnation. A node that does not find
+ * the record has an old disk, and sends nothing more.
+ *
+ * <p>Headers travel with Raft messages, and once on each new connection. Raft's quorums are safe without this audit,
+ * which misses a copy that no reachable peer has a later record of.
  */
 public final class DiskAudit {
     private static final class PeerRecord {
         DiskVersion observed = DiskVersion.NONE;
         DiskVersion saved = DiskVersion.NONE;
         DiskVersion checked = DiskVersion.NONE;
-        boolean hasVouched;
+        boolean hasHeader;
         boolean isObservedOutdated;
     }
 
     private final ShardRuntime runtime;
     private final RaftLog raftLog;
-    private final long addressHash;
     private final NodeValueKeys keys;
     private final StartHistory history;
-    private final WitnessSet witnesses;
     private final Map<Long, Long> valuesAtStart;
     private final Long2ObjectHashMap<PeerRecord> peers = new Long2ObjectHashMap<>();
     private DiskVersion current = DiskVersion.NONE;
     private boolean isDiskOld;
 
-    public DiskAudit(ShardRuntime runtime, RaftLog raftLog, InetSocketAddress address) {
+    public DiskAudit(ShardRuntime runtime, RaftLog raftLog) {
         this.runtime = runtime;
         this.raftLog = raftLog;
-        addressHash = UUID.nameUUIDFromBytes((address.getAddress().getHostAddress() + ":" + address.getPort())
-                        .getBytes(StandardCharsets.UTF_8))
-                .getMostSignificantBits();
         keys = new NodeValueKeys(runtime.shardIndex());
         valuesAtStart = raftLog.getNodeValues();
         history = new StartHistory(raftLog, keys, runtime.incarnation());
-        witnesses = new WitnessSet(raftLog, keys);
     }
 
     /** Returns whether this start is durable, so that peers may record it, and the disk is not known to be old. */
@@ -58,37 +55,19 @@ public final class DiskAudit {
         return isDiskOld;
     }
 
-    public long getReportedSyncCount() {
-        return current.syncCount();
-    }
-
     /** Advances the reported version. Syncs that only save peers' versions skip this, so an idle cluster is silent. */
     public void handleSync() {
         current = new DiskVersion(runtime.incarnation(), raftLog.getSyncCount());
     }
 
-    public boolean hasVouched(long peerId) {
-        return getRecord(peerId).hasVouched;
-    }
-
-    public WitnessSet getWitnesses() {
-        return witnesses;
-    }
-
-    /** Returns whether enough of the peers that knew this disk best have vouched for it. */
-    public boolean haveWitnessesVouched() {
-        return witnesses.hasMajority(this::hasVouched);
-    }
-
-    /** Returns whether the exchange with the peer still needs a header from it. */
-    public boolean isExchangePending(long peerId) {
-        PeerRecord record = getRecord(peerId);
-        return !record.hasVouched || record.isObservedOutdated || witnesses.isEchoOverdue(peerId);
+    /** Returns whether this disk has passed the check against the peer's record since the start. */
+    public boolean isCheckedBy(long peerId) {
+        return getRecord(peerId).hasHeader;
     }
 
     public BatchHeader createHeader(long peerId) {
         PeerRecord record = getRecord(peerId);
-        return new BatchHeader(current, record.observed, record.checked, addressHash, isExchangePending(peerId));
+        return new BatchHeader(current, record.observed, record.checked, !record.hasHeader || record.isObservedOutdated);
     }
 
     /**
@@ -106,11 +85,7 @@ public final class DiskAudit {
         }
         PeerRecord record = getRecord(peerId);
         record.checked = header.observed();
-        witnesses.handleAddress(peerId, header.addressHash());
-        if (header.observed().incarnation() == runtime.incarnation()) {
-            record.hasVouched = true;
-            witnesses.handleEcho(peerId, header.observed().syncCount());
-        }
+        record.hasHeader = true;
         if (header.current().incarnation() == record.observed.incarnation()) {
             if (header.current().syncCount() > record.observed.syncCount()) {
                 record.observed = header.current();

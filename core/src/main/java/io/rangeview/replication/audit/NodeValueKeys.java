@@ -5,6 +5,7 @@ package io.rangeview.replication.audit;
  *
  * <p>A key is {@code hash(owner) + (shardIndex << 8) + field}, where the owner is a peer's id, 0 for this node's start
  * history, or a negative number derived from a group id. Node ids are random 63-bit numbers, so no prefix is free.
+ * Fields 2 and 3 of a peer are reserved: a log of release 0.1.0 may hold values under them, which nothing reads.
  */
 public record NodeValueKeys(int shardIndex) {
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -16,15 +17,6 @@ public record NodeValueKeys(int shardIndex) {
 
     public long getPeerSyncCountKey(long peerId) {
         return computeKey(peerId, 1);
-    }
-
-    /** The value is the peer's id, so that the witnesses can be listed. */
-    long getWitnessKey(long peerId) {
-        return computeKey(peerId, 2);
-    }
-
-    long getWitnessAddressKey(long peerId) {
-        return computeKey(peerId, 3);
     }
 
     long getStartCountKey() {

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** The {@link Transport} of one shard. {@link Preamble} describes the wire protocol. */
 public final class NettyTransport implements Transport {
     private final long nodeId;
-    private final InetSocketAddress localAddress;
     private final NettyEventLoop loop;
     private final @Nullable MessageHandler[] handlers = new MessageHandler[Channel.values().length];
     private final PeerTable peers = new PeerTable();
@@ -28,7 +27,6 @@ public final class NettyTransport implements Transport {
 
     NettyTransport(ShardRuntime runtime, NettyEventLoop loop, TransportOptions options) {
         this.nodeId = runtime.nodeId();
-        this.localAddress = options.listenAddress();
         this.loop = loop;
         this.localQueue = new LocalQueue(
                 loop,
@@ -108,8 +106,9 @@ public final class NettyTransport implements Transport {
     }
 
     @Override
-    public InetSocketAddress getLocalAddress() {
-        return localAddress;
+    public @Nullable InetSocketAddress findPeerAddress(long nodeId) {
+        Connection connection = peers.findConnection(nodeId);
+        return connection == null ? null : connection.getPeer().listenAddress();
     }
 
     @Override

@@ -35,7 +35,7 @@ final class ClusterHealth {
             }
         }
         for (Machine machine : cluster.getMachines()) {
-            if (machine.hasOldDisk()) {
+            if (machine.isOldDiskDetectionRequired()) {
                 return machine + " has not noticed its old disk";
             }
             if (!isServing(machine, metadata)) {
@@ -72,6 +72,7 @@ final class ClusterHealth {
                         .toList()
                         .equals(heldRanges)
                 && status.replicas().stream().allMatch(replica -> replica.isServing() && replica.leaderId() != 0)
+                && status.quorums().isEmpty()
                 && (heldRanges.isEmpty()
                         || status.views().size() == metadata.schema().getViews().size())
                 && status.views().stream()

@@ -32,6 +32,7 @@ final class Machine {
     private @Nullable NodeStatus status;
     private boolean isNodeStarted;
     private boolean isDiskOld;
+    private boolean isOldDiskDetectionRequired;
     private boolean isRetired;
     private boolean isSkipInjected;
     private long wallClockOffsetMicros;
@@ -111,6 +112,7 @@ final class Machine {
     void replaceDisk(SimulatedDisk newDisk) {
         crash();
         isDiskOld = newDisk.getNodeId() == disk.getNodeId();
+        isOldDiskDetectionRequired = isDiskOld;
         disk = newDisk;
     }
 
@@ -134,8 +136,13 @@ final class Machine {
         return isSkipInjected;
     }
 
-    boolean hasOldDisk() {
-        return isDiskOld;
+    /** An old disk that no peer has a later record of may instead catch up like any lagging replica. */
+    void setOldDiskDetectionRequired(boolean isRequired) {
+        isOldDiskDetectionRequired = isRequired;
+    }
+
+    boolean isOldDiskDetectionRequired() {
+        return isOldDiskDetectionRequired;
     }
 
     boolean isRetired() {

@@ -1,5 +1,7 @@
 package io.rangeview.simulation.cluster;
 
+import io.rangeview.replication.QuorumStatus.WaitCause;
+import io.rangeview.node.NodeStatus;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
@@ -92,6 +94,28 @@ final class Operator {
 
     void removeNode(long nodeId) {
         submit(new MetadataCommand.RemoveNode(nodeId));
+    }
+
+    /** Runs confirm-disks whenever a status says that a group waits for one of the destroyed machines. */
+    void confirmDisksWhileAwaited(List<Machine> lostMachines) {
+        List<Long> lostIds = lostMachines.stream()
+                .map(machine -> machine.getDisk().getNodeId())
+                .toList();
+        if (lostIds.stream().allMatch(nodeId -> cluster.getLatestMetadata().findMember(nodeId) == null)) {
+            return;
+        }
+        for (Machine machine : cluster.getMachines()) {
+            NodeStatus status = machine.getStatus();
+            if (status != null
+                    && status.quorums().stream()
+                            .anyMatch(quorum -> quorum.waitCause() == WaitCause.UNREACHABLE_VOTER
+                                    && lostIds.containsAll(quorum.awaitedNodeIds()))) {
+                cluster.logEvent("confirm the disks through " + machine);
+                cluster.countEvent("disks_confirmed");
+                machine.callNode(node -> node.getMetadataService().confirmDisks());
+            }
+        }
+        simulator.schedule(RETRY_INTERVAL_NANOS, () -> confirmDisksWhileAwaited(lostMachines));
     }
 
     /** Repairs everything with a job that starts after this call, and runs {@code callback} once that job is done. */

@@ -62,6 +62,7 @@ final class RangeOverrideTest {
         replicaIndexes.forEach(index -> cluster.getMachine(index).crash());
         cluster.startMachine(survivor);
         cluster.runFor(Duration.ofSeconds(10));
+        survivor.callNode(node -> node.getMetadataService().confirmDisks()); // As recover-range does.
         var override =
                 new MetadataCommand.OverrideRange(0, 0, survivor.getDisk().getNodeId());
         CommandResult result = cluster.callNode(

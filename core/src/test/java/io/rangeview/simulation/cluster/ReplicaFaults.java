@@ -23,12 +23,14 @@ final class ReplicaFaults {
     private final SimulatedCluster cluster;
     private final Simulator simulator;
     private final Operator operator;
+    private final DiskBackups backups;
     private boolean isCopyLost;
 
     ReplicaFaults(SimulatedCluster cluster) {
         this.cluster = cluster;
         this.simulator = cluster.getSimulator();
         this.operator = new Operator(cluster);
+        this.backups = new DiskBackups(cluster);
     }
 
     void addNode() {
@@ -47,8 +49,9 @@ final class ReplicaFaults {
     }
 
     void destroyNode(Machine machine) {
-        if (!isCopyLost && LossLimits.areDispensable(cluster, List.of(machine)) && beginLoss("destroy " + machine)) {
+        if (beginLoss("destroy " + machine)) {
             machine.retire();
+            operator.confirmDisksWhileAwaited(List.of(machine));
             cluster.addMachine().start();
             if (simulator.drawBoolean(0.5)) {
                 simulator.schedule(
@@ -64,30 +67,32 @@ final class ReplicaFaults {
         }
     }
 
-    /** Other nodes may be down when the copy is made. It is restored only if it is within {@link LossLimits}. */
+    /** Copies a disk at any moment, and restores that or an earlier copy if no other copy of the data is lost. */
     void restoreOldDisk(Machine machine) {
-        if (!beginLoss("back up " + machine)) {
+        SimulatedDisk earlierCopy = simulator.drawBoolean(0.3) ? backups.drawCopy(machine) : null;
+        if (!beginLoss("plan an old disk on " + machine)) {
+            cluster.getMachines().forEach(backups::copyDisk);
             return;
         }
-        // The worst case: one peer misses the copy and what follows, and is the only one there after the restore.
+        // The worst case: one peer misses what follows the copy, and is the only one there after the restore.
         Machine lagging = cluster.drawMachine();
-        boolean isWorstCase = !lagging.equals(machine) && simulator.drawBoolean(0.3);
+        boolean isWorstCase = !lagging.equals(machine) && simulator.drawBoolean(0.6);
+        long copyDelayNanos = simulator.drawBoolean(0.3) ? 0 : simulator.getRandom().nextLong(5 * SECOND);
+        long restoreDelayNanos = copyDelayNanos + simulator.drawDelayNanos(SECOND / 100, 5 * SECOND);
         if (isWorstCase) {
-            crashFor(lagging, 10 * SECOND);
+            crashFor(lagging, restoreDelayNanos + SECOND);
         }
-        simulator.schedule(
-                simulator.drawBoolean(0.3) ? 0 : simulator.getRandom().nextLong(5 * SECOND), () -> {
-                    cluster.logEvent("copy the disk of " + machine);
-                    SimulatedDisk copy = machine.getDisk().copy();
-                    simulator.schedule(simulator.getRandom().nextLong(SECOND / 2, 5 * SECOND), () -> {
-                        if (isWorstCase) {
-                            cluster.getMachines().stream()
-                                    .filter(other -> !other.equals(machine))
-                                    .forEach(other -> crashFor(other, 12 * SECOND));
-                        }
-                        restoreCopy(machine, copy);
-                    });
-                });
+        simulator.schedule(copyDelayNanos, () -> {
+            SimulatedDisk copy = earlierCopy == null ? backups.copyDisk(machine) : earlierCopy;
+            simulator.schedule(restoreDelayNanos - copyDelayNanos, () -> {
+                if (isWorstCase) {
+                    cluster.getMachines().stream()
+                            .filter(other -> !other.equals(machine) && !other.equals(lagging))
+                            .forEach(other -> crashFor(other, 12 * SECOND));
+                }
+                restoreCopy(machine, copy);
+            });
+        });
     }
 
     void loseMajority() {
@@ -106,9 +111,10 @@ final class ReplicaFaults {
             lostMachines.removeIf(
                     machine -> !replicas.contains(machine.getDisk().getNodeId()));
             Machine survivor = lostMachines.remove(simulator.getRandom().nextInt(lostMachines.size()));
-            if (ClusterHealth.findReplicaProblem(cluster) == null && LossLimits.areDispensable(cluster, lostMachines)) {
+            if (ClusterHealth.findReplicaProblem(cluster) == null) {
                 cluster.logEvent("destroy " + lostMachines + ", leaving " + survivor);
                 cluster.countEvent("override_of_lost_majority");
+                operator.confirmDisksWhileAwaited(lostMachines);
                 new RangeRecovery(cluster).loseMajority(lostMachines, survivor, this::endLossOnceHealthy);
             } else {
                 endLossOnceHealthy();
@@ -167,14 +173,13 @@ final class ReplicaFaults {
     private void restoreCopy(Machine machine, SimulatedDisk copy) {
         if (machine.getDisk().getNodeId() != copy.getNodeId()) {
             endLossOnceHealthy();
-        } else if (LossLimits.isDetectable(cluster, copy)) {
-            cluster.logEvent("restore the old disk of " + machine);
-            cluster.countEvent("old_disk_restored");
-            swapDisk(machine, copy);
-        } else {
-            cluster.countEvent("old_disk_beyond_limit");
-            endLossOnceHealthy();
+            return;
         }
+        boolean isContradicted = backups.isContradicted(copy);
+        cluster.logEvent("restore the old disk of " + machine);
+        cluster.countEvent(isContradicted ? "old_disk_restored" : "unrecorded_old_disk_restored");
+        swapDisk(machine, copy.copy());
+        machine.setOldDiskDetectionRequired(isContradicted);
     }
 
     private void swapDisk(Machine machine, SimulatedDisk disk) {

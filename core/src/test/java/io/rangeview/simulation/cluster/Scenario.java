@@ -58,7 +58,9 @@ enum Scenario {
     /** As {@link #MIXED}, on 16 to 24 nodes, where messages are deferred and most pairs of nodes share no range. */
     LARGE_MIXED(Fault.values()),
     /** As {@link #DEAD_NODE}, on 16 to 24 nodes. */
-    LARGE_DEAD_NODE(Fault.DEAD_NODE);
+    LARGE_DEAD_NODE(Fault.DEAD_NODE),
+    /** Disks are copied and restored while other nodes are down or cut off, and replicas move. */
+    OLD_DISKS(Fault.OLD_DISK, Fault.CRASH, Fault.PARTITION, Fault.ADD_NODE);
 
     private final Set<Fault> faults = EnumSet.noneOf(Fault.class);
 

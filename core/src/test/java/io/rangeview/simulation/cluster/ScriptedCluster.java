@@ -50,6 +50,12 @@ final class ScriptedCluster {
         return cluster.getMachines().get(index);
     }
 
+    Machine addMachine() {
+        Machine machine = cluster.addMachine();
+        startMachine(machine);
+        return machine;
+    }
+
     /** Starts the machine without the checker of view writes, which knows only the random workload's rows. */
     void startMachine(Machine machine) {
         machine.start();

@@ -52,6 +52,7 @@ final class AdminRoutes {
                 createJobStateRoute("/v1/jobs/{number}/resume", JobState.RUNNING),
                 createJobStateRoute("/v1/jobs/{number}/cancel", JobState.CANCELLED),
                 createPost("/v1/nodes/{text}/remove", request -> cluster.removeNode(request.getPathParameter())),
+                createPost("/v1/confirm-disks", _ -> cluster.confirmDisks()),
                 createPost("/v1/ranges/{number}/override", this::overrideRange));
     }
 

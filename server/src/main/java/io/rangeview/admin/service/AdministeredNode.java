@@ -23,6 +23,9 @@ public interface AdministeredNode {
     /** Returns whether this node currently hears from {@code nodeId}, which may be its own id. */
     boolean isReachable(long nodeId);
 
+    /** Tells all reachable nodes that none of them runs on an old copy of its disk. */
+    void confirmDisks();
+
     CqlStatistics getCqlStatistics();
 
     FaultInjector getFaultInjector();

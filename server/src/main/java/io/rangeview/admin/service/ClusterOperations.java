@@ -43,6 +43,11 @@ final class ClusterOperations {
         return new MessageResponse("node " + address + " (id " + member.getId() + ") is leaving");
     }
 
+    MessageResponse confirmDisks() {
+        node.confirmDisks();
+        return new MessageResponse("groups with a reachable majority continue without their unreachable voters");
+    }
+
     MessageResponse overrideRange(long range, @Nullable String survivorAddress, boolean isForced) {
         ClusterMetadata metadata = metadataAccess.readLatest();
         if (range >= metadata.ranges().size()) {

@@ -73,6 +73,8 @@ final class ClusterStatusBuilder {
                 .mapToObj(this::summarizeRange)
                 .toList();
         checkRanges(ranges);
+        QuorumSummary quorums = new QuorumSummary(statuses, groupId -> hasLeader(groupId, ranges), this::getAddress);
+        checkQuorums(quorums);
         List<ViewSummary> views =
                 metadata.schema().getViews().stream().map(this::summarizeView).toList();
         checkViews(views);
@@ -84,6 +86,8 @@ final class ClusterStatusBuilder {
                 metadata.version(),
                 nodes,
                 ranges,
+                quorums.listWaits(),
+                quorums.listExclusions(),
                 views,
                 JobOperations.describeJobs(metadata),
                 PartitionReport.mergeReports(
@@ -234,6 +238,23 @@ final class ClusterStatusBuilder {
                 ranges.stream().filter(range -> range.leader().isEmpty()).toList());
     }
 
+    private void checkQuorums(QuorumSummary quorums) {
+        for (ClusterStatus.Wait wait : quorums.listWaits()) {
+            String groups = wait.metadata() ? "metadata group" : "ranges " + formatRanges(wait.ranges());
+            problems.add(groups + ": " + QuorumSummary.describeWait(wait));
+        }
+        List<String> uncountedNodes = quorums.listUncountedLiveNodes();
+        if (!uncountedNodes.isEmpty()) {
+            problems.add("these nodes do not count in all their majorities yet: " + String.join(", ", uncountedNodes));
+        }
+    }
+
+    private boolean hasLeader(int groupId, List<RangeSummary> ranges) {
+        return groupId < 0
+                ? statuses.containsKey(metadataLeaderId)
+                : groupId < ranges.size() && !ranges.get(groupId).leader().isEmpty();
+    }
+
     private void checkViews(List<ViewSummary> views) {
         for (ViewSummary view : views) {
             if (view.freshReplicaCount() < view.replicaCount()) {
@@ -245,12 +266,16 @@ final class ClusterStatusBuilder {
 
     private void addRangeProblem(String predicate, List<RangeSummary> ranges) {
         if (!ranges.isEmpty()) {
-            String indexes = ranges.stream()
-                    .limit(MAX_LISTED_RANGES)
-                    .map(range -> Integer.toString(range.range()))
-                    .collect(Collectors.joining(", ", "", ranges.size() > MAX_LISTED_RANGES ? ", ..." : ""));
+            String indexes = formatRanges(ranges.stream().map(RangeSummary::range).toList());
             problems.add(ranges.size() + " of " + metadata.ranges().size() + " ranges " + predicate + ": " + indexes);
         }
+    }
+
+    private static String formatRanges(List<Integer> ranges) {
+        return ranges.stream()
+                .limit(MAX_LISTED_RANGES)
+                .map(String::valueOf)
+                .collect(Collectors.joining(", ", "", ranges.size() > MAX_LISTED_RANGES ? ", ..." : ""));
     }
 
     private boolean isLeader(long nodeId, int range) {

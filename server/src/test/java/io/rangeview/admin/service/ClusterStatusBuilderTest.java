@@ -2,6 +2,9 @@ package io.rangeview.admin.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.replication.QuorumStatus.WaitCause;
+import io.rangeview.replication.QuorumStatus;
+import io.rangeview.node.NodeStatus;
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.ViewState;
 import io.rangeview.cluster.ClusterMetadata;
@@ -84,6 +87,36 @@ class ClusterStatusBuilderTest {
                 .isFalse();
     }
 
+    @Test
+    void namesTheAwaitedNodeAndTheCommandThatEndsTheWait() {
+        node.statuses.remove(3L);
+        node.setStatus(1, true, 0, List.of(0, 1));
+        reportQuorum(new QuorumStatus(1, false, List.of(), WaitCause.UNREACHABLE_VOTER, List.of(3L)));
+        assertThat(buildStatus().waits())
+                .containsExactly(new ClusterStatus.Wait(
+                        WaitCause.UNREACHABLE_VOTER, false, List.of(1), List.of("127.0.0.3"), "rangeview confirm-disks"));
+        assertThat(buildStatus().problems())
+                .anyMatch(problem -> problem.matches("ranges 1: waiting for 127.0.0.3, .* 'rangeview confirm-disks'"));
+    }
+
+    @Test
+    void ignoresTheWaitOfAReplicaThatIsCutOffFromItsLeader() {
+        reportQuorum(new QuorumStatus(1, true, List.of(), WaitCause.UNREACHABLE_VOTER, List.of(1L)));
+        assertThat(buildStatus().waits()).isEmpty();
+    }
+
+    @Test
+    void isUnhealthyWhileALiveNodeIsExcluded() {
+        reportQuorum(new QuorumStatus(-1, true, List.of(3L), null, List.of()));
+        assertThat(buildStatus().exclusions()).containsExactly(new ClusterStatus.Exclusion("127.0.0.3", true, List.of()));
+        assertProblem("these nodes do not count in all their majorities yet: 127.0.0.3");
+    }
+
+    private void reportQuorum(QuorumStatus quorum) {
+        NodeStatus status = node.statuses.get(2L);
+        node.statuses.put(2L, FakeNode.createStatus(2, status.replicas(), List.of(quorum), status.views()));
+    }
+
     private ClusterStatus buildStatus() {
         return ClusterStatusBuilder.buildStatus(node.getMetadata(), node.statuses, 1);
     }
@@ -100,7 +133,7 @@ class ClusterStatusBuilderTest {
                 new NodeStatus(
                         nodeId,
                         1,
-                        old.replicas(),
+                        old.replicas(), List.of(),
                         old.views(),
                         old.counters(),
                         old.latencies(),

@@ -2,6 +2,7 @@ package io.rangeview.admin.service;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.rangeview.replication.QuorumStatus;
 import io.rangeview.admin.CqlStatistics;
 import io.rangeview.admin.NodeDescription;
 import io.rangeview.cluster.ClusterIdentity;
@@ -82,10 +83,15 @@ final class FakeNode implements AdministeredNode, MetadataService {
     }
 
     static NodeStatus createStatus(long nodeId, List<NodeStatus.Replica> replicas, List<NodeStatus.View> views) {
+        return createStatus(nodeId, replicas, List.of(), views);
+    }
+
+    static NodeStatus createStatus(
+            long nodeId, List<NodeStatus.Replica> replicas, List<QuorumStatus> quorums, List<NodeStatus.View> views) {
         return new NodeStatus(
                 nodeId,
                 1,
-                replicas,
+                replicas, quorums,
                 views,
                 Map.of(),
                 Map.of(),
@@ -187,6 +193,9 @@ final class FakeNode implements AdministeredNode, MetadataService {
         filter = newFilter;
         return completedFuture(null);
     }
+
+    @Override
+    public void confirmDisks() {}
 
     @Override
     public CompletableFuture<Void> flushStores() {

@@ -131,7 +131,7 @@ final class LargeCluster {
         return new NodeStatus(
                 nodeId,
                 1,
-                replicas,
+                replicas, List.of(),
                 List.of(view),
                 Map.of(),
                 Map.of(),

@@ -137,7 +137,7 @@ class StatusExchangeTest {
         }
 
         @Override
-        public InetSocketAddress getLocalAddress() {
+        public InetSocketAddress findPeerAddress(long nodeId) {
             throw new UnsupportedOperationException("the exchange uses only node ids");
         }
 

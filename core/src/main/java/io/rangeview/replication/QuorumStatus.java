@@ -1,0 +1,29 @@
+package io.rangeview.replication;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a replica that is unverified, waits for other voters, or knows of a voter that does not count.
+ *
+ * @param groupId a range, or a negative number for the metadata group
+ * @param suspendedNodeIds the voters that the log has taken out of majorities
+ * @param waitCause null unless the replica has been without a leader for 2 s for one of these causes
+ * @param awaitedNodeIds the unreachable voters that the wait is for
+ */
+public record QuorumStatus(
+        int groupId,
+        boolean isVerified,
+        List<Long> suspendedNodeIds,
+        @Nullable WaitCause waitCause,
+        List<Long> awaitedNodeIds) {
+    /** Why a group elects no leader. */
+    public enum WaitCause {
+        /** Fewer than a majority of the voters are reachable. */
+        NO_MAJORITY,
+        /** A majority is reachable, but only an unreachable voter can show that none of its disks is an old copy. */
+        UNREACHABLE_VOTER,
+        /** This replica is the only voter in its log, which may be an old copy from before the group had others. */
+        SOLE_VOTER
+    }
+}

@@ -1,0 +1,119 @@
+package io.rangeview.replication;
+
+import io.rangeview.raft.Membership;
+import io.rangeview.raft.RaftNode;
+import io.rangeview.replication.QuorumStatus.WaitCause;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.transport.Transport;
+import java.util.List;
+import java.util.function.Supplier;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tracks what one replica waits for while its group has no quorum, and ends the wait on {@link DiskEvidence} or on an
+ * operator's confirmation. No timeout ends it.
+ */
+final class QuorumWait {
+    private static final Logger LOGGER = LoggerFactory.getLogger(QuorumWait.class);
+
+    /** Longer than an election, so that a wait is not reported during one. */
+    private static final int REPORT_DELAY_TICKS = 40;
+
+    private final int groupId;
+    private final boolean isFirstOpen;
+    private final Transport transport;
+    private final Supplier<DiskEvidence> evidence;
+
+    /** The voters that an operator has excused. Each stays until it is reachable or the log has excluded it. */
+    private final LongHashSet excusedNodeIds = new LongHashSet();
+
+    private long leaderlessTicks;
+
+    QuorumWait(int groupId, boolean isFirstOpen, Transport transport, Supplier<DiskEvidence> evidence) {
+        this.groupId = groupId;
+        this.isFirstOpen = isFirstOpen;
+        this.transport = transport;
+        this.evidence = evidence;
+    }
+
+    /** Returns whether quorums may form without the voter although the log has not excluded it. */
+    boolean isExcused(long nodeId) {
+        return (excusedNodeIds.contains(nodeId) || evidence.get().isDiskLost(nodeId)) && !transport.isReachable(nodeId);
+    }
+
+    void handleConnection(long nodeId) {
+        excusedNodeIds.remove(nodeId);
+    }
+
+    void verifySoleVoter(RaftNode node) {
+        if (node.isUnverifiedSoleVoter() && evidence.get().isSoleVoterCurrent(groupId, isFirstOpen)) {
+            node.markVerified();
+        }
+    }
+
+    void handleTick(RaftNode node) {
+        leaderlessTicks = node.getLeaderId() == ShardRuntime.NO_NODE ? leaderlessTicks + 1 : 0;
+        verifySoleVoter(node);
+        if (!excusedNodeIds.isEmpty() && node.isMembershipCommitted()) {
+            excusedNodeIds.removeAll(node.getMembership().excludedVoters());
+        }
+        if (leaderlessTicks == REPORT_DELAY_TICKS) {
+            WaitCause cause = findWaitCause(node);
+            if (cause == WaitCause.UNREACHABLE_VOTER || cause == WaitCause.SOLE_VOTER) {
+                LOGGER.warn("Group {} waits ({}); 'rangeview status' says for what, and how to continue", groupId, cause);
+            }
+        }
+    }
+
+    /** Acts on an operator's statement that no reachable node runs on an old copy of its disk. */
+    void confirmDisks(RaftNode node) {
+        if (node.isUnverifiedSoleVoter()) {
+            node.markVerified();
+        } else if (node.getMembership().hasMajority(transport::isReachable)) {
+            excusedNodeIds.addAll(listAwaitedVoters(node.getMembership()));
+        }
+    }
+
+    /** Returns null if the replica is verified, does not wait, and counts every voter. */
+    @Nullable
+    QuorumStatus findStatus(RaftNode node) {
+        Membership membership = node.getMembership();
+        WaitCause cause = leaderlessTicks >= REPORT_DELAY_TICKS ? findWaitCause(node) : null;
+        if (cause == null && node.isVerified() && membership.suspendedVoters().isEmpty()) {
+            return null;
+        }
+        List<Long> awaitedNodeIds = switch (cause) {
+            case NO_MAJORITY -> listUnreachableVoters(membership);
+            case UNREACHABLE_VOTER -> listAwaitedVoters(membership);
+            case SOLE_VOTER -> List.of();
+            case null -> List.of();
+        };
+        return new QuorumStatus(groupId, node.isVerified(), membership.suspendedVoters(), cause, awaitedNodeIds);
+    }
+
+    private @Nullable WaitCause findWaitCause(RaftNode node) {
+        Membership membership = node.getMembership();
+        if (node.isUnverifiedSoleVoter()) {
+            return WaitCause.SOLE_VOTER;
+        }
+        if (!membership.voters().isEmpty() && !membership.hasMajority(transport::isReachable)) {
+            return WaitCause.NO_MAJORITY;
+        }
+        return listAwaitedVoters(membership).isEmpty() ? null : WaitCause.UNREACHABLE_VOTER;
+    }
+
+    private List<Long> listAwaitedVoters(Membership membership) {
+        return listUnreachableVoters(membership).stream()
+                .filter(nodeId -> !membership.excludedVoters().contains(nodeId) && !isExcused(nodeId))
+                .toList();
+    }
+
+    private List<Long> listUnreachableVoters(Membership membership) {
+        return membership.listMembers().stream()
+                .filter(nodeId -> membership.isVoter(nodeId) && !transport.isReachable(nodeId))
+                .toList();
+    }
+}

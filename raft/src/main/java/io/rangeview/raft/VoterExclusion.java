@@ -1,0 +1,81 @@
+package io.rangeview.raft;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records in the log that a voter is absent, so that the other voters can restart without it. Each transition is one
+ * membership entry, which the leader appends only after the previous one is committed.
+ *
+ * <pre>
+ * counted   -> suspended  no verified reply for exclusionTicks, while the other counted voters are an active majority
+ * suspended -> excluded   the voter is still inactive
+ * excluded  -> suspended  the voter is active: it replies, and is verified
+ * suspended -> counted    the voter is active
+ * </pre>
+ *
+ * <p>Invariant: if a log that can win an election lists a voter as excluded, no commit after that entry has relied on
+ * the voter. The suspension was committed before the entry was appended. The voter counts again only after the other
+ * voters have committed the end of its exclusion, and each of them then refuses its vote to that log. One old disk
+ * cannot undo either step, because a commit is on at least two disks that a unanimous {@link Quorum} requires.
+ *
+ * <p>The cost: while a voter is suspended, it cannot take the role of another voter that fails.
+ */
+final class VoterExclusion {
+    private final Replica replica;
+    private final MemberTable members;
+
+    VoterExclusion(Replica replica, MemberTable members) {
+        this.replica = replica;
+        this.members = members;
+    }
+
+    /** Returns whether a suspended voter has a further transition. It is cheap enough for every flush. */
+    boolean isTransitionPending() {
+        Membership current = replica.getMembership();
+        for (Long nodeId : current.suspendedVoters()) {
+            if (isActive(nodeId) || !current.excludedVoters().contains(nodeId)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the membership that follows the latest, which must be committed and not joint, or null to keep it. */
+    @Nullable
+    Membership findNextMembership() {
+        Membership current = replica.getMembership();
+        boolean hasActiveMajority =
+                current.hasMajority(nodeId -> !current.suspendedVoters().contains(nodeId) && isActive(nodeId));
+        List<Long> suspendedIds = new ArrayList<>();
+        List<Long> excludedIds = new ArrayList<>();
+        for (long nodeId : current.voters()) {
+            if (!current.suspendedVoters().contains(nodeId)) {
+                if (hasActiveMajority && isAbsent(nodeId)) {
+                    suspendedIds.add(nodeId);
+                }
+            } else if (!isActive(nodeId)) {
+                suspendedIds.add(nodeId);
+                excludedIds.add(nodeId);
+            } else if (current.excludedVoters().contains(nodeId)) {
+                suspendedIds.add(nodeId);
+            }
+        }
+        Membership next = new Membership(
+                current.version(), current.voters(), List.of(), current.learners(), suspendedIds, excludedIds);
+        return next.equals(current) ? null : next;
+    }
+
+    private boolean isActive(long nodeId) {
+        ReplicationStream stream = members.findStream(nodeId);
+        return stream == null || (stream.progress.isVerified() && members.isResponsive(stream));
+    }
+
+    private boolean isAbsent(long nodeId) {
+        ReplicationStream stream = members.findStream(nodeId);
+        return stream != null
+                && members.getTickCount() - stream.progress.responseTick.getVerifiedValue()
+                        >= replica.options.getExclusionTicks();
+    }
+}
