@@ -1,14 +1,87 @@
-# Detecting an old disk
+# Old disks
 
 ## Problem
 
 Raft assumes that a synced write stays. A node restored from a backup or a VM snapshot breaks that: it has forgotten
 votes and acknowledged entries, and with one lagging follower it elects a leader that lacks committed data. In the core's
-simulation, trusting such disks fails 241 of 2,000 seeds: 145 stale reads, 61 diverged state machines, 21 groups without
+simulation, trusting such disks failed 241 of 2,000 seeds: 145 stale reads, 61 diverged state machines, 21 groups without
 progress, 12 terms with two leaders and 2 log mismatches.
 
-An old disk looks like a good one from the inside, so only peers can tell. There are two layers: detection, which removes
-the node, and an unverified state, which keeps Raft safe until detection has had its chance.
+An old disk looks like a good one from the inside. Safety comes from the quorum rule. Detection is a second layer, which
+replaces the node when a peer can prove that its disk is old.
+
+## The quorum rule
+
+Every replica starts unverified, founders too, because a deleted log looks like a first start. A quorum is a majority of
+verified voters, or a majority that contains every *required* voter. A voter is not required if the log has excluded it,
+or its disk is known to be lost. Every quorum is a majority, so without an old disk even a wrong report of a lost disk is
+safe. The core's simulation makes such reports at random.
+
+- A replica is verified when it is elected, or holds the last index of a leader that a quorum confirmed after its request.
+  The commit index would not do: the leader may still count an acknowledgement that the replica has lost.
+- That confirmation also needs every required voter. Among five voters, a candidate outside the quorum could otherwise
+  hold a forgotten vote that the replica casts again. This was a documented limit before. It was closed by reasoning, and
+  the simulation never hit it. It delays a verification beside a newly dead voter by up to 3 s.
+- The leader keeps two values per follower, the highest reported and the highest reported while verified. With one value
+  and a flag, a delayed message from before the restart would make a later unverified acknowledgement count.
+- A vote is never granted twice, even to the same candidate, which might have lost the entries that it sent in that term.
+
+## What failed: letting peers vouch
+
+Release 0.1.0 required that a range keep serving when one node is dead and another restarts. So it verified a replica
+when the reachable peers had no later record of its disk.
+
+| Rule | Result |
+| --- | --- |
+| Any majority of voters vouches | The cluster simulation lost 13 s of writes once in about 590 disk loss runs. A peer that was away since the copy vouches for it, however old |
+| A majority of the *witnesses* vouches: the peers that echoed the disk's sync count within 2 s | Released. The simulation passed because it injected no disk that the rule could not detect. On real processes, a cold copy of one node with one peer down left 100 of 1,100 rows, and 219 were still gone after `recover-range --keep`. It also cost a header exchange with every peer every 600 ms |
+
+No such rule can work. Take replicas A, B and C, with C dead, and a time T.
+
+| | Run 1 | Run 2 |
+| --- | --- | --- |
+| At T | A stops | A's disk is copied, and B is cut off |
+| For an hour | B waits | C starts again. A and C acknowledge writes |
+| Then | A starts | C dies, A starts from the copy, and B is reconnected |
+
+A and B see the same in both runs. The wrong conclusion was that run 2 must lose its hour. It is enough to refuse either
+the end of run 1 or the writes of run 2.
+
+## Exclusion
+
+| Option | Verdict |
+| --- | --- |
+| Always wait for the third voter | Sound, and refuses run 1: with one node dead, every restart of another needs an operator |
+| A and B commit that C is excluded, and C counts again only with the consent of both | Chosen. It refuses the writes of run 2 |
+| Demote C to a learner | The same for three voters. Five would shrink to three and commit on two disks, and both reconcilers would promote it again |
+| One log entry for the exclusion | Unsound. B appends it alone, A and C commit under a new leader, A is restored, and B wins with A's vote. `VoterExclusionTest` plays this |
+
+So exclusion takes two entries, and so does the return. The first only stops counting C, and the second, appended after
+the first is committed, stops waiting for it.
+
+The cost is one case that plain Raft survives: C was cut off but kept running, and B stops before C counts again. If C had
+restarted, it would be unverified and the range would wait for B anyway. The timeout of 3 s trades that case against a
+restart soon after a death. It was chosen to exceed an election and a short stall, and was not tuned.
+
+A disk is known to be lost when another node id listens at its address, or an operator removed the node while it was
+unreachable. Removing a live node used to count too, which was wrong: it goes on acknowledging writes while it leaves.
+`confirm-disks` excuses the voters that are unreachable at that moment, per group and in memory, until the log has
+excluded them. It cannot go through the metadata log, because that group may be the one that waits.
+
+## A sole voter
+
+"All voters" is no evidence when there is one. A copy from the time of a one-node cluster answered 0 of 100 rows, and
+acknowledged a write that then vanished. A sole voter now counts only with evidence from outside its log.
+
+| Evidence | Catches |
+| --- | --- |
+| For a range: a linearizable metadata read still lists this node alone | Every copy, given a current metadata group |
+| For the metadata group: every seed and known member has checked the disk | A copy that knows another node, or whose configuration does |
+| It waits 1.2 s, in which a running member dials it | Any copy, while a later member is reachable |
+| The birth time of the directory's lock file is the recorded one | A copy by `cp` or `tar` |
+
+A snapshot of a whole one-node machine, started while all later nodes are unreachable, has the same inputs as a restart
+of a one-node cluster. Refusing it would mean an operator's command at every such restart, so it stays a limit.
 
 ## Detection
 
@@ -16,110 +89,15 @@ the node, and an unverified state, which keeps Raft safe until detection has had
 | --- | --- |
 | Peers keep the highest sync count, and compare it with the count at start | An old disk that runs unseen for a while and restarts has a higher count again, and passes |
 | The same, and the node reports its count at start until all its groups are verified | One group without a majority would freeze the count, and hide later rollbacks |
-| Peers keep (incarnation, sync count), and the node looks that up in its own list of starts | Chosen. It asks whether this disk ever passed through that state, however long it has run since |
+| Peers keep (incarnation, sync count), and the node looks that up in its own list of 32 starts | Chosen. It asks whether this disk ever passed through that state |
 
-The first two were rejected by reasoning; `OldDiskTest` holds the counterexample to the first.
-
-- Every Raft batch carries the sender's version, its record of the recipient, and the last record that it has checked:
-  about 43 bytes. So the exchange survives any loss, and a peer replaces its record only after the node has checked it.
-- The node judges itself, and stops with a `CorruptionException`; the server then sets the data aside and rejoins with a
-  new id. A delayed message holds an older record, which is always in the history, so it cannot cause a false report.
+- The versions travel on Raft batches and once on each new connection, so a peer that shares no group costs nothing more.
+  A copy that no peer has a later record of goes undetected, and catches up like any lagging replica.
+- The node judges itself, and stops with a `CorruptionException`. A delayed message holds an older record, which is always
+  in the history, so it cannot cause a false report.
 - A start is synced before it is announced. Otherwise a power loss just after a start would look like an old disk.
-- Followers do not normally talk to each other, but the other follower is the only witness once the leader is dead. So
-  a new count goes to all voters within 300 ms, and they save it within another 600 ms.
-- Saving a peer's count is itself a sync. If that raised the reported count, an idle cluster would sync forever, so
-  only syncs of group data are reported.
-- Each shard keeps its own records. A shard's groups acknowledge only through that shard, so nothing is shared or locked.
-
-## The unverified state
-
-Every replica starts unverified, founders too, because a deleted log looks like a first start.
-
-| Way to become verified | Mechanism | Time in simulation |
-| --- | --- | --- |
-| A leader catches it up | A quorum confirms the leader after the request. The replica must then hold the leader's last index | under 400 ms from the start |
-| All voters answer | An election or confirmation counts unverified replicas if every voter agrees | one election |
-| A voter is missing | A majority of the voters, a majority of the witnesses and every reachable node vouch for the disk | 1 s; 4 s if a node is connected but takes no part |
-
-- I first planned a separate recovery protocol for a whole-cluster restart. It turned out to be one line in the quorum
-  rule: a majority of verified voters, or else all voters. A unanimous winner has the most recent log and term by the
-  ordinary vote rule. That holds for five voters and for both halves of a joint membership.
-- The target is the leader's last index, not its commit index. The leader may still count an acknowledgement that the
-  replica has lost, and commit on it later.
-- The leader keeps two values per follower, the highest reported and the highest reported while verified. With one value
-  and a flag, a delayed message from before the restart would make a later unverified acknowledgement count.
-- A vote is never granted twice, even to the same candidate, which might have lost the entries that it sent in that term.
-
-The core's simulation restores old disks one at a time with no detection at all, and passes 22,000 seeds.
-`HostSimulationTest` runs the real log and wire format with power losses, and requires that the restored node, and no
-other, is reported; it passes 1,000 seeds. Its first version only checked for false reports, and passed 300 seeds with
-detection switched off, because the unverified state hid the damage.
-
-## Witnesses
-
-The third way first accepted any majority of voters. The cluster simulation broke it once in about 590 disk loss runs: an
-old disk and a lagging replica vouched for each other while the nodes that knew better were down, and a read missed
-writes that had been acknowledged 13 s earlier. A peer that has not heard from a node since its disk was copied vouches
-for the copy, however old. So each shard stores its witnesses, and a copy holds those of its own time (`WitnessSet`).
-
-| Rule | Verdict |
-| --- | --- |
-| One peer vouches that the disk lists as reachable within the last 2 s | Does not fix the failing run, whose lagging replica died 120 ms after the copy. It also lists a peer that is connected but receives nothing, and a node that was last to stop lists nobody |
-| A witness is a peer that echoes the sync count. It is dropped once another peer has known more for 2 s | Kept. A node that is alone or idle keeps its last witnesses |
-| The node and its vouching witnesses must be a majority of the node and all its witnesses | Kept. The failing run had 2 of 4. One dead node never blocks this, unless it was the only witness |
-| The stored set is frozen until that majority has vouched, or all groups are verified otherwise | Kept. Without it, an old disk replaces its missing witnesses and passes after a second restart |
-| A witness does not count once another node id has its address, or an operator has removed it | Kept. Without it, the current node waited forever for its only witness, which had just set its old disk aside |
-
-The price is about 8 bytes per batch, a header exchange with every peer every 600 ms while there are writes, and one
-case that now waits: a peer is down for over 2 s, the node restarts, and its only other peer is then down too. Its disk is
-intact, but looks exactly like a copy from that outage. The range waits for the third replica, for its replacement or
-removal, or for `recover-range --keep`. The same holds if half or more of a node's witnesses stop within 2 s of it and stay
-down. `WitnessSetTest` has each case.
-
-## Limits
-
-- **An old copy passes if the node and those of its witnesses that have saved nothing later are a majority of the node and
-  the copy's witnesses, and every node that has saved something later is unreachable.** With three nodes: one peer left no
-  more than about 2.5 s before the copy and no more than 0.9 s after the node's next sync, and the other peer is down
-  when the copy starts. The next sync may be much later if the node was stopped, isolated or idle. The writes since the
-  copy are then lost, however many. [No rule avoids that](#why-the-loss-cannot-be-limited-to-one-second) and stays available.
-  `acceptsCopyFromMomentAtWhichOnlyOtherSurvivorLeft` shows it. The copy is still detected when a node that knows better returns.
-- A witness that was replaced or removed no longer counts, so an old disk together with that node's lost disk is two lost
-  copies. A copy from a time when the set was frozen has the witnesses of the start before.
-- A sole voter needs nobody's agreement. An old disk from the time when it was the sole voter leads its groups until the
-  first message from a peer that knows better.
-- With five voters, a forgotten vote can count twice if its candidate is cut off from the node and is still campaigning
-  after the node has restarted and caught up from the previous leader.
+- Only syncs of group data are reported. If saving a peer's count raised it, an idle cluster would sync forever.
 - A report cannot tell which side is the exception. If all nodes are restored from backups of different times, every node
   whose backup is older than a peer's record sets its data aside. Take such backups with the cluster stopped.
-- The history holds 32 starts. A record from before them is compared by its count alone.
-
-## Why the loss cannot be limited to one second
-
-The intent was that a range stays available when one node is dead and another restarts, at the price of at most the last
-second of a disk's writes. No rule gives both. Take replicas A, B and C, with C dead, and a time T.
-
-| | Run 1 | Run 2 |
-| --- | --- | --- |
-| At T | A stops | A's disk is copied, and B is cut off. It keeps running |
-| For an hour | B waits | C starts again. A and C acknowledge writes |
-| Then | A starts | C dies, A starts from the copy, and B is reconnected |
-
-At the end, A has the same disk and clock in both runs, and B has received the same messages at the same times. So they
-decide alike. In run 1 they must serve: one node is dead and another has restarted. In run 2 that loses the hour. The only way
-out is to forbid the writes of run 2. But there B looks dead to A and C, and C has restarted, which is the same required
-case. More nodes do not help if they are cut off with B; any that is not, and is reachable at the end, detects the copy.
-`acceptsCopyThatRunningWitnessCannotTellFromRestartBesideDeadNode` plays both runs.
-
-None of these narrower rules was built:
-
-| Rule | Why not |
-| --- | --- |
-| Only a witness that has not restarted may vouch | B never restarts in run 2. It would also stop a three-node cluster that loses power and one node |
-| A witness vouches only after an absence of at most D | This does limit the loss to D. A restart takes longer than a second and a reboot minutes, and every longer absence beside a dead node would need an operator |
-| Once A and B have excluded C, it counts again only with B's consent | It forbids run 2, and also stops a range whose two live replicas hold every write |
-| Store the log directory's inode and birth time, and refuse to be vouched for if they changed | It uses a fact from outside the disk's contents, so it catches a copy by `cp` or `tar`. It misses a volume or VM snapshot, so the stated limit would stay |
-
-Run 2 has three faults at once: a copy restored against the instructions, the death of the only other current replica, and a
-third replica that was away from the time of the copy. Two of three copies of those writes never existed or were destroyed,
-and the third is on C's disk. The copy is detected when C returns.
+- The first version of `HostSimulationTest` only checked for false reports, and passed 300 seeds with detection switched
+  off, because the quorum rule hid the damage.

@@ -1,6 +1,5 @@
 package io.rangeview.cli;
 
-import io.rangeview.cli.operations.ConfirmDisksCommand;
 import io.rangeview.cli.benchmark.BenchCommand;
 import io.rangeview.cli.benchmark.BenchShapesCommand;
 import io.rangeview.cli.chaos.ChaosCommand;
@@ -15,6 +14,7 @@ import io.rangeview.cli.demo.DemoCommand;
 import io.rangeview.cli.drill.DrillCommand;
 import io.rangeview.cli.local.AddressPrefix;
 import io.rangeview.cli.local.CpuList;
+import io.rangeview.cli.operations.ConfirmDisksCommand;
 import io.rangeview.cli.operations.DebugCommand;
 import io.rangeview.cli.operations.JobsCommand;
 import io.rangeview.cli.operations.RebuildCommand;

@@ -1,6 +1,5 @@
 package io.rangeview.node;
 
-import org.jspecify.annotations.Nullable;
 import io.rangeview.codec.Encodable;
 import io.rangeview.metrics.Counters;
 import io.rangeview.table.FaultInjector;
@@ -8,6 +7,7 @@ import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
 import java.net.InetSocketAddress;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Discards the incoming messages that the {@link FaultInjector} asks for. */
 record FaultInjectingTransport(Transport delegate, FaultInjector faults, Counters counters) implements Transport {

@@ -1,9 +1,9 @@
 package io.rangeview.node;
 
-import io.rangeview.replication.QuorumStatus;
 import io.rangeview.metrics.Access;
 import io.rangeview.metrics.Counters;
 import io.rangeview.metrics.LatencyHistogram;
+import io.rangeview.replication.QuorumStatus;
 import io.rangeview.view.subscriber.SegmentCensus;
 import java.util.List;
 import java.util.Locale;
@@ -88,6 +88,16 @@ public record NodeStatus(
 
     public NodeStatus withFreeDiskBytes(long byteCount) {
         return new NodeStatus(
-                nodeId, metadataVersion, replicas, quorums, views, counters, latencies, partitions, diskBytes, byteCount, clock);
+                nodeId,
+                metadataVersion,
+                replicas,
+                quorums,
+                views,
+                counters,
+                latencies,
+                partitions,
+                diskBytes,
+                byteCount,
+                clock);
     }
 }

@@ -2,13 +2,13 @@ package io.rangeview.node;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rangeview.replication.QuorumStatus;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.metrics.Access;
 import io.rangeview.metrics.Counters;
 import io.rangeview.metrics.LatencyHistogram;
 import io.rangeview.metrics.PartitionSize;
 import io.rangeview.metrics.ShardStatistics;
+import io.rangeview.replication.QuorumStatus;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.runtime.Clock;
 import io.rangeview.runtime.ClusterClock;
@@ -61,7 +61,12 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                             shard.getViews().countUnreadableSegments(view.id(), getMaxAgeNanos(view)),
                             statistics.getRefusedReadCount(view.id())));
         }
-        return new ShardStatus(replicas, shard.getRaftHost().listQuorumStatuses(), viewsById, statistics.getLatencies(), describePartitions(shard.getContext()));
+        return new ShardStatus(
+                replicas,
+                shard.getRaftHost().listQuorumStatuses(),
+                viewsById,
+                statistics.getLatencies(),
+                describePartitions(shard.getContext()));
     }
 
     /** The result has no free disk space, because measuring that blocks. */
@@ -87,7 +92,9 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                 getRuntime().nodeId(),
                 metadata.version(),
                 replicas,
-                shardStatuses.stream().flatMap(status -> status.quorums().stream()).toList(),
+                shardStatuses.stream()
+                        .flatMap(status -> status.quorums().stream())
+                        .toList(),
                 views,
                 counters.toMap(),
                 latencies,

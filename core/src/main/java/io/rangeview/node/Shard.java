@@ -1,8 +1,6 @@
 package io.rangeview.node;
 
-import io.rangeview.cluster.LeaveCause;
 import io.rangeview.cluster.LocalReplica;
-import io.rangeview.cluster.Member;
 import io.rangeview.cluster.ReplicaReconciler;
 import io.rangeview.coordinator.CoordinatorEnvironment;
 import io.rangeview.coordinator.ShardCoordinator;

@@ -1,11 +1,10 @@
 package io.rangeview.replication;
 
-import java.util.function.Supplier;
 import io.rangeview.raft.RaftOptions;
-import io.rangeview.replication.audit.DiskAudit;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Transport;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 
 /** What the groups of one {@link RaftHost} share. */
 record HostContext(

@@ -1,6 +1,5 @@
 package io.rangeview.replication;
 
-import io.rangeview.raft.RecoveredState;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryLoad;
@@ -10,6 +9,7 @@ import io.rangeview.raft.Membership;
 import io.rangeview.raft.Message;
 import io.rangeview.raft.RaftNode;
 import io.rangeview.raft.RaftOutput;
+import io.rangeview.raft.RecoveredState;
 import io.rangeview.raft.SyncPoint;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.WorkerPool;
@@ -54,7 +54,13 @@ final class HostedGroup implements RaftGroup {
         RecoveredState state = log.recoverState(epoch);
         quorumWait = new QuorumWait(groupId, state.hardState().term() == 0, host.transport(), host.diskEvidence());
         node = new RaftNode(
-                runtime.nodeId(), host.options(), state, applied, new Output(), runtime.random(), quorumWait::isExcused);
+                runtime.nodeId(),
+                host.options(),
+                state,
+                applied,
+                new Output(),
+                runtime.random(),
+                quorumWait::isExcused);
         quorumWait.verifySoleVoter(node);
         appliedIndex = applied.index();
         durableIndex = applied.index();

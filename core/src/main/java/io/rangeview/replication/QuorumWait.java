@@ -63,7 +63,8 @@ final class QuorumWait {
         if (leaderlessTicks == REPORT_DELAY_TICKS) {
             WaitCause cause = findWaitCause(node);
             if (cause == WaitCause.UNREACHABLE_VOTER || cause == WaitCause.SOLE_VOTER) {
-                LOGGER.warn("Group {} waits ({}); 'rangeview status' says for what, and how to continue", groupId, cause);
+                LOGGER.warn(
+                        "Group {} waits ({}); 'rangeview status' says for what, and how to continue", groupId, cause);
             }
         }
     }

@@ -1,6 +1,5 @@
 package io.rangeview.replication;
 
-import java.util.Objects;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Message;
@@ -14,6 +13,7 @@ import io.rangeview.storage.log.RaftLog;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -65,7 +65,13 @@ public final class RaftHost {
         outbox = new Outbox(transport, audit);
         scheduler = new TurnScheduler(runtime.loop(), raftLog, outbox, audit);
         context = new HostContext(
-                runtime, transport, options, () -> diskEvidence, outbox, scheduler, groupId -> leadershipListener.accept(groupId));
+                runtime,
+                transport,
+                options,
+                () -> diskEvidence,
+                outbox,
+                scheduler,
+                groupId -> leadershipListener.accept(groupId));
         transport.setHandler(Channel.RAFT, this::handleBatch);
         transport.addPeerListener(this::handleReachabilityChange);
         runtime.loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);

@@ -1,10 +1,10 @@
 package io.rangeview.transport;
 
-import org.jspecify.annotations.Nullable;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.Encodable;
 import java.net.InetSocketAddress;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Messages between one shard and the same shard of other nodes. Not thread-safe: only the shard's event loop calls it,

@@ -7,10 +7,8 @@ import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.storage.log.RaftLog;
 import io.rangeview.storage.log.SegmentedRaftLog;
-import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.LongPredicate;
 
 /** What one shard's durable log says about its own and its peers' disks. It never changes the simulated disk. */
 public final class DiskRecords {

@@ -2,16 +2,16 @@ package io.rangeview.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.raft.AppliedPosition;
+import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.replication.audit.StartHistory;
 import io.rangeview.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Detection of old disks, and when a group continues after restarts. */
 class OldDiskTest {
@@ -239,7 +239,8 @@ class OldDiskTest {
             missingNodes.get(index).start();
         }
         // Followers exchange no batches, so only the former leader's disk is certain to contradict a record.
-        large.waitUntil("the old disk is detected", () -> !missingNodes.getFirst().isAlive());
+        large.waitUntil(
+                "the old disk is detected", () -> !missingNodes.getFirst().isAlive());
         large.waitUntilVerified(-1);
         large.commitCommands(-1, 1);
     }

@@ -1,6 +1,5 @@
 package io.rangeview.simulation;
 
-import org.jspecify.annotations.Nullable;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's connections. A connection opens when one end has the other's address and both directions work. It closes

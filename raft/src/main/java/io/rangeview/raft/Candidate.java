@@ -74,7 +74,8 @@ final class Candidate implements Role {
 
     @Override
     public void flush() {
-        if (!replica.getQuorum().isReached(verifiedGrantingNodes::contains, grantingNodes::contains, replica.isDiskLost)) {
+        if (!replica.getQuorum()
+                .isReached(verifiedGrantingNodes::contains, grantingNodes::contains, replica.isDiskLost)) {
             sendRequestsIfDue();
         } else if (isPreVote) {
             if (remainingYieldTicks == 0) {

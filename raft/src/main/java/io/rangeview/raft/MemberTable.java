@@ -65,7 +65,9 @@ final class MemberTable {
     long computeRequiredRound() {
         return replica.getQuorum()
                 .computeRequiredValue(
-                        nodeId -> nodeId == replica.id ? Long.MAX_VALUE : getProgress(nodeId).round.getValue(),
+                        nodeId -> nodeId == replica.id
+                                ? Long.MAX_VALUE
+                                : getProgress(nodeId).round.getValue(),
                         replica.isDiskLost);
     }
 

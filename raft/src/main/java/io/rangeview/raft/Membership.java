@@ -1,12 +1,12 @@
 package io.rangeview.raft;
 
-import java.util.function.Predicate;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The nodes of a Raft group. While {@code outgoingVoters} is not empty the membership is joint: elections and commits
@@ -97,7 +97,8 @@ public record Membership(
                 : List.of(voters, outgoingVoters, learners);
         int nodeCount = lists.stream().mapToInt(List::size).sum();
         ByteBuffer buffer = ByteBuffer.allocate(1 + Long.BYTES + lists.size() * Short.BYTES + nodeCount * Long.BYTES);
-        buffer.put(hasSuspension ? FORMAT_VERSION : FORMAT_VERSION_WITHOUT_SUSPENSION).putLong(version);
+        buffer.put(hasSuspension ? FORMAT_VERSION : FORMAT_VERSION_WITHOUT_SUSPENSION)
+                .putLong(version);
         for (List<Long> nodeIds : lists) {
             buffer.putChar((char) nodeIds.size());
             nodeIds.forEach(buffer::putLong);

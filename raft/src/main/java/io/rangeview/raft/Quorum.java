@@ -40,7 +40,8 @@ final class Quorum {
      * @param verifiedValue maps a node id to the highest value that it reported while verified
      * @param reportedValue maps a node id to the highest value that it reported at all
      */
-    long computeAgreedValue(LongUnaryOperator verifiedValue, LongUnaryOperator reportedValue, LongPredicate isDiskLost) {
+    long computeAgreedValue(
+            LongUnaryOperator verifiedValue, LongUnaryOperator reportedValue, LongPredicate isDiskLost) {
         if (voters.length == 0) {
             return 0;
         }

@@ -1,8 +1,8 @@
 package io.rangeview.raft;
 
-import java.util.function.LongPredicate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,13 @@ final class Replica {
     private boolean isEligible = true;
     private long replicatedIndex;
 
-    Replica(long id, RaftOptions options, RecoveredState state, RaftOutput output, RandomGenerator random, LongPredicate isDiskLost) {
+    Replica(
+            long id,
+            RaftOptions options,
+            RecoveredState state,
+            RaftOutput output,
+            RandomGenerator random,
+            LongPredicate isDiskLost) {
         this.id = id;
         this.isDiskLost = isDiskLost;
         this.options = options;

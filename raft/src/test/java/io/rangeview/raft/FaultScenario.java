@@ -152,7 +152,8 @@ final class FaultScenario {
     private void discardIfRemoved(SimulatedReplica replica) {
         // The checker does not know a membership that the leader has not written yet.
         SimulatedReplica leader = group.findLeader();
-        boolean isBeingAdded = leader != null && leader.getNode().getMembership().isMember(replica.id);
+        boolean isBeingAdded =
+                leader != null && leader.getNode().getMembership().isMember(replica.id);
         if (!isBeingAdded && !group.checker.mayBeMember(replica.id)) {
             crashIfRunning(replica);
             replica.discardLog();

@@ -59,7 +59,14 @@ final class SimulatedReplica implements RaftOutput {
     void start() {
         currentImage = durableImage.createCopy();
         applied = durableImage.applied;
-        node = new RaftNode(id, group.options, currentImage.recoverState(), applied, this, group.random, group.lostNodeIds::contains);
+        node = new RaftNode(
+                id,
+                group.options,
+                currentImage.recoverState(),
+                applied,
+                this,
+                group.random,
+                group.lostNodeIds::contains);
         node.setEligibleForLeadership(isEligible);
         scheduleFlush();
     }

@@ -1,7 +1,7 @@
 package io.rangeview.admin;
 
-import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.node.PartitionReport;
+import io.rangeview.replication.QuorumStatus.WaitCause;
 import java.util.List;
 
 /**

@@ -21,7 +21,18 @@ class RecoverRangeCommandTest {
                 new RangeSummary(1, REPLICAS, List.of("b"), List.of(), 0, "", ""),
                 new RangeSummary(2, REPLICAS, List.of("c"), List.of("c"), 0, "", ""));
         var status = new ClusterStatus(
-                false, List.of(), "test", "id", 1, List.of(), ranges, List.of(), List.of(), List.of(), List.of(), PartitionReport.EMPTY);
+                false,
+                List.of(),
+                "test",
+                "id",
+                1,
+                List.of(),
+                ranges,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                PartitionReport.EMPTY);
 
         assertThat(RecoverRangeCommand.planRecoveries(status, new RangeInterval(0, 2)))
                 .containsExactly(
@@ -32,7 +43,18 @@ class RecoverRangeCommandTest {
     void keepsNamedReplicaDespiteLiveMajorityIfItIsLive() {
         List<RangeSummary> ranges = List.of(new RangeSummary(0, REPLICAS, List.of("a", "b"), List.of(), 2, "a", ""));
         var status = new ClusterStatus(
-                false, List.of(), "test", "id", 1, List.of(), ranges, List.of(), List.of(), List.of(), List.of(), PartitionReport.EMPTY);
+                false,
+                List.of(),
+                "test",
+                "id",
+                1,
+                List.of(),
+                ranges,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                PartitionReport.EMPTY);
         var interval = new RangeInterval(0, 0);
 
         assertThat(RecoverRangeCommand.planForcedRecoveries(status, interval, "b"))

@@ -116,8 +116,9 @@ final class MemberDiskEvidence implements DiskEvidence {
     private void startMetadataRead() {
         if (!isReadingMetadata) {
             isReadingMetadata = true;
-            metadataService.readLatest().whenComplete((_, failure) -> runtime.loop()
-                    .execute(() -> {
+            metadataService
+                    .readLatest()
+                    .whenComplete((_, failure) -> runtime.loop().execute(() -> {
                         isReadingMetadata = false;
                         hasReadMetadata = failure == null;
                     }));

@@ -41,7 +41,8 @@ public record MetadataOptions(
         return new MetadataOptions(
                 identity,
                 self,
-                isFounder, false,
+                isFounder,
+                false,
                 seeds,
                 DEFAULT_NODE_DOWN_TIMEOUT,
                 DEFAULT_BACKGROUND_REPAIR_INTERVAL,
@@ -53,7 +54,8 @@ public record MetadataOptions(
         return new MetadataOptions(
                 identity,
                 self,
-                isFounder, isDirectoryCopied,
+                isFounder,
+                isDirectoryCopied,
                 seeds,
                 timeout,
                 backgroundRepairInterval,
@@ -64,14 +66,23 @@ public record MetadataOptions(
     /** Sets the time between automatic repairs of everything; zero disables them. */
     public MetadataOptions withBackgroundRepairInterval(Duration interval) {
         return new MetadataOptions(
-                identity, self, isFounder, isDirectoryCopied, seeds, nodeDownTimeout, interval, maxMovesPerReceiver, diskUsageSupplier);
+                identity,
+                self,
+                isFounder,
+                isDirectoryCopied,
+                seeds,
+                nodeDownTimeout,
+                interval,
+                maxMovesPerReceiver,
+                diskUsageSupplier);
     }
 
     public MetadataOptions withMaxMovesPerReceiver(int moveCount) {
         return new MetadataOptions(
                 identity,
                 self,
-                isFounder, isDirectoryCopied,
+                isFounder,
+                isDirectoryCopied,
                 seeds,
                 nodeDownTimeout,
                 backgroundRepairInterval,
@@ -83,7 +94,8 @@ public record MetadataOptions(
         return new MetadataOptions(
                 identity,
                 self,
-                isFounder, isDirectoryCopied,
+                isFounder,
+                isDirectoryCopied,
                 seeds,
                 nodeDownTimeout,
                 backgroundRepairInterval,
@@ -93,6 +105,14 @@ public record MetadataOptions(
 
     public MetadataOptions withDirectoryCopied(boolean isCopied) {
         return new MetadataOptions(
-                identity, self, isFounder, isCopied, seeds, nodeDownTimeout, backgroundRepairInterval, maxMovesPerReceiver, diskUsageSupplier);
+                identity,
+                self,
+                isFounder,
+                isCopied,
+                seeds,
+                nodeDownTimeout,
+                backgroundRepairInterval,
+                maxMovesPerReceiver,
+                diskUsageSupplier);
     }
 }

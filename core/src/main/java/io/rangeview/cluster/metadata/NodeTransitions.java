@@ -17,7 +17,9 @@ record NodeTransitions(MetadataDraft draft) {
         if (member == null) {
             return metadata.findRemovedNode(info.id()) == null;
         }
-        return !member.info().equals(info) || member.isDiskLost() || (!member.isActive() && member.leaveCause() != LeaveCause.OPERATOR);
+        return !member.info().equals(info)
+                || member.isDiskLost()
+                || (!member.isActive() && member.leaveCause() != LeaveCause.OPERATOR);
     }
 
     CommandResult joinNode(NodeInfo info) {
@@ -30,7 +32,8 @@ record NodeTransitions(MetadataDraft draft) {
             for (Member other : metadata.members()) {
                 if (other.getId() != info.id() && other.info().hasSameEndpoint(info)) {
                     boolean isRemoved = other.leaveCause() == LeaveCause.OPERATOR;
-                    replaceMember(other, isRemoved ? other.withRemoval(true) : other.withLeaveCause(LeaveCause.REPLACED));
+                    replaceMember(
+                            other, isRemoved ? other.withRemoval(true) : other.withLeaveCause(LeaveCause.REPLACED));
                 }
             }
         }

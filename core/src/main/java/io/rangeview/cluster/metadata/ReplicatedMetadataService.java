@@ -183,7 +183,8 @@ public final class ReplicatedMetadataService implements MetadataService {
                 reporter.handleReport(report);
             }
             case MetadataMessage.DiskConfirmation _ -> {
-                LOGGER.info("An operator has confirmed through node {} that no reachable disk is an old copy", senderId);
+                LOGGER.info(
+                        "An operator has confirmed through node {} that no reachable disk is an old copy", senderId);
                 confirmationListeners.forEach(Runnable::run);
             }
         }

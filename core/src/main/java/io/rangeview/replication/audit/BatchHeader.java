@@ -13,8 +13,7 @@ import io.rangeview.codec.DecodingException;
  * @param checked the recipient's last {@code observed}, which the sender found in its own history
  * @param isReplyRequested whether the sender needs a header in return to complete the exchange
  */
-public record BatchHeader(
-        DiskVersion current, DiskVersion observed, DiskVersion checked, boolean isReplyRequested) {
+public record BatchHeader(DiskVersion current, DiskVersion observed, DiskVersion checked, boolean isReplyRequested) {
     private static final int FORMAT_VERSION = 2;
 
     public static BatchHeader readFrom(ByteReader in) {
@@ -23,10 +22,7 @@ public record BatchHeader(
             throw new DecodingException("Raft format version must be " + FORMAT_VERSION + ", got " + formatVersion);
         }
         return new BatchHeader(
-                DiskVersion.readFrom(in),
-                DiskVersion.readFrom(in),
-                DiskVersion.readFrom(in),
-                in.readBoolean());
+                DiskVersion.readFrom(in), DiskVersion.readFrom(in), DiskVersion.readFrom(in), in.readBoolean());
     }
 
     public void writeTo(ByteWriter out) {

@@ -3,10 +3,7 @@ package io.rangeview.replication.audit;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.log.RaftLog;
-import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
 import java.util.Map;
-import java.util.UUID;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -67,7 +64,8 @@ public final class DiskAudit {
 
     public BatchHeader createHeader(long peerId) {
         PeerRecord record = getRecord(peerId);
-        return new BatchHeader(current, record.observed, record.checked, !record.hasHeader || record.isObservedOutdated);
+        return new BatchHeader(
+                current, record.observed, record.checked, !record.hasHeader || record.isObservedOutdated);
     }
 
     /**

@@ -1,12 +1,12 @@
 package io.rangeview.simulation.cluster;
 
-import io.rangeview.replication.QuorumStatus.WaitCause;
-import io.rangeview.node.NodeStatus;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
+import io.rangeview.node.NodeStatus;
+import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;

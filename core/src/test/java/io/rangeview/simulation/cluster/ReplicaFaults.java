@@ -77,7 +77,8 @@ final class ReplicaFaults {
         // The worst case: one peer misses what follows the copy, and is the only one there after the restore.
         Machine lagging = cluster.drawMachine();
         boolean isWorstCase = !lagging.equals(machine) && simulator.drawBoolean(0.6);
-        long copyDelayNanos = simulator.drawBoolean(0.3) ? 0 : simulator.getRandom().nextLong(5 * SECOND);
+        long copyDelayNanos =
+                simulator.drawBoolean(0.3) ? 0 : simulator.getRandom().nextLong(5 * SECOND);
         long restoreDelayNanos = copyDelayNanos + simulator.drawDelayNanos(SECOND / 100, 5 * SECOND);
         if (isWorstCase) {
             crashFor(lagging, restoreDelayNanos + SECOND);

@@ -60,7 +60,10 @@ final class SoleVoterTest {
     @Test
     void copyOfSoleReplicaWaitsWhileNodesThatJoinedAreDown() {
         List<Machine> peers = List.of(cluster.addMachine(), cluster.addMachine());
-        cluster.waitUntil("a node has joined", TIMEOUT, () -> founder.getMetadata().members().size() > 1);
+        cluster.waitUntil(
+                "a node has joined",
+                TIMEOUT,
+                () -> founder.getMetadata().members().size() > 1);
         SimulatedDisk copy = founder.getDisk().copy();
         waitForReplicas(3);
         peers.forEach(Machine::crash);
@@ -73,7 +76,8 @@ final class SoleVoterTest {
     }
 
     private List<Machine> addNodes(int count) {
-        List<Machine> machines = Stream.generate(cluster::addMachine).limit(count).toList();
+        List<Machine> machines =
+                Stream.generate(cluster::addMachine).limit(count).toList();
         waitForReplicas(1 + count);
         return machines;
     }

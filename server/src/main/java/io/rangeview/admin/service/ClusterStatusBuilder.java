@@ -266,7 +266,8 @@ final class ClusterStatusBuilder {
 
     private void addRangeProblem(String predicate, List<RangeSummary> ranges) {
         if (!ranges.isEmpty()) {
-            String indexes = formatRanges(ranges.stream().map(RangeSummary::range).toList());
+            String indexes =
+                    formatRanges(ranges.stream().map(RangeSummary::range).toList());
             problems.add(ranges.size() + " of " + metadata.ranges().size() + " ranges " + predicate + ": " + indexes);
         }
     }

@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.IntPredicate;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /** Merges the nodes' {@link QuorumStatus}es into what the groups wait for, and which voters they continue without. */
 final class QuorumSummary {
@@ -75,7 +75,8 @@ final class QuorumSummary {
                 "waiting for " + nodes + ", which may hold writes that the running replicas lack. Start it; or, if no"
                         + " running node was restored from a backup or snapshot, run '" + wait.command() + "'";
             case SOLE_VOTER ->
-                "waiting because " + nodes + " is the only voter, and its data directory may be a copy from before other"
+                "waiting because " + nodes
+                        + " is the only voter, and its data directory may be a copy from before other"
                         + " nodes joined. Start the other nodes and its seeds; or, if no other node holds later data,"
                         + " run '" + wait.command() + "'";
         };

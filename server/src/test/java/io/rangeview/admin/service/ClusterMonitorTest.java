@@ -111,7 +111,8 @@ class ClusterMonitorTest {
                 new NodeStatus(
                         nodeId,
                         1,
-                        List.of(), List.of(),
+                        List.of(),
+                        List.of(),
                         List.of(),
                         Map.of(),
                         latencies,

@@ -2,13 +2,12 @@ package io.rangeview.admin.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangeview.replication.QuorumStatus.WaitCause;
-import io.rangeview.replication.QuorumStatus;
-import io.rangeview.node.NodeStatus;
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.ViewState;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.node.NodeStatus;
+import io.rangeview.replication.QuorumStatus;
+import io.rangeview.replication.QuorumStatus.WaitCause;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -94,7 +93,11 @@ class ClusterStatusBuilderTest {
         reportQuorum(new QuorumStatus(1, false, List.of(), WaitCause.UNREACHABLE_VOTER, List.of(3L)));
         assertThat(buildStatus().waits())
                 .containsExactly(new ClusterStatus.Wait(
-                        WaitCause.UNREACHABLE_VOTER, false, List.of(1), List.of("127.0.0.3"), "rangeview confirm-disks"));
+                        WaitCause.UNREACHABLE_VOTER,
+                        false,
+                        List.of(1),
+                        List.of("127.0.0.3"),
+                        "rangeview confirm-disks"));
         assertThat(buildStatus().problems())
                 .anyMatch(problem -> problem.matches("ranges 1: waiting for 127.0.0.3, .* 'rangeview confirm-disks'"));
     }
@@ -108,7 +111,8 @@ class ClusterStatusBuilderTest {
     @Test
     void isUnhealthyWhileALiveNodeIsExcluded() {
         reportQuorum(new QuorumStatus(-1, true, List.of(3L), null, List.of()));
-        assertThat(buildStatus().exclusions()).containsExactly(new ClusterStatus.Exclusion("127.0.0.3", true, List.of()));
+        assertThat(buildStatus().exclusions())
+                .containsExactly(new ClusterStatus.Exclusion("127.0.0.3", true, List.of()));
         assertProblem("these nodes do not count in all their majorities yet: 127.0.0.3");
     }
 
@@ -133,7 +137,8 @@ class ClusterStatusBuilderTest {
                 new NodeStatus(
                         nodeId,
                         1,
-                        old.replicas(), List.of(),
+                        old.replicas(),
+                        List.of(),
                         old.views(),
                         old.counters(),
                         old.latencies(),

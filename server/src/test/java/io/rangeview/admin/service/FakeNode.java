@@ -2,7 +2,6 @@ package io.rangeview.admin.service;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.rangeview.replication.QuorumStatus;
 import io.rangeview.admin.CqlStatistics;
 import io.rangeview.admin.NodeDescription;
 import io.rangeview.cluster.ClusterIdentity;
@@ -20,6 +19,7 @@ import io.rangeview.cluster.job.JobTotals;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.node.PartitionReport;
+import io.rangeview.replication.QuorumStatus;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.ScalarType;
@@ -91,7 +91,8 @@ final class FakeNode implements AdministeredNode, MetadataService {
         return new NodeStatus(
                 nodeId,
                 1,
-                replicas, quorums,
+                replicas,
+                quorums,
                 views,
                 Map.of(),
                 Map.of(),

@@ -131,7 +131,8 @@ final class LargeCluster {
         return new NodeStatus(
                 nodeId,
                 1,
-                replicas, List.of(),
+                replicas,
+                List.of(),
                 List.of(view),
                 Map.of(),
                 Map.of(),
