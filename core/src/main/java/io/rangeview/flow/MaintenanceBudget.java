@@ -50,6 +50,11 @@ public final class MaintenanceBudget {
         }
     }
 
+    /** As {@link #paceRead}, for the cleanup that a store does on a thread of its own. Thread-safe. */
+    public void paceStoreWork(long byteCount, Runnable next) {
+        runtime.loop().execute(() -> paceRead(MaintenancePriority.SCRUB, byteCount, 0, next));
+    }
+
     private void addChunk(MaintenancePriority priority, long costBytes, boolean isAtMinRate, Runnable next) {
         bucket.addChunk(new MaintenanceBucket.Chunk(priority, costBytes, isAtMinRate, runtime.loop(), next));
         lastChunkNanos = runtime.getNowNanos();

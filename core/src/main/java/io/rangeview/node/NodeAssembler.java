@@ -110,6 +110,8 @@ final class NodeAssembler implements ViewReplicaControl {
                     .execute(() -> shard.addMetadataListener(shard.getRestoreShard()
                             .startPeerCopies(shardEnvironment, shard.getViews().getTargetSegments(), restoreShards)));
         }
+        environment.baseStore().startMaintenance(context.getMaintenanceBudget()::paceStoreWork);
+        environment.viewStore().startMaintenance(context.getMaintenanceBudget()::paceStoreWork);
         ClusterDatabase database = new ClusterDatabase(
                 metadataService, shards.stream().map(Shard::getCoordinator).toList());
         partSender = database.getPartSender();

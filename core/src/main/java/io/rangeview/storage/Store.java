@@ -24,6 +24,9 @@ public interface Store extends StoreReader {
         return isNearWriteStall();
     }
 
+    /** Starts the background work that frees the space of deleted records. A node calls this once. Never blocks. */
+    default void startMaintenance(MaintenancePacer pacer) {}
+
     /** Returns a recent size of the store's files. Never blocks. */
     long getDiskBytes();
 }

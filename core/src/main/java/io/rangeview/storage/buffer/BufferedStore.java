@@ -3,12 +3,13 @@ package io.rangeview.storage.buffer;
 import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.storage.Backlog;
 import io.rangeview.storage.Family;
+import io.rangeview.storage.MaintenancePacer;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.storage.rocks.RocksStore;
+import io.rangeview.storage.blob.BlobStore;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -49,7 +50,7 @@ final class BufferedStore implements Store, AutoCloseable {
         }
     }
 
-    private final RocksStore database;
+    private final BlobStore database;
     private final long bufferBytes;
     private final ChunkPool chunkPool;
     private final Thread flushThread;
@@ -67,7 +68,7 @@ final class BufferedStore implements Store, AutoCloseable {
     private int ticksUntilRefresh;
 
     /** Takes over {@code database}. The two buffers take up to {@code bufferBytes} of heap each. */
-    BufferedStore(RocksStore database, long bufferBytes, String threadName) {
+    BufferedStore(BlobStore database, long bufferBytes, String threadName) {
         this.database = database;
         this.bufferBytes = bufferBytes;
         this.chunkPool = new ChunkPool(bufferBytes);
@@ -154,6 +155,11 @@ final class BufferedStore implements Store, AutoCloseable {
     @Override
     public boolean hasWriteBacklog() {
         return getBacklog() != Backlog.NONE;
+    }
+
+    @Override
+    public void startMaintenance(MaintenancePacer pacer) {
+        database.startMaintenance(pacer);
     }
 
     @Override
@@ -251,11 +257,7 @@ final class BufferedStore implements Store, AutoCloseable {
         ThreadPriority.BACKGROUND.applyToCurrentThread();
         try {
             for (WriteBuffer buffer = takeBuffer(); buffer != null; buffer = takeBuffer()) {
-                database.write(buffer::copyTo);
-                synchronized (monitor) {
-                    layers = new Layers(layers.active(), buffer, FlushStage.IN_MEMTABLE);
-                }
-                database.flush();
+                database.writeDurably(buffer::copyTo, this::markPreviousInMemtable);
                 synchronized (monitor) {
                     layers = new Layers(layers.active(), buffer, FlushStage.DURABLE);
                     durableBufferNumber++;
@@ -268,6 +270,12 @@ final class BufferedStore implements Store, AutoCloseable {
                 flushFailure = failure;
                 monitor.notifyAll();
             }
+        }
+    }
+
+    private void markPreviousInMemtable() {
+        synchronized (monitor) {
+            layers = new Layers(layers.active(), layers.previous(), FlushStage.IN_MEMTABLE);
         }
     }
 
@@ -289,6 +297,7 @@ final class BufferedStore implements Store, AutoCloseable {
         if (flushFailure != null) {
             throw flushFailure;
         }
+        database.checkNoFailure();
     }
 
     private void checkOpen() {

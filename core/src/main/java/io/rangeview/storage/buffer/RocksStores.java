@@ -3,6 +3,7 @@ package io.rangeview.storage.buffer;
 import io.rangeview.storage.Backlog;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.Store;
+import io.rangeview.storage.blob.BlobStore;
 import io.rangeview.storage.rocks.FlushPacer;
 import io.rangeview.storage.rocks.RocksLibrary;
 import io.rangeview.storage.rocks.RocksOptions;
@@ -109,7 +110,7 @@ public final class RocksStores implements AutoCloseable {
         String name = role.name().toLowerCase(Locale.ROOT);
         RocksStore database =
                 new RocksStore(dataDirectory.resolve(name), new RocksOptions(role, cache, pacer, bufferBytes));
-        return new BufferedStore(database, bufferBytes, name + "-flush");
+        return new BufferedStore(new BlobStore(database, pacer, bufferBytes), bufferBytes, name + "-flush");
     }
 
     private void tickStores() {

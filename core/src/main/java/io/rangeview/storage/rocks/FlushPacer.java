@@ -1,5 +1,7 @@
 package io.rangeview.storage.rocks;
 
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import org.rocksdb.RateLimiter;
 
 /**
@@ -17,7 +19,16 @@ public final class FlushPacer implements AutoCloseable {
 
     private static final double DECAY_PER_UPDATE = 0.95;
 
+    /** Collection reads about four bytes and writes three for each byte of garbage that uniform overwrites make. */
+    private static final double COLLECTION_RATE_PER_INCOMING_RATE = 4;
+
+    private static final Duration BLOB_BURST = Duration.ofMillis(10);
+    private static final Duration COLLECTION_BURST = Duration.ofMillis(20);
+
     private final RateLimiter fileLimiter = new RateLimiter(MAX_BYTES_PER_SECOND, REFILL_PERIOD_MICROS);
+
+    private final TokenBucket blobWrites = new TokenBucket(MAX_BYTES_PER_SECOND, BLOB_BURST);
+    private final TokenBucket collectionCredit = new TokenBucket(0, COLLECTION_BURST);
 
     private double requiredBytesPerSecond;
 
@@ -33,15 +44,33 @@ public final class FlushPacer implements AutoCloseable {
                 Math.max(adaptedRate, RATE_PER_INCOMING_RATE * incomingBytesPerSecond),
                 (double) MIN_BYTES_PER_SECOND,
                 (double) MAX_BYTES_PER_SECOND);
-        fileLimiter.setBytesPerSecond(hasWrites ? (long) requiredBytesPerSecond : MAX_BYTES_PER_SECOND);
+        setWriteRate(hasWrites ? (long) requiredBytesPerSecond : MAX_BYTES_PER_SECOND);
+        collectionCredit.setRate(COLLECTION_RATE_PER_INCOMING_RATE * incomingBytesPerSecond);
+    }
+
+    /** Blocks until a flush may write {@code byteCount} bytes of a blob file to the disk. */
+    public void waitForBlobWrite(long byteCount) {
+        while (!blobWrites.tryTake(byteCount)) {
+            LockSupport.parkNanos(BLOB_BURST.toNanos() / 4);
+        }
+    }
+
+    /** Returns whether the incoming writes justify {@code byteCount} more bytes of garbage collection. */
+    public boolean tryTakeCollectionCredit(long byteCount) {
+        return collectionCredit.tryTake(byteCount);
     }
 
     public void removeLimit() {
-        fileLimiter.setBytesPerSecond(MAX_BYTES_PER_SECOND);
+        setWriteRate(MAX_BYTES_PER_SECOND);
     }
 
     @Override
     public void close() {
         fileLimiter.close();
+    }
+
+    private void setWriteRate(long bytesPerSecond) {
+        fileLimiter.setBytesPerSecond(bytesPerSecond);
+        blobWrites.setRate((double) bytesPerSecond);
     }
 }

@@ -36,16 +36,20 @@ final class RocksCursor implements StoreIterator, RocksHandle {
             ColumnFamilyHandle family,
             @Nullable Snapshot snapshot,
             Scan scan,
+            boolean hasUpperBound,
             Path directory,
             Set<RocksHandle> openHandles) {
         this.directory = directory;
         this.openHandles = openHandles;
         this.scan = scan;
-        isExhausted = scan.isEmpty();
+        isExhausted = hasUpperBound && scan.isEmpty();
         // With bounds, RocksDB stops at the end of the range instead of skipping the tombstones beyond it.
         lowerBound = new Slice(scan.start());
         upperBound = new Slice(scan.end());
-        options = new ReadOptions().setIterateLowerBound(lowerBound).setIterateUpperBound(upperBound);
+        options = new ReadOptions().setIterateLowerBound(lowerBound);
+        if (hasUpperBound) {
+            options.setIterateUpperBound(upperBound);
+        }
         if (snapshot != null) {
             options.setSnapshot(snapshot);
         }

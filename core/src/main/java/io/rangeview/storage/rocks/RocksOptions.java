@@ -42,6 +42,7 @@ public final class RocksOptions implements AutoCloseable {
 
     static final int LEVEL_0_SLOWDOWN_FILE_COUNT = 28;
     static final long SOFT_PENDING_COMPACTION_BYTES = 64L << 30;
+    static final long LARGE_CELL_TABLE_FILE_BYTES = 8 << 20;
 
     private static final int FLUSH_THREAD_COUNT = 2;
     private static final long MIB = 1 << 20;
@@ -159,16 +160,17 @@ public final class RocksOptions implements AutoCloseable {
 
     private void tuneLargeCells(Options options, BlockBasedTableConfig table) {
         table.setFilterPolicy(own(new BloomFilter(10)));
+        // References are too short for RocksDB's own blob files. These settings limit the space that the values of
+        // store format 1 take until they are migrated.
         options.setEnableBlobFiles(true)
                 .setMinBlobSize(256)
                 .setBlobCompressionType(CompressionType.NO_COMPRESSION)
                 .setEnableBlobGarbageCollection(true)
                 .setBlobGarbageCollectionAgeCutoff(0.1)
-                // A range deletion frees no blob space until a compaction is forced to visit it.
-                .setBlobGarbageCollectionForceThreshold(0.5)
-                .setLevel0FileNumCompactionTrigger(8)
+                .setBlobGarbageCollectionForceThreshold(0.5);
+        options.setLevel0FileNumCompactionTrigger(8)
                 .setMaxBytesForLevelBase(16 * MIB)
-                .setTargetFileSizeBase(8 * MIB);
+                .setTargetFileSizeBase(LARGE_CELL_TABLE_FILE_BYTES);
     }
 
     /** Every flush overlaps all prefixes and so rewrites the first level. Keeping that level small makes it cheap. */

@@ -23,21 +23,29 @@ import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactionOptions;
+import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.LevelMetaData;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
+import org.rocksdb.SstFileMetaData;
 
 /**
- * The durable layer of a {@link BufferedStore}: one RocksDB instance. Its directory also holds the file {@code FORMAT}, which is written once the
+ * One RocksDB instance. Its directory also holds the file {@code FORMAT}, which is written once the
  * instance exists. With that file present, missing RocksDB files are corruption and not an empty store.
  *
  * <p>Every native call holds {@code usageLock} shared, or the monitor of a handle. {@link #close} takes both, so a
  * worker that is still active gets a {@link StorageException} and never touches freed memory.
  */
 public final class RocksStore implements StoreReader, AutoCloseable {
-    private static final byte[] FORMAT_VERSION = {1};
+    private static final byte[] FORMAT_VERSION = {2};
+
+    /** Version 1 has large cells in RocksDB's own blob files. A {@code BlobStore} reads and migrates them. */
+    private static final byte[] FORMAT_VERSION_1 = {1};
+
     private static final double GROWING_BACKLOG_FRACTION = 0.4;
 
     private final Path directory;
@@ -49,6 +57,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
     private final StampedLock usageLock = new StampedLock();
     private final Set<RocksHandle> openHandles = ConcurrentHashMap.newKeySet();
     private volatile boolean isClosed;
+    private volatile boolean isCompactingAllFiles;
     private volatile Backlog compactionBacklog = Backlog.NONE;
     private volatile long diskBytes;
 
@@ -101,6 +110,53 @@ public final class RocksStore implements StoreReader, AutoCloseable {
         return use(() -> openCursor(family, null, new Scan(start, end, isReversed, isBulkScan)));
     }
 
+    /** Opens a bulk scan of all keys from {@code start}. */
+    public StoreIterator scanToEnd(Family family, byte[] start) {
+        Scan scan = new Scan(start, start, false, true);
+        return use(() ->
+                register(new RocksCursor(database, getHandle(family), null, scan, false, directory, openHandles)));
+    }
+
+    /** Merges all table files of {@code family}, unless some are being compacted. {@code compactRange} would flush. */
+    public void compactAllFiles(Family family) {
+        use(() -> {
+            ColumnFamilyHandle handle = getHandle(family);
+            List<LevelMetaData> levels =
+                    database.getColumnFamilyMetaData(handle).levels();
+            List<SstFileMetaData> files =
+                    levels.stream().flatMap(level -> level.files().stream()).toList();
+            if (files.isEmpty() || files.stream().anyMatch(SstFileMetaData::beingCompacted)) {
+                return List.of();
+            }
+            try (CompactionOptions compaction = new CompactionOptions()) {
+                compaction.setCompression(CompressionType.NO_COMPRESSION);
+                compaction.setOutputFileSizeLimit(RocksOptions.LARGE_CELL_TABLE_FILE_BYTES);
+                List<String> names =
+                        files.stream().map(SstFileMetaData::fileName).toList();
+                isCompactingAllFiles = true;
+                return database.compactFiles(compaction, handle, names, levels.size() - 1, 0, null);
+            } finally {
+                isCompactingAllFiles = false;
+            }
+        });
+    }
+
+    /** Ends a running {@link #compactAllFiles}, and with it all compactions. Only {@link #close} may follow. */
+    public void abortCompactionOfAllFiles() {
+        if (isCompactingAllFiles && !isClosed) {
+            database.abortAllCompactions();
+        }
+    }
+
+    public Path getDirectory() {
+        return directory;
+    }
+
+    /** Returns the size of RocksDB's own blob files, which only store format 1 has. */
+    public long getOwnBlobBytes() {
+        return use(() -> database.getLongProperty(getHandle(Family.LARGE_CELLS), "rocksdb.total-blob-file-size"));
+    }
+
     public StoreSnapshot openSnapshot() {
         return use(() -> register(new RocksSnapshot()));
     }
@@ -116,8 +172,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
     /** Updates {@link #getCompactionBacklog} and {@link #getDiskBytes}. */
     public void refreshStatistics() {
         compactionBacklog = use(this::readCompactionBacklog);
-        diskBytes = use(() -> database.getAggregatedLongProperty("rocksdb.total-sst-files-size")
-                + database.getLongProperty(getHandle(Family.LARGE_CELLS), "rocksdb.total-blob-file-size"));
+        diskBytes = use(() -> database.getAggregatedLongProperty("rocksdb.total-sst-files-size")) + getOwnBlobBytes();
     }
 
     /** Waits for the calls in progress, and closes the open snapshots and iterators. */
@@ -140,7 +195,9 @@ public final class RocksStore implements StoreReader, AutoCloseable {
             Directories.createDurably(directory);
             DurableFile formatFile = new ChecksummedFile(directory.resolve("FORMAT"));
             byte[] version = formatFile.read();
-            if (version != null && !Arrays.equals(version, FORMAT_VERSION)) {
+            if (Arrays.equals(version, FORMAT_VERSION_1)) {
+                formatFile.write(FORMAT_VERSION);
+            } else if (version != null && !Arrays.equals(version, FORMAT_VERSION)) {
                 throw new StorageException("the store in " + directory + " has format version "
                         + Arrays.toString(version) + ", and this program reads " + Arrays.toString(FORMAT_VERSION));
             }
@@ -173,7 +230,6 @@ public final class RocksStore implements StoreReader, AutoCloseable {
     }
 
     private void closeOptions() {
-
         readOptions.close();
         options.close();
     }
@@ -190,7 +246,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
     }
 
     private RocksCursor openCursor(Family family, @Nullable Snapshot snapshot, Scan scan) {
-        return register(new RocksCursor(database, getHandle(family), snapshot, scan, directory, openHandles));
+        return register(new RocksCursor(database, getHandle(family), snapshot, scan, true, directory, openHandles));
     }
 
     private <T extends RocksHandle> T register(T handle) {

@@ -13,6 +13,7 @@ import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.WriteSink;
+import io.rangeview.storage.blob.BlobStore;
 import io.rangeview.storage.rocks.FlushPacer;
 import io.rangeview.storage.rocks.RocksLibrary;
 import io.rangeview.storage.rocks.RocksOptions;
@@ -239,7 +240,7 @@ final class BufferedStoreTest {
     }
 
     private BufferedStore openStore(long bufferBytes) {
-        return new BufferedStore(openDatabase(), bufferBytes, "test-flush");
+        return new BufferedStore(new BlobStore(openDatabase(), pacer, bufferBytes), bufferBytes, "test-flush");
     }
 
     private RocksStore openDatabase() {

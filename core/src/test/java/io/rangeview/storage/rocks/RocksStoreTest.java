@@ -114,11 +114,11 @@ final class RocksStoreTest extends StoreContract {
     @Test
     void refusesOtherFormatVersionWithoutCallingItCorruption() {
         stores.close();
-        new ChecksummedFile(directory.resolve("view/FORMAT")).write(new byte[] {2});
+        new ChecksummedFile(directory.resolve("view/FORMAT")).write(new byte[] {99});
 
         assertThatThrownBy(this::openStores)
                 .isExactlyInstanceOf(StorageException.class)
-                .hasMessageContaining("format version [2]");
+                .hasMessageContaining("format version [99]");
     }
 
     @Test

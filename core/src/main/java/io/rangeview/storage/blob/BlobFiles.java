@@ -1,0 +1,137 @@
+package io.rangeview.storage.blob;
+
+import io.rangeview.storage.CorruptionException;
+import io.rangeview.storage.StorageException;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The blob files of one store, {@code cells-N.blob} in its directory. Thread-safe, except that one thread retires files.
+ *
+ * <p>A reader pins the current {@link Epoch} before it reads a reference. Retiring a file ends the epoch, and the file stays
+ * until no reader of that epoch or an earlier one remains.
+ */
+final class BlobFiles implements AutoCloseable {
+    private static final Pattern FILE_NAME = Pattern.compile("cells-(\\d{1,10})\\.blob");
+
+    /** The period between two retirements. */
+    static final class Epoch {
+        private final AtomicInteger pinCount = new AtomicInteger();
+
+        /** Adds a pin, while the caller holds another. */
+        Epoch repeatPin() {
+            pinCount.incrementAndGet();
+            return this;
+        }
+
+        void unpin() {
+            pinCount.decrementAndGet();
+        }
+    }
+
+    private record Retirement(Epoch epoch, List<BlobFile> files) {}
+
+    private final Path directory;
+    private final Map<Integer, BlobFile> filesByNumber = new ConcurrentHashMap<>();
+    private final AtomicInteger lastNumber = new AtomicInteger();
+    private final ArrayDeque<Retirement> retirements = new ArrayDeque<>();
+    private volatile Epoch currentEpoch = new Epoch();
+
+    BlobFiles(Path directory) {
+        this.directory = directory;
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
+            for (Path entry : entries) {
+                Matcher name = FILE_NAME.matcher(entry.getFileName().toString());
+                if (name.matches()) {
+                    int number = Integer.parseInt(name.group(1));
+                    lastNumber.accumulateAndGet(number, Math::max);
+                    addFile(new BlobFile(number, entry, Files.size(entry), new NativeFile(entry)));
+                }
+            }
+        } catch (IOException | StorageException exception) {
+            close();
+            throw new StorageException("cannot open the blob files in " + directory + ": " + exception, exception);
+        }
+    }
+
+    /** Starts a file, which readers find after {@link #addFile}. */
+    BlobWriter createWriter() {
+        int number = lastNumber.incrementAndGet();
+        return new BlobWriter(number, getPath(number));
+    }
+
+    void addFile(BlobFile file) {
+        filesByNumber.put(file.number(), file);
+    }
+
+    BlobFile getFile(int number) {
+        BlobFile file = filesByNumber.get(number);
+        if (file == null) {
+            throw new CorruptionException(getPath(number) + " is missing");
+        }
+        return file;
+    }
+
+    /** Returns the files that are not retired. Only the retiring thread calls this. */
+    List<BlobFile> listCurrentFiles() {
+        Map<Integer, BlobFile> files = new TreeMap<>(filesByNumber);
+        retirements.forEach(retirement -> retirement.files().forEach(file -> files.remove(file.number())));
+        return List.copyOf(files.values());
+    }
+
+    long getByteCount() {
+        return filesByNumber.values().stream().mapToLong(BlobFile::byteCount).sum();
+    }
+
+    Epoch pinEpoch() {
+        while (true) {
+            Epoch epoch = currentEpoch.repeatPin();
+            if (epoch == currentEpoch) {
+                return epoch;
+            }
+            epoch.unpin();
+        }
+    }
+
+    /** Retires files to which the durable state, and so every later reader, has no reference. */
+    void retireFiles(Collection<BlobFile> files) {
+        if (!files.isEmpty()) {
+            retirements.add(new Retirement(currentEpoch, List.copyOf(files)));
+            currentEpoch = new Epoch();
+        }
+    }
+
+    /** Closes and returns the retired files that no reader can reach. The caller deletes them. */
+    List<BlobFile> removeUnreachableFiles() {
+        List<BlobFile> files = new ArrayList<>();
+        while (!retirements.isEmpty() && retirements.element().epoch().pinCount.get() == 0) {
+            files.addAll(retirements.remove().files());
+        }
+        for (BlobFile file : files) {
+            filesByNumber.remove(file.number());
+            file.content().close();
+        }
+        return files;
+    }
+
+    @Override
+    public void close() {
+        filesByNumber.values().forEach(file -> file.content().close());
+    }
+
+    private Path getPath(int number) {
+        return directory.resolve("cells-" + number + ".blob");
+    }
+}

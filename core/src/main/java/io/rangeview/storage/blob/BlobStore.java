@@ -1,0 +1,136 @@
+package io.rangeview.storage.blob;
+
+import io.rangeview.storage.Backlog;
+import io.rangeview.storage.CorruptionException;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.MaintenancePacer;
+import io.rangeview.storage.StoreSnapshot;
+import io.rangeview.storage.WriteSink;
+import io.rangeview.storage.rocks.FlushPacer;
+import io.rangeview.storage.rocks.RocksStore;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable layer of a store. RocksDB holds all keys, but for {@link Family#LARGE_CELLS} only a {@link BlobReference} to
+ * the value in a blob file. Each flush writes one such file and syncs it before RocksDB flushes the references, and a
+ * {@link BlobCollector} frees the space. Thread-safe. See journal/blob-files.md.
+ */
+public final class BlobStore implements AutoCloseable {
+    private final RocksStore database;
+    private final FlushPacer pacer;
+    private final long targetFileBytes;
+    private final BlobFiles files;
+    private final ReferenceIndex index;
+    private final CollectionSchedule schedule = new CollectionSchedule();
+    private @Nullable CollectorThread collectorThread;
+    private volatile long blobBytes;
+
+    /** Takes over {@code database}. Collection writes files of about {@code targetFileBytes}. */
+    public BlobStore(RocksStore database, FlushPacer pacer, long targetFileBytes) {
+        this.database = database;
+        this.pacer = pacer;
+        this.targetFileBytes = targetFileBytes;
+        this.index = new ReferenceIndex(database);
+        try {
+            this.files = new BlobFiles(database.getDirectory());
+        } catch (RuntimeException exception) {
+            database.close();
+            throw exception;
+        }
+    }
+
+    /**
+     * Writes what {@code source} passes to its sink, calls {@code onReadable}, and makes the writes durable. A crash keeps
+     * all of them or none. After a failure, every later call fails.
+     */
+    public void writeDurably(Consumer<WriteSink> source, Runnable onReadable) {
+        index.runExclusively(() -> {
+            try (SeparatingSink sink = new SeparatingSink(files)) {
+                database.write(databaseSink -> sink.copyWrites(source, databaseSink));
+                onReadable.run();
+                sink.syncFile(pacer::waitForBlobWrite);
+                database.flush();
+                sink.reportChanges(schedule);
+            }
+        });
+    }
+
+    public byte @Nullable [] get(Family family, byte[] key) {
+        if (family != Family.LARGE_CELLS) {
+            return database.get(family, key);
+        }
+        BlobFiles.Epoch epoch = files.pinEpoch();
+        try {
+            return BlobSnapshot.readLargeCell(database, files, key);
+        } finally {
+            epoch.unpin();
+        }
+    }
+
+    public StoreSnapshot openSnapshot() {
+        BlobFiles.Epoch epoch = files.pinEpoch();
+        try {
+            return new BlobSnapshot(database.openSnapshot(), files, epoch);
+        } catch (RuntimeException exception) {
+            epoch.unpin();
+            throw exception;
+        }
+    }
+
+    /** Starts the garbage collection, once. */
+    public synchronized void startMaintenance(MaintenancePacer maintenancePacer) {
+        CollectorThread thread = new CollectorThread(pacer, maintenancePacer);
+        BlobCollector collector = createCollector(thread::waitForBudget);
+        thread.start(
+                database.getDirectory().getFileName() + "-blobs",
+                collector::collectGarbage,
+                this::handleCollectionFailure);
+        collectorThread = thread;
+    }
+
+    /** Throws the failure of an earlier write, or the corruption that the garbage collection has found. */
+    public void checkNoFailure() {
+        index.checkNoFailure();
+    }
+
+    public Backlog getCompactionBacklog() {
+        return database.getCompactionBacklog();
+    }
+
+    public long getDiskBytes() {
+        return database.getDiskBytes() + blobBytes;
+    }
+
+    /** Updates {@link #getCompactionBacklog} and {@link #getDiskBytes}. */
+    public void refreshStatistics() {
+        database.refreshStatistics();
+        blobBytes = files.getByteCount();
+    }
+
+    @Override
+    public synchronized void close() {
+        if (collectorThread != null) {
+            collectorThread.requestStop();
+            database.abortCompactionOfAllFiles();
+            collectorThread.close();
+            collectorThread = null;
+        }
+        database.close();
+        files.close();
+    }
+
+    BlobCollector createCollector(LongConsumer collectionPacer) {
+        return new BlobCollector(database, files, index, schedule, collectionPacer, targetFileBytes);
+    }
+
+    /** Any failure but corruption, such as a full disk, only postpones the collection. */
+    private void handleCollectionFailure(RuntimeException exception) {
+        if (exception instanceof CorruptionException) {
+            index.recordFailure(exception);
+        } else {
+            schedule.recordChanges(0, false);
+        }
+    }
+}

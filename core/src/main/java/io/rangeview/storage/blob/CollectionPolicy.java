@@ -1,0 +1,70 @@
+package io.rangeview.storage.blob;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the blob files to rewrite: those with the largest share of garbage, which frees the most for each byte that is
+ * copied. Tolerating less garbage means more copying for each write, so the limit is low only after the store has shrunk.
+ */
+final class CollectionPolicy {
+    static final double MAX_GARBAGE_PER_LIVE_BYTE = 0.18;
+    static final double MAX_GARBAGE_PER_LIVE_BYTE_AFTER_SHRINKING = 0.02;
+
+    private static final double SHRUNK_FRACTION = 0.9;
+    private static final int MIN_MERGED_FILE_COUNT = 32;
+    private static final int TARGET_MAX_FILE_COUNT = 4096;
+    private static final long MIN_FILE_BYTES = 64 << 10;
+
+    private long peakLiveBytes;
+
+    /** {@code liveBytes} is the size of the records in {@code file} that have a reference. */
+    record FileUsage(BlobFile file, long liveBytes) {
+        long getGarbageBytes() {
+            return file.byteCount() - liveBytes;
+        }
+
+        double getLiveFraction() {
+            return (double) liveBytes / file.byteCount();
+        }
+    }
+
+    /** Returns the files to rewrite, most garbage first. All of {@code usages} have live records. */
+    List<BlobFile> selectFiles(List<FileUsage> usages, long targetFileBytes) {
+        List<BlobFile> files = usages.stream().map(FileUsage::file).toList();
+        return Stream.concat(selectSparseFiles(usages).stream(), selectSmallFiles(files, targetFileBytes).stream())
+                .distinct()
+                .toList();
+    }
+
+    private List<BlobFile> selectSparseFiles(List<FileUsage> usages) {
+        long liveBytes = usages.stream().mapToLong(FileUsage::liveBytes).sum();
+        long garbageBytes =
+                usages.stream().mapToLong(FileUsage::getGarbageBytes).sum();
+        boolean hasShrunk = liveBytes < SHRUNK_FRACTION * peakLiveBytes;
+        peakLiveBytes = hasShrunk ? liveBytes : Math.max(peakLiveBytes, liveBytes);
+        double maxGarbageBytes =
+                liveBytes * (hasShrunk ? MAX_GARBAGE_PER_LIVE_BYTE_AFTER_SHRINKING : MAX_GARBAGE_PER_LIVE_BYTE);
+        List<FileUsage> sortedUsages = new ArrayList<>(usages);
+        sortedUsages.sort(Comparator.comparingDouble(FileUsage::getLiveFraction));
+        List<BlobFile> selectedFiles = new ArrayList<>();
+        for (FileUsage usage : sortedUsages) {
+            if (garbageBytes > maxGarbageBytes) {
+                selectedFiles.add(usage.file());
+                garbageBytes -= usage.getGarbageBytes();
+            }
+        }
+        return selectedFiles;
+    }
+
+    /** Returns the small files once there are many. Each flush makes a file, and each file takes a descriptor. */
+    private static List<BlobFile> selectSmallFiles(List<BlobFile> files, long targetFileBytes) {
+        long totalBytes = files.stream().mapToLong(BlobFile::byteCount).sum();
+        long minFileBytes = Math.min(Math.max(totalBytes / TARGET_MAX_FILE_COUNT, MIN_FILE_BYTES), targetFileBytes / 4);
+        List<BlobFile> smallFiles =
+                files.stream().filter(file -> file.byteCount() < minFileBytes).toList();
+        return smallFiles.size() >= MIN_MERGED_FILE_COUNT ? smallFiles : List.of();
+    }
+}

@@ -1,0 +1,42 @@
+package io.rangeview.storage.blob;
+
+/**
+ * Decides when the references are counted again. Writes are blind, so nothing else tells how much garbage a file holds.
+ * Thread-safe.
+ */
+final class CollectionSchedule {
+    /** Each cell that is written then costs at most 20 steps of a count, which is about as much as writing it. */
+    private static final double MAX_UNCOUNTED_FRACTION = 0.05;
+
+    /** Deletions have no known size. After them, counting takes at most about 2% of a core. */
+    private static final long MIN_INTERVAL_NANOS_PER_REFERENCE = 20_000;
+
+    private boolean isCountRequested = true;
+    private boolean hasChanges;
+    private long writtenBytes;
+    private long maxWrittenBytes;
+    private long dueNanos;
+
+    synchronized void recordChanges(long byteCount, boolean hasRangeDeletion) {
+        hasChanges = true;
+        writtenBytes += byteCount;
+        isCountRequested |= hasRangeDeletion;
+    }
+
+    /** Returns whether to count now. If so, later changes belong to the next count. */
+    synchronized boolean startCountIfDue(long nowNanos) {
+        boolean isDue =
+                isCountRequested || (hasChanges && (writtenBytes > maxWrittenBytes || nowNanos - dueNanos >= 0));
+        if (isDue) {
+            isCountRequested = false;
+            hasChanges = false;
+            writtenBytes = 0;
+        }
+        return isDue;
+    }
+
+    synchronized void recordCount(long referenceCount, long liveBytes, long nowNanos) {
+        maxWrittenBytes = (long) (MAX_UNCOUNTED_FRACTION * liveBytes);
+        dueNanos = nowNanos + referenceCount * MIN_INTERVAL_NANOS_PER_REFERENCE;
+    }
+}

@@ -1,0 +1,154 @@
+package io.rangeview.storage.blob;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import io.rangeview.storage.StorageException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.nio.file.Path;
+import java.util.concurrent.locks.StampedLock;
+
+/**
+ * A file that is open for reading, without the kernel's readahead. Thread-safe. A {@code FileChannel} can neither advise
+ * the page cache nor start writeback, and the interruption of one reader would close it for all.
+ */
+final class NativeFile implements AutoCloseable {
+    private static final int O_RDONLY = 0;
+    private static final int EINTR = 4;
+    private static final int POSIX_FADV_RANDOM = 1;
+    private static final int POSIX_FADV_WILLNEED = 3;
+    private static final int SYNC_FILE_RANGE_WRITE = 2;
+
+    private static final Linker.Option CAPTURE_ERRNO = Linker.Option.captureCallState("errno");
+    private static final MemoryLayout CALL_STATE = Linker.Option.captureStateLayout();
+    private static final long ERRNO_OFFSET = CALL_STATE.byteOffset(MemoryLayout.PathElement.groupElement("errno"));
+
+    private static final MethodHandle OPEN =
+            link("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), CAPTURE_ERRNO);
+    private static final MethodHandle PREAD =
+            link("pread", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG), CAPTURE_ERRNO);
+    private static final MethodHandle CLOSE = link("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+    private static final MethodHandle FADVISE = linkHint("posix_fadvise");
+    private static final MethodHandle SYNC_FILE_RANGE = linkHint("sync_file_range");
+
+    private final Path path;
+    private final int descriptor;
+
+    /** Held shared during each call, so that none uses a descriptor that has been closed and reused. */
+    private final StampedLock usageLock = new StampedLock();
+
+    private boolean isClosed;
+
+    private interface NativeCall {
+        long call() throws Throwable;
+    }
+
+    NativeFile(Path path) {
+        this.path = path;
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment callState = arena.allocate(CALL_STATE);
+            MemorySegment name = arena.allocateFrom(path.toString());
+            descriptor = (int) use(() -> (int) OPEN.invokeExact(callState, name, O_RDONLY));
+            if (descriptor < 0) {
+                throw createFailure("open", callState);
+            }
+        }
+        use(() -> (int) FADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_RANDOM));
+    }
+
+    /** Fills the first {@code length} bytes of {@code output}. Returns false if the file ends before that. */
+    boolean readFully(long offset, byte[] output, int length) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment callState = arena.allocate(CALL_STATE);
+            MemorySegment buffer = arena.allocate(length);
+            for (MemorySegment rest = buffer; rest.byteSize() > 0; ) {
+                long byteCount = readOnce(callState, rest, offset + length - rest.byteSize());
+                if (byteCount == 0) {
+                    return false;
+                } else if (byteCount > 0) {
+                    rest = rest.asSlice(byteCount);
+                } else if (callState.get(JAVA_INT, ERRNO_OFFSET) != EINTR) {
+                    throw createFailure("read", callState);
+                }
+            }
+            MemorySegment.copy(buffer, JAVA_BYTE, 0, output, 0, length);
+            return true;
+        }
+    }
+
+    /** Starts to read a part of the file into the page cache. */
+    void prefetch(long offset, long length) {
+        use(() -> (int) FADVISE.invokeExact(descriptor, offset, length, POSIX_FADV_WILLNEED));
+    }
+
+    /** Starts to write the dirty pages of a part of the file. Only a sync makes them durable, or reports a failure. */
+    void startWriteback(long offset, long length) {
+        use(() -> (int) SYNC_FILE_RANGE.invokeExact(descriptor, offset, length, SYNC_FILE_RANGE_WRITE));
+    }
+
+    @Override
+    public void close() {
+        long stamp = usageLock.writeLock();
+        try {
+            if (!isClosed) {
+                isClosed = true;
+                invoke(() -> (int) CLOSE.invokeExact(descriptor));
+            }
+        } finally {
+            usageLock.unlockWrite(stamp);
+        }
+    }
+
+    private long readOnce(MemorySegment callState, MemorySegment output, long offset) {
+        return use(() -> (long) PREAD.invokeExact(callState, descriptor, output, output.byteSize(), offset));
+    }
+
+    private long use(NativeCall call) {
+        long stamp = usageLock.readLock();
+        try {
+            if (isClosed) {
+                throw new StorageException(path + " is closed");
+            }
+            return invoke(call);
+        } finally {
+            usageLock.unlockRead(stamp);
+        }
+    }
+
+    private static long invoke(NativeCall call) {
+        try {
+            return call.call();
+        } catch (RuntimeException | Error failure) {
+            throw failure;
+        } catch (Throwable failure) {
+            throw new IllegalStateException("a native call threw a checked exception", failure);
+        }
+    }
+
+    private StorageException createFailure(String operation, MemorySegment callState) {
+        return new StorageException(
+                "cannot " + operation + " " + path + ": errno " + callState.get(JAVA_INT, ERRNO_OFFSET));
+    }
+
+    @SuppressWarnings("restricted")
+    private static MethodHandle link(String name, FunctionDescriptor signature, Linker.Option... options) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
+    }
+
+    /** Links a function of a descriptor, an offset, a length and flags, which does nothing outside Linux. */
+    private static MethodHandle linkHint(String name) {
+        FunctionDescriptor signature = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+        return "Linux".equals(System.getProperty("os.name"))
+                ? link(name, signature)
+                : MethodHandles.empty(signature.toMethodType());
+    }
+}
