@@ -64,6 +64,7 @@ public final class ClusterDatabase implements Database {
         this.loop = firstShard.runtime().loop();
         this.writeRouter = new WriteRouter(layout, this::getCoordinator);
         this.schemaChanger = new SchemaChanger(metadataService, version -> awaitSchema(version, 0));
+        new FormatUpgrader(this, loop, this::readLargeColumns).start();
         reachableNodeIds.add(nodeId);
         reachableNodeIds.addAll(firstShard.transport().getReachablePeers());
         firstShard.transport().addPeerListener((peerId, isReachable) -> {
@@ -256,6 +257,11 @@ public final class ClusterDatabase implements Database {
                 .toArray(CompletableFuture<?>[]::new);
         return CompletableFuture.allOf(barriers)
                 .thenCompose(_ -> awaitSchema(schemaVersion, firstRange + MAX_PARALLEL_BARRIERS));
+    }
+
+    private CompletableFuture<ReadResult> readLargeColumns(int tableId, int range) {
+        return startRead(range, new RangeRequest.LargeColumnsRead(tableId))
+                .thenApply(result -> requireNonNull(result));
     }
 
     private CompletableFuture<@Nullable ReadResult> startRead(int range, RangeRequest request) {

@@ -14,6 +14,7 @@ sealed interface RangeRequest extends Encodable {
     int BASE_READ_TAG = 1;
     int VIEW_READ_TAG = 2;
     int SCHEMA_BARRIER_TAG = 3;
+    int LARGE_COLUMNS_TAG = 9;
 
     /**
      * A write for the leader.
@@ -53,6 +54,14 @@ sealed interface RangeRequest extends Encodable {
         }
     }
 
+    /** Returns one row for each column of the table that has ever held a large cell: the column id as an int. */
+    record LargeColumnsRead(int tableId) implements RangeRequest {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(LARGE_COLUMNS_TAG).writeVarLong(tableId);
+        }
+    }
+
     static RangeRequest readFrom(ByteReader reader) {
         int tag = reader.readByte();
         return switch (tag) {
@@ -60,6 +69,7 @@ sealed interface RangeRequest extends Encodable {
             case BASE_READ_TAG -> new BaseRead(ReadRequest.readFrom(reader));
             case VIEW_READ_TAG -> new ViewRead(ReadRequest.readFrom(reader), reader.readBoolean());
             case SCHEMA_BARRIER_TAG -> new SchemaBarrier(reader.readVarLong());
+            case LARGE_COLUMNS_TAG -> new LargeColumnsRead(reader.readVarInt());
             default -> throw new DecodingException("unknown range request tag " + tag);
         };
     }

@@ -1,5 +1,7 @@
 package io.rangeview.coordinator;
 
+import io.rangeview.schema.Values;
+import io.rangeview.request.ReadResult;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
@@ -68,6 +70,8 @@ final class RequestHandler {
                                 isRecentProofRequired,
                                 deadlineNanos,
                                 reply -> done.accept(checkViewPlan(read, reply))));
+            case RangeRequest.LargeColumnsRead(int tableId) ->
+                withReplica(range, callback, replica -> readLargeColumns(replica, tableId, callback));
             case RangeRequest.SchemaBarrier(long version) ->
                 withReplica(
                         range,
@@ -118,6 +122,17 @@ final class RequestHandler {
         return environment.metadata().get().schema().isPlanStale(read.tableId(), read.schemaVersion())
                 ? new Reply.Failure(RequestException.createStaleSchema(read.tableId()))
                 : reply;
+    }
+
+    private static void readLargeColumns(BaseReplica replica, int tableId, Consumer<Reply> callback) {
+        replica.confirmFreshness(isConfirmed -> {
+            List<Integer> columnIds = replica.getLargeColumnIds(tableId);
+            byte[] rows = Values.encodeFields(columnIds.stream().map(Values::encodeInt).toList());
+            callback.accept(
+                    isConfirmed
+                            ? new Reply.Success(new ReadResult(columnIds.size(), rows, null, List.of()))
+                            : Reply.createUnavailable("no majority of its replicas confirmed the read"));
+        });
     }
 
     private void readBase(BaseReplica replica, ReadRequest read, long deadlineNanos, Consumer<Reply> callback) {

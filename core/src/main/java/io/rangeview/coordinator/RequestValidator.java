@@ -29,7 +29,7 @@ final class RequestValidator {
             case RangeRequest.Write write -> validateWrite(write, range, layout, schema);
             case RangeRequest.BaseRead(ReadRequest read) -> validateRead(read, range, layout);
             case RangeRequest.ViewRead viewRead -> validateRead(viewRead.read(), range, layout);
-            case RangeRequest.SchemaBarrier _ -> {}
+            case RangeRequest.SchemaBarrier _, RangeRequest.LargeColumnsRead _ -> {}
         }
     }
 

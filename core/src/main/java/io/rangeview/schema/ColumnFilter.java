@@ -1,5 +1,6 @@
 package io.rangeview.schema;
 
+import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +28,22 @@ public record ColumnFilter(int columnId, CqlType type, Operator operator, List<b
             case GREATER -> type.compare(value, operands.getFirst()) > 0;
             case GREATER_OR_EQUAL -> type.compare(value, operands.getFirst()) >= 0;
         };
+    }
+
+    /** Returns whether the filter names an element of a collection whose elements expire one by one. */
+    public boolean testsExpirableElement() {
+        return type.isMultiCell() && (operator == Operator.CONTAINS || operator == Operator.CONTAINS_KEY);
+    }
+
+    /** Returns the indexes of the entries of {@code collection} that satisfy {@code CONTAINS} or {@code CONTAINS KEY}. */
+    public IntStream findMatchingEntries(byte[] collection) {
+        CollectionType collectionType = (CollectionType) type;
+        List<byte[]> elements = collectionType.decodeElements(collection);
+        int entryWidth = collectionType.elementTypes().size();
+        int offset = operator == Operator.CONTAINS_KEY ? 0 : entryWidth - 1;
+        CqlType elementType = collectionType.getElementType(offset);
+        return IntStream.range(0, elements.size() / entryWidth)
+                .filter(index -> elementType.compare(elements.get(index * entryWidth + offset), operands.getFirst()) == 0);
     }
 
     public ColumnFilter withType(CqlType newType) {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param defaultTtlSeconds the TTL of writes without {@code USING TTL}, or 0 for no expiry
  * @param options the options of the {@code WITH} clause, each value as CQL source text, such as {@code 'a comment'}
  * @param view null for a base table
+ * @param formatVersion {@link #FORMAT_VERSION}, or 1 until a table of release 0.1.0 is upgraded. It selects how view rows
+ *     are derived, so that older log entries and digests keep their meaning
  */
 public record Table(
         int id,
@@ -32,10 +34,14 @@ public record Table(
         Map<String, String> droppedColumnTypes,
         int defaultTtlSeconds,
         Map<String, String> options,
-        @Nullable ViewDefinition view) {
+        @Nullable ViewDefinition view,
+        int formatVersion) {
+    public static final int FORMAT_VERSION = 2;
 
-    /** Raises {@code nextColumnId} above the ids of the columns. */
+
+    /** Raises {@code nextColumnId} above the ids of the columns. The JSON of version 1 has no {@code formatVersion}. */
     public Table {
+        formatVersion = Math.max(1, formatVersion);
         partitionKey = List.copyOf(partitionKey);
         clusteringKey = List.copyOf(clusteringKey);
         staticColumns = List.copyOf(staticColumns);
@@ -59,11 +65,15 @@ public record Table(
             List<Column> regularColumns,
             Map<String, String> options,
             @Nullable ViewDefinition view) {
-        this(id, keyspace, name, partitionKey, clusteringKey, List.of(), regularColumns, 0, Map.of(), 0, options, view);
+        this(id, keyspace, name, partitionKey, clusteringKey, List.of(), regularColumns, 0, Map.of(), 0, options, view, FORMAT_VERSION);
     }
 
     public boolean isView() {
         return view != null;
+    }
+
+    public boolean hasCurrentFormat() {
+        return formatVersion == FORMAT_VERSION;
     }
 
     public boolean hasStaticColumns() {
@@ -115,11 +125,15 @@ public record Table(
 
     /** Returns whether a statement has the same plan on this table and on {@code other}, a version of it. */
     boolean hasSamePlans(Table other) {
-        return getColumns().equals(other.getColumns()) && defaultTtlSeconds == other.defaultTtlSeconds;
+        return getColumns().equals(other.getColumns()) && defaultTtlSeconds == other.defaultTtlSeconds && formatVersion == other.formatVersion;
     }
 
     public Table withId(int newId) {
         return copyTable(draft -> draft.id = newId);
+    }
+
+    public Table withFormatVersion(int newFormatVersion) {
+        return copyTable(draft -> draft.formatVersion = newFormatVersion);
     }
 
     public Table withOptions(Map<String, String> newOptions) {
@@ -169,6 +183,7 @@ public record Table(
         private int id;
         private List<Column> columns;
         private int defaultTtlSeconds;
+        private int formatVersion;
         private Map<String, String> options;
         private @Nullable ViewDefinition view;
 
@@ -177,6 +192,7 @@ public record Table(
             id = table.id;
             columns = table.getColumns();
             defaultTtlSeconds = table.defaultTtlSeconds;
+            formatVersion = table.formatVersion;
             options = table.options;
             view = table.view;
         }
@@ -201,6 +217,6 @@ public record Table(
                 draft.droppedColumnTypes,
                 draft.defaultTtlSeconds,
                 draft.options,
-                draft.view);
+                draft.view, draft.formatVersion);
     }
 }

@@ -1,5 +1,6 @@
 package io.rangeview.table.row;
 
+import java.util.stream.IntStream;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
@@ -41,6 +42,14 @@ record CellExpiry(
             firstSeconds = RowExpiry.getEarlier(firstSeconds, elementSeconds);
         }
         return firstSeconds;
+    }
+
+    /** Returns when the last of the elements at {@code elementIndexes} expires. */
+    long getLastExpirySeconds(IntStream elementIndexes) {
+        return elementIndexes
+                .mapToLong(index -> index < elementExpirySeconds.length ? elementExpirySeconds[index] : 0)
+                .reduce(RowExpiry::getLater)
+                .orElse(0);
     }
 
     boolean isElementExpired(int elementIndex, long nowSeconds) {

@@ -47,10 +47,13 @@ public final class RowExpiry implements Encodable {
         return create(isPermanent ? 0 : lastSeconds, cells);
     }
 
-    /** Returns the expiry of a view row, which ends with its base row or with any of the cells that it requires. */
+    /**
+     * Returns the expiry of a view row, which ends with its base row, with any of the cells that it requires, or at
+     * {@code filterExpirySeconds}.
+     */
     @Nullable
-    RowExpiry deriveViewExpiry(IntPredicate isSelected, IntPredicate isRequired) {
-        long viewRowSeconds = rowExpirySeconds;
+    RowExpiry deriveViewExpiry(IntPredicate isSelected, IntPredicate isRequired, long filterExpirySeconds) {
+        long viewRowSeconds = getEarlier(rowExpirySeconds, filterExpirySeconds);
         List<CellExpiry> selectedCells = new ArrayList<>(cells.size());
         for (CellExpiry cell : cells) {
             if (isRequired.test(cell.columnId())) {

@@ -1,5 +1,6 @@
 package io.rangeview.table.row;
 
+import java.util.function.IntPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.ByteWriter;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * ends with the base partition prefix.
  *
  * <p>The function is the same at every schema version, so a task may apply it to rows of a later one. That is why a
- * {@code SELECT *} view takes every stored cell, and not those of the columns that it has now.
+ * {@code SELECT *} view takes every stored cell, and not those of the columns that it has now. For the same reason, a view
+ * keeps its id across a change of {@link Table#formatVersion} only if both versions derive the same from all its rows.
  */
 public final class ViewFunction {
     /** The longest value of a key column. A base row with a longer one has no view row. */
@@ -42,6 +44,9 @@ public final class ViewFunction {
     /** The filters that a complete key does not imply. */
     private final List<ColumnFilter> filters;
 
+    /** The filters that can fail while their column still has other elements. No expiry makes a filter hold. */
+    private final List<ColumnFilter> elementFilters;
+
     private final boolean needsKeySuffix;
     private final @Nullable ViewBuckets buckets;
 
@@ -55,6 +60,9 @@ public final class ViewFunction {
         definition.filters().forEach(filter -> requiredColumnIds.set(filter.columnId()));
         this.filters = definition.filters().stream()
                 .filter(filter -> filter.operator() != Operator.IS_NOT_NULL || !isKeyColumn(filter.columnId()))
+                .toList();
+        this.elementFilters = filters.stream()
+                .filter(filter -> view.hasCurrentFormat() && filter.testsExpirableElement())
                 .toList();
         this.needsKeySuffix = view.clusteringKey().stream()
                 .filter(column -> column.type().hasEquivalentValues())
@@ -81,7 +89,7 @@ public final class ViewFunction {
     /** Returns the view row of the base row at {@code baseKey}, or null if it has none. */
     public @Nullable ViewRow deriveRow(byte[] baseKey, BaseRow row, ValueLoader loader) {
         byte[] key = deriveKey(baseKey, row, loader);
-        return key == null ? null : createRow(key, baseKey, row);
+        return key == null ? null : createRow(key, baseKey, row, loader);
     }
 
     /**
@@ -94,7 +102,7 @@ public final class ViewFunction {
         if (changedColumnIds.intersects(requiredColumnIds)) {
             return deriveRow(baseKey, row, loader);
         }
-        return oldViewRow == null ? null : createRow(oldViewRow.key(), baseKey, row);
+        return oldViewRow == null ? null : createRow(oldViewRow.key(), baseKey, row, loader);
     }
 
     /** Returns whether the value of any of {@code columnIds} can change a view row. */
@@ -129,7 +137,7 @@ public final class ViewFunction {
         return buckets == null ? key : buckets.toStoredKey(key, buckets.computeBucket(baseKey));
     }
 
-    private ViewRow createRow(byte[] key, byte[] baseKey, BaseRow row) {
+    private ViewRow createRow(byte[] key, byte[] baseKey, BaseRow row, ValueLoader loader) {
         List<Cell> cells = new ArrayList<>(row.cells().size());
         for (int index = 0; index < row.cells().size(); index++) {
             Cell cell = row.cells().get(index);
@@ -137,10 +145,24 @@ public final class ViewFunction {
                 cells.add(cell);
             }
         }
-        RowExpiry expiry = row.expiry() == null
-                ? null
-                : row.expiry().deriveViewExpiry(this::isSelectedColumn, requiredColumnIds::get);
-        return ViewRow.create(key, cells, expiry, RowKeys.getToken(baseKey));
+        return ViewRow.create(key, cells, deriveExpiry(row, this::isSelectedColumn, loader), RowKeys.getToken(baseKey));
+    }
+
+    private @Nullable RowExpiry deriveExpiry(BaseRow row, IntPredicate isSelected, ValueLoader loader) {
+        RowExpiry baseExpiry = row.expiry();
+        if (baseExpiry == null) {
+            return null;
+        }
+        long filterExpirySeconds = 0;
+        for (ColumnFilter filter : elementFilters) {
+            CellExpiry cellExpiry = baseExpiry.findCell(filter.columnId());
+            Cell cell = Cell.find(row.cells(), filter.columnId());
+            if (cellExpiry != null && cell != null) {
+                long seconds = cellExpiry.getLastExpirySeconds(filter.findMatchingEntries(loader.loadValue(cell)));
+                filterExpirySeconds = RowExpiry.getEarlier(filterExpirySeconds, seconds);
+            }
+        }
+        return baseExpiry.deriveViewExpiry(isSelected, requiredColumnIds::get, filterExpirySeconds);
     }
 
     /** Every written value was validated, so stored ones are validated again only to explain a failure. */

@@ -75,6 +75,10 @@ public final class ViewReader {
                             : Reply.createUnavailable("its replica lacks schema version " + request.schemaVersion()));
             return;
         }
+        if (!view.hasCurrentFormat()) {
+            callback.accept(Reply.createUnavailable("the view is being upgraded from release 0.1.0"));
+            return;
+        }
         long maxAgeNanos = TimeUnit.MILLISECONDS.toNanos(view.view().maxStalenessMillis());
         long requiredAgeNanos = isRecentProofRequired ? Math.min(maxAgeNanos, PREFERRED_PROOF_AGE_NANOS) : maxAgeNanos;
         GatedRead read = new GatedRead(

@@ -181,13 +181,16 @@ final class LedgerClients {
         int lease = isRenewal ? renewableLeases.removeLast() : leases.getLeaseCount();
         int ttlSeconds = random.nextInt(isRenewal ? 0 : 1, MAX_TTL_SECONDS + 1);
         Request request = leases.addWrite(lease, ttlSeconds, simulator.getNowNanos());
-        Table table = Ledger.findLeases(schema);
-        PartitionWrite write = createWrite(
-                schema,
-                table,
-                lease,
-                new RowOperation.Upsert(
-                        List.of(), true, List.of(assignInt(Ledger.OWNER, lease)), List.of(), ttlSeconds));
+        Table table = findLeaseTable(schema, lease);
+        List<RowOperation.Assignment> owner = List.of(assignInt(Ledger.OWNER, lease));
+        PartitionWrite write = isPermit(lease)
+                ? createWrite(
+                        schema,
+                        table,
+                        lease,
+                        new RowOperation.Upsert(List.of(), true, owner, addEntry(Ledger.ACTIVE - 1), 0),
+                        new RowOperation.Upsert(List.of(), false, List.of(), addEntry(Ledger.ACTIVE), ttlSeconds))
+                : createWrite(schema, table, lease, new RowOperation.Upsert(List.of(), true, owner, List.of(), ttlSeconds));
         clients.send(
                 machine,
                 table.id(),
@@ -224,13 +227,19 @@ final class LedgerClients {
 
     private void readLease(Machine machine, Schema schema) {
         int lease = random.nextInt(Math.max(0, leases.getLeaseCount() - RECENT_LEASE_COUNT), leases.getLeaseCount());
-        sendRead(
-                machine,
-                schema,
-                drawTableOrView(schema, Ledger.findLeases(schema)),
-                lease,
-                (rows, stalenessNanos, startNanos, source) -> leases.addRead(
-                        lease, !rows.isEmpty(), stalenessNanos, startNanos, simulator.getNowNanos(), source));
+        Table table = drawTableOrView(schema, findLeaseTable(schema, lease));
+        sendRead(machine, schema, table, lease, (rows, stalenessNanos, startNanos, source) -> {
+            boolean isPresent = isPermit(lease) && !table.isView() ? rows.stream().anyMatch(Ledger::isActive) : !rows.isEmpty();
+            leases.addRead(lease, isPresent, stalenessNanos, startNanos, simulator.getNowNanos(), source);
+        });
+    }
+
+    private static boolean isPermit(int lease) {
+        return lease % 2 == 1;
+    }
+
+    private static Table findLeaseTable(Schema schema, int lease) {
+        return isPermit(lease) ? Ledger.findPermits(schema) : Ledger.findLeases(schema);
     }
 
     private interface RowHandler {
@@ -294,21 +303,24 @@ final class LedgerClients {
         if (append.extraColumnId() != Ledger.NONE) {
             assignments.add(assignInt(append.extraColumnId(), append.id()));
         }
-        byte[] entry = Values.encodeElements(List.of(Values.encodeInt(append.id())));
-        List<ElementUpdate> updates = List.of(new ElementUpdate(Ledger.ENTRIES, ElementUpdate.Kind.ADD, null, entry));
         return createWrite(
                 schema,
                 Ledger.findAccounts(schema),
                 account,
-                new RowOperation.Upsert(List.of(), false, assignments, updates, 0));
+                new RowOperation.Upsert(List.of(), false, assignments, addEntry(append.id()), 0));
     }
 
-    private static PartitionWrite createWrite(Schema schema, Table table, int id, RowOperation operation) {
+    private static List<ElementUpdate> addEntry(int entry) {
+        byte[] elements = Values.encodeElements(List.of(Values.encodeInt(entry)));
+        return List.of(new ElementUpdate(Ledger.ENTRIES, ElementUpdate.Kind.ADD, null, elements));
+    }
+
+    private static PartitionWrite createWrite(Schema schema, Table table, int id, RowOperation... operations) {
         return new PartitionWrite(
                 table.id(),
                 schema.version(),
                 List.of(Values.encodeInt(id)),
-                List.of(operation),
+                List.of(operations),
                 WriteTimestamp.NONE,
                 true);
     }

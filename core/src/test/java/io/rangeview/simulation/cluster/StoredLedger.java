@@ -72,6 +72,9 @@ final class StoredLedger {
             List<LedgerRow> viewRows = readRows(cluster, view);
             List<LedgerRow> baseRows =
                     readRows(cluster, schema.findTable(view.view().baseTableId()));
+            if (!view.view().filters().isEmpty()) {
+                baseRows.removeIf(row -> !Ledger.isActive(row));
+            }
             if (!viewRows.equals(baseRows)) {
                 throw new AssertionError(view.name() + " stores " + viewRows + ", and its base table " + baseRows);
             }

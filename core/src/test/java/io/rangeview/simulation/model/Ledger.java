@@ -1,5 +1,7 @@
 package io.rangeview.simulation.model;
 
+import io.rangeview.schema.Operator;
+import io.rangeview.schema.ColumnFilter;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
@@ -26,6 +28,8 @@ import java.util.concurrent.TimeUnit;
  *   <li>{@code accounts (id, owner, head, entries, extra)}: every write appends its id to the list {@code entries}, and
  *       sets {@code head} and {@code extra} to it. The column {@code extra} is added and dropped repeatedly.
  *   <li>{@code leases (id, owner)}: rows with a TTL, whose {@code owner} equals their {@code id}.
+ *   <li>{@code permits (id, owner, head, entries)}: leases in permanent rows. Their view has the filter {@code
+ *       entries CONTAINS ACTIVE}, and only that element of the set has the TTL.
  * </ul>
  */
 public final class Ledger {
@@ -44,11 +48,14 @@ public final class Ledger {
 
     public static final CollectionType ENTRIES_TYPE = CollectionType.ofList(ScalarType.INT);
 
+    /** The element of a permit's {@code entries} that expires. */
+    public static final int ACTIVE = 1;
+
     private static final String EXTRA_NAME = "extra";
 
     private Ledger() {}
 
-    /** Returns {@code schema} with both tables and their views. */
+    /** Returns {@code schema} with the tables and their views. */
     public static Schema addTables(Schema schema) {
         int firstId = schema.nextTableId();
         Column owner = new Column(OWNER, "owner", ScalarType.INT, ColumnKind.REGULAR, false);
@@ -62,6 +69,12 @@ public final class Ledger {
         Table leases = createTable(firstId + 1, "leases", List.of(owner));
         List<Table> tables = new ArrayList<>(schema.tables());
         tables.addAll(List.of(accounts, leases, createView(firstId + 2, accounts), createView(firstId + 3, leases)));
+        Column flags = new Column(ENTRIES, "entries", CollectionType.ofSet(ScalarType.INT), ColumnKind.REGULAR, false);
+        Column head = new Column(HEAD, "head", ScalarType.INT, ColumnKind.REGULAR, false);
+        Table permits = createTable(firstId + 4, "permits", List.of(flags, head, owner));
+        Table permitView = createView(firstId + 5, permits);
+        ColumnFilter filter = new ColumnFilter(ENTRIES, flags.type(), Operator.CONTAINS, List.of(Values.encodeInt(ACTIVE)));
+        tables.addAll(List.of(permits, permitView.withView(permitView.view().withFilters(List.of(filter), ""))));
         List<Keyspace> keyspaces = new ArrayList<>(schema.keyspaces());
         keyspaces.add(new Keyspace(KEYSPACE, Map.of(), true));
         return schema.withContent(keyspaces, tables);
@@ -105,6 +118,10 @@ public final class Ledger {
         return schema.findTable(KEYSPACE, "leases");
     }
 
+    public static Table findPermits(Schema schema) {
+        return schema.findTable(KEYSPACE, "permits");
+    }
+
     public static List<Table> listTables(Schema schema) {
         return schema.tables().stream()
                 .filter(table -> table.keyspace().equals(KEYSPACE))
@@ -144,6 +161,11 @@ public final class Ledger {
                     decodeInt(values[ENTRIES + 1])));
         }
         return rows;
+    }
+
+    /** Returns whether a permit satisfies the filter of its view. */
+    public static boolean isActive(LedgerRow permit) {
+        return permit.entries().contains(ACTIVE);
     }
 
     public static int decodeInt(byte[] value) {

@@ -82,9 +82,9 @@ final class TableChanges {
         for (Table table : schema.tables()) {
             ViewDefinition view = table.view();
             if (table.id() == baseTable.id()) {
-                tables.add(table.withId(newBaseTableId));
+                tables.add(table.withId(newBaseTableId).withFormatVersion(Table.FORMAT_VERSION));
             } else if (view != null && view.baseTableId() == baseTable.id()) {
-                tables.add(table.withId(++lastId).withView(view.withBaseTableId(newBaseTableId)));
+                tables.add(table.withId(++lastId).withFormatVersion(Table.FORMAT_VERSION).withView(view.withBaseTableId(newBaseTableId)));
             } else {
                 tables.add(table);
             }

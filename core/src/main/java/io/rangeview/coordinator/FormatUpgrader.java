@@ -1,0 +1,160 @@
+package io.rangeview.coordinator;
+
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.Member;
+import io.rangeview.codec.ByteReader;
+import io.rangeview.request.ReadRequest;
+import io.rangeview.request.ReadResult;
+import io.rangeview.runtime.EventLoop;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnFilter;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Raises the tables of release 0.1.0 to {@link Table#FORMAT_VERSION}, by ordinary schema changes. The first reachable
+ * member does the work, and a repetition by another is harmless. All state belongs to one event loop.
+ *
+ * <p>A view is not read until it is upgraded. If any of its rows can differ between the versions, it gets a new id and is
+ * built again; otherwise it keeps its rows.
+ */
+final class FormatUpgrader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FormatUpgrader.class);
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final int MAX_PARALLEL_READS = 64;
+
+    private final Database database;
+    private final EventLoop loop;
+    private final LargeColumnsReader largeColumnsReader;
+    private boolean isRunning;
+
+    @FunctionalInterface
+    interface LargeColumnsReader {
+        /** Returns the answer to a {@link RangeRequest.LargeColumnsRead}. */
+        CompletableFuture<ReadResult> readLargeColumns(int tableId, int range);
+    }
+
+    FormatUpgrader(Database database, EventLoop loop, LargeColumnsReader largeColumnsReader) {
+        this.database = database;
+        this.loop = loop;
+        this.largeColumnsReader = largeColumnsReader;
+    }
+
+    void start() {
+        database.addMetadataListener(loop, _ -> startAttempt());
+    }
+
+    private void startAttempt() {
+        ClusterMetadata metadata = database.getMetadata();
+        List<Table> tables = metadata.schema().tables().stream()
+                .filter(table -> !table.hasCurrentFormat())
+                .toList();
+        if (isRunning || tables.isEmpty()) {
+            return;
+        }
+        isRunning = true;
+        CompletableFuture<?> attempt =
+                isFirstReachableMember(metadata) ? upgradeTables(tables) : CompletableFuture.completedFuture(null);
+        var _ = attempt.whenCompleteAsync((_, failure) -> finishAttempt(failure), loop);
+    }
+
+    private void finishAttempt(@Nullable Throwable failure) {
+        if (failure != null) {
+            LOGGER.debug("The upgrade of the tables of release 0.1.0 will be retried: {}", failure.getMessage());
+        }
+        loop.schedule(RETRY_DELAY_NANOS, () -> {
+            isRunning = false;
+            startAttempt();
+        });
+    }
+
+    private boolean isFirstReachableMember(ClusterMetadata metadata) {
+        return metadata.members().stream()
+                .filter(Member::isActive)
+                .map(Member::getId)
+                .filter(database::isReachable)
+                .findFirst()
+                .map(nodeId -> nodeId == database.getLocalNodeId())
+                .orElse(true);
+    }
+
+    private CompletableFuture<?> upgradeTables(List<Table> tables) {
+        Set<Integer> rebuiltViewIds = new HashSet<>();
+        CompletableFuture<Void> checks = CompletableFuture.completedFuture(null);
+        for (Table view : tables.stream().filter(Table::isView).toList()) {
+            checks = checks.thenCompose(_ -> needsRebuild(view)).thenAccept(needsRebuild -> {
+                if (needsRebuild) {
+                    rebuiltViewIds.add(view.id());
+                }
+            });
+        }
+        return checks.thenCompose(_ -> database.changeSchema(schema -> upgradeSchema(schema, tables, rebuiltViewIds)));
+    }
+
+    private CompletableFuture<Boolean> needsRebuild(Table view) {
+        boolean hasElementFilter =
+                requireNonNull(view.view()).filters().stream().anyMatch(ColumnFilter::testsExpirableElement);
+        return hasElementFilter ? CompletableFuture.completedFuture(true) : hasLargeKeyValue(view, 0);
+    }
+
+    /** Version 1 has no trace of a row whose key value is too long. Such a value is a large cell of the base table. */
+    private CompletableFuture<Boolean> hasLargeKeyValue(Table view, int firstRange) {
+        int endRange = Math.min(database.getMetadata().getLayout().rangeCount(), firstRange + MAX_PARALLEL_READS);
+        if (firstRange == endRange) {
+            return CompletableFuture.completedFuture(false);
+        }
+        int baseTableId = requireNonNull(view.view()).baseTableId();
+        return IntStream.range(firstRange, endRange)
+                .mapToObj(range -> largeColumnsReader
+                        .readLargeColumns(baseTableId, range)
+                        .thenApply(result -> hasValue(result, columnId -> isKeyColumn(view, columnId))))
+                .reduce(CompletableFuture.completedFuture(false), (left, right) -> left.thenCombine(right, Boolean::logicalOr))
+                .thenCompose(isFound -> isFound ? CompletableFuture.completedFuture(true) : hasLargeKeyValue(view, endRange));
+    }
+
+    private static boolean isKeyColumn(Table view, byte[] columnId) {
+        Column column = view.findColumn((int) Values.decodeInteger(columnId));
+        return column != null && column.isPrimaryKey();
+    }
+
+    /** {@code result} has one column, and no null in it. */
+    private static boolean hasValue(ReadResult result, Predicate<byte[]> predicate) {
+        ByteReader reader = new ByteReader(result.rows());
+        while (reader.hasRemaining()) {
+            if (predicate.test(reader.readRaw(reader.readInt()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static Schema upgradeSchema(Schema schema, List<Table> checkedTables, Set<Integer> rebuiltViewIds) {
+        List<Table> tables = new ArrayList<>();
+        int nextTableId = schema.nextTableId();
+        for (Table table : schema.tables()) {
+            if (table.hasCurrentFormat() || checkedTables.stream().noneMatch(checked -> checked.id() == table.id())) {
+                tables.add(table);
+            } else {
+                int id = rebuiltViewIds.contains(table.id()) ? nextTableId++ : table.id();
+                tables.add(table.withId(id).withFormatVersion(Table.FORMAT_VERSION));
+            }
+        }
+        return tables.equals(schema.tables()) ? schema : schema.withTables(tables);
+    }
+}
