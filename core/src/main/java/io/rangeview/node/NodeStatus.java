@@ -57,7 +57,7 @@ public record NodeStatus(
      * @param oldestProofAgeMillis an upper bound of the lag of the complete ranges; 0 if there are none
      * @param taskCount the number of base ranges
      * @param finishedTaskCount base ranges whose segments are all complete and flushed
-     * @param omittedRows the primary keys of base rows whose view key is too long, as far as this node's scans found them
+     * @param omittedRows the primary keys of base rows whose view key is too long, in this node's base replicas
      * @param refusedReadCount the reads that this node coordinated and no replica served
      */
     public record View(

@@ -57,7 +57,7 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                     view.id(),
                     new ShardView(
                             shard.getViews().countTasks(view.id(), _ -> true),
-                            shard.getFeedSource().getOmittedRows().listPrimaryKeys(view.id()),
+                            shard.getOmittedRowFinder().listPrimaryKeys(view.id()),
                             shard.getViews().countUnreadableSegments(view.id(), getMaxAgeNanos(view)),
                             statistics.getRefusedReadCount(view.id())));
         }

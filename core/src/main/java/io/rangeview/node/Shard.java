@@ -1,5 +1,6 @@
 package io.rangeview.node;
 
+import io.rangeview.repair.OmittedRowFinder;
 import io.rangeview.cluster.LocalReplica;
 import io.rangeview.cluster.ReplicaReconciler;
 import io.rangeview.coordinator.CoordinatorEnvironment;
@@ -49,6 +50,7 @@ final class Shard {
     private final ShardCoordinator coordinator;
     private final ReplayMonitor replayMonitor;
     private final RepairShard repairShard;
+    private final OmittedRowFinder omittedRowFinder;
     private final RestoreShard restoreShard = new RestoreShard();
     private final List<Runnable> metadataListeners = new ArrayList<>();
 
@@ -72,6 +74,7 @@ final class Shard {
         this.replicas = new ReplicaHost(context, environment.baseStore(), raftHost, feedSource);
         this.views = new ViewHost(context, shared.viewStorage(), gate, options.queueBytes());
         this.repairShard = new RepairShard(context, replicas, views);
+        this.omittedRowFinder = new OmittedRowFinder(runtime, context.getMaintenanceBudget(), context.getCounters(), replicas::listReplicas);
         ViewReader viewReader = new ViewReader(context, environment.viewStore(), gate, shared.viewControl());
         this.coordinator = createCoordinator(viewReader, options.requestTimeout());
         this.replayMonitor = new ReplayMonitor(runtime, context::getMetadata, replicas);
@@ -88,6 +91,7 @@ final class Shard {
     }
 
     void start() {
+        omittedRowFinder.start();
         addMetadataListener(replicas::handleMetadataChange);
         addMetadataListener(views::handleMetadataChange);
         context.getMetadataService().addListener(getLoop(), metadata -> {
@@ -135,6 +139,10 @@ final class Shard {
 
     ShardCoordinator getCoordinator() {
         return coordinator;
+    }
+
+    OmittedRowFinder getOmittedRowFinder() {
+        return omittedRowFinder;
     }
 
     RepairShard getRepairShard() {

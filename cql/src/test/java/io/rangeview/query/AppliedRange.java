@@ -1,5 +1,6 @@
 package io.rangeview.query;
 
+import io.rangeview.table.row.OmittedRowException;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.metrics.Counters;
 import io.rangeview.raft.AppliedPosition;
@@ -79,7 +80,11 @@ final class AppliedRange {
         ReadRequest shortRequest = request.createBucketRead(
                         request.keys(), Math.min(request.rowLimit(), maxRowCount), 1)
                 .withNowSeconds(TimeUnit.MICROSECONDS.toSeconds(nowMicros));
-        return RowReader.readRows(view == null ? store : computeView(view), shortRequest, warnings);
+        try {
+            return RowReader.readRows(view == null ? store : computeView(view), shortRequest, warnings);
+        } catch (OmittedRowException omission) {
+            throw omission.createRefusal(state.getSchema().getSchema(), request.tableId());
+        }
     }
 
     private List<WriteOutcome> applyCommand(byte[] command) {

@@ -90,7 +90,7 @@ public record ClusterStatus(
      * @param name {@code keyspace.view}
      * @param freshReplicaCount the complete replicas whose proofs are younger than the view's {@code max_staleness}
      * @param maxLagMillis the age of the oldest freshness proof on a complete replica: an upper bound on the lag
-     * @param omittedRows the primary keys of base rows that a build left out because a key value is too long
+     * @param omittedRows the primary keys of base rows that the view cannot hold because a key value is too long
      */
     public record ViewSummary(
             String name,

@@ -136,7 +136,8 @@ public final class StatusCommand extends BaseCommand {
         if (!view.omittedRows().isEmpty()) {
             getOutput()
                     .printf(
-                            "%nWARNING: view %s omits base rows (at least %d) in which a value of its key exceeds 65535 bytes:%n",
+                            "%nWARNING: view %s refuses the reads that reach these base rows (at least %d), in which a value of its key"
+ + " exceeds 65535 bytes. Shorten or delete those values:%n",
                             view.name(), view.omittedRows().size());
             printProblems(view.omittedRows());
         }

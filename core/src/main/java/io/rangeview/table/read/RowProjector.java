@@ -1,5 +1,6 @@
 package io.rangeview.table.read;
 
+import io.rangeview.table.row.OmittedRow;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.request.ReadRequest;
@@ -59,6 +60,10 @@ public final class RowProjector {
             return false;
         }
         if (CellSection.isStatic(header)) {
+            if (OmittedRow.isOmitted(header)) {
+                OmittedRow.refuseUnlessExpired(iterator.getValue(), request.nowSeconds());
+                return false;
+            }
             return request.includesStaticOnlyRows()
                     && !hasLiveRow(iterator.getKey())
                     && appendDecodedRow(iterator.getKey(), iterator.getValue(), output);

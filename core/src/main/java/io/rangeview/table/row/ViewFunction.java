@@ -31,13 +31,14 @@ import org.jspecify.annotations.Nullable;
  * keeps its id across a change of {@link Table#formatVersion} only if both versions derive the same from all its rows.
  */
 public final class ViewFunction {
-    /** The longest value of a key column. A base row with a longer one has no view row. */
+    /** The longest value of a key column. A base row with a longer one has an {@link OmittedRow}, or in version 1 no row. */
     public static final int MAX_KEY_VALUE_BYTES = 65_535;
 
     private final Table view;
     private final ViewDefinition definition;
     private final BitSet selectedColumnIds = new BitSet();
     private final BitSet keyColumnIds = new BitSet();
+    private final BitSet baseKeyColumnIds = new BitSet();
     /** The key and filter columns. A row in which one of them is null has no view row. */
     private final BitSet requiredColumnIds = new BitSet();
 
@@ -56,6 +57,7 @@ public final class ViewFunction {
         this.buckets = ViewBuckets.findBuckets(view);
         view.getColumns().forEach(column -> selectedColumnIds.set(column.id()));
         view.getPrimaryKey().forEach(column -> keyColumnIds.set(column.id()));
+        baseTable.getPrimaryKey().forEach(column -> baseKeyColumnIds.set(column.id()));
         requiredColumnIds.or(keyColumnIds);
         definition.filters().forEach(filter -> requiredColumnIds.set(filter.columnId()));
         this.filters = definition.filters().stream()
@@ -88,8 +90,22 @@ public final class ViewFunction {
 
     /** Returns the view row of the base row at {@code baseKey}, or null if it has none. */
     public @Nullable ViewRow deriveRow(byte[] baseKey, BaseRow row, ValueLoader loader) {
-        byte[] key = deriveKey(baseKey, row, loader);
-        return key == null ? null : createRow(key, baseKey, row, loader);
+        List<byte[]> partitionKey = loadKeyValues(view.partitionKey(), row, loader);
+        List<byte[]> clustering = partitionKey == null ? null : loadKeyValues(view.clusteringKey(), row, loader);
+        if (partitionKey == null || clustering == null || !matchesFilters(row, loader)) {
+            return null;
+        }
+        if (hasOversizedKey(row)) {
+            return view.hasCurrentFormat() ? createOmittedRow(partitionKey, clustering, baseKey, row, loader) : null;
+        }
+        byte[] key = encodeKey(partitionKey, clustering);
+        if (needsKeySuffix) {
+            key = new ByteWriter()
+                    .writeRaw(key)
+                    .writeRaw(RowKeys.getPartitionPrefix(baseKey))
+                    .toByteArray();
+        }
+        return createRow(toStoredKey(key, baseKey), baseKey, row, loader);
     }
 
     /**
@@ -99,7 +115,7 @@ public final class ViewFunction {
      */
     public @Nullable ViewRow deriveNextRow(
             @Nullable ViewRow oldViewRow, BitSet changedColumnIds, byte[] baseKey, BaseRow row, ValueLoader loader) {
-        if (changedColumnIds.intersects(requiredColumnIds)) {
+        if (changedColumnIds.intersects(requiredColumnIds) || hasOversizedKey(row)) {
             return deriveRow(baseKey, row, loader);
         }
         return oldViewRow == null ? null : createRow(oldViewRow.key(), baseKey, row, loader);
@@ -114,27 +130,26 @@ public final class ViewFunction {
 
     /** Returns whether a value of {@code row} is too long for this view's key. */
     public boolean hasOversizedKey(BaseRow row) {
-        return row.cells().stream()
-                .anyMatch(cell -> isKeyColumn(cell.columnId()) && cell.getValueLength() > MAX_KEY_VALUE_BYTES);
+        for (int index = 0; index < row.cells().size(); index++) {
+            Cell cell = row.cells().get(index);
+            if (cell.isLarge() && isKeyColumn(cell.columnId()) && cell.getValueLength() > MAX_KEY_VALUE_BYTES) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    private byte @Nullable [] deriveKey(byte[] baseKey, BaseRow row, ValueLoader loader) {
-        List<byte[]> partitionKey = loadKeyValues(view.partitionKey(), row, loader);
-        if (partitionKey == null) {
-            return null;
-        }
-        List<byte[]> clustering = loadKeyValues(view.clusteringKey(), row, loader);
-        if (clustering == null || !matchesFilters(row, loader)) {
-            return null;
-        }
-        byte[] key = encodeKey(partitionKey, clustering);
-        if (needsKeySuffix) {
-            key = new ByteWriter()
-                    .writeRaw(key)
-                    .writeRaw(RowKeys.getPartitionPrefix(baseKey))
-                    .toByteArray();
-        }
+    private byte[] toStoredKey(byte[] key, byte[] baseKey) {
         return buckets == null ? key : buckets.toStoredKey(key, buckets.computeBucket(baseKey));
+    }
+
+    private ViewRow createOmittedRow(
+            List<byte[]> partitionKey, List<byte[]> clustering, byte[] baseKey, BaseRow row, ValueLoader loader) {
+        return OmittedRow.createRow(
+                toStoredKey(OmittedRow.encodeKey(view, partitionKey, clustering, baseKey), baseKey),
+                row.cells().stream().filter(cell -> baseKeyColumnIds.get(cell.columnId())).toList(),
+                deriveExpiry(row, _ -> false, loader),
+                RowKeys.getToken(baseKey));
     }
 
     private ViewRow createRow(byte[] key, byte[] baseKey, BaseRow row, ValueLoader loader) {
@@ -189,7 +204,7 @@ public final class ViewFunction {
         List<byte[]> values = new ArrayList<>(columns.size());
         for (int index = 0; index < columns.size(); index++) {
             Cell cell = Cell.find(row.cells(), columns.get(index).id());
-            if (cell == null || cell.isTombstone() || cell.getValueLength() > MAX_KEY_VALUE_BYTES) {
+            if (cell == null || cell.isTombstone()) {
                 return null;
             }
             values.add(loader.loadValue(cell));

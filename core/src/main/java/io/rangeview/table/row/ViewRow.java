@@ -15,11 +15,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record ViewRow(byte[] key, byte[] record, List<Cell> cells) {
     public static ViewRow create(byte[] key, List<Cell> cells, @Nullable RowExpiry expiry, long baseToken) {
-        CellSection section = new CellSection(false, expiry, cells);
+        return create(key, new CellSection(false, expiry, cells), baseToken);
+    }
+
+    static ViewRow create(byte[] key, CellSection section, long baseToken) {
         ByteWriter writer = new ByteWriter(section.estimateSize() + Integer.BYTES);
         section.writeTo(writer);
         writer.writeInt((int) (baseToken >> Integer.SIZE));
-        return new ViewRow(key, writer.finishArray(), cells);
+        return new ViewRow(key, writer.finishArray(), section.cells());
     }
 
     public static ViewRow decode(byte[] key, byte[] record) {

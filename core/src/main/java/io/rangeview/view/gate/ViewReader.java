@@ -2,6 +2,7 @@ package io.rangeview.view.gate;
 
 import static io.rangeview.flow.ServiceLimits.PREFERRED_PROOF_AGE_NANOS;
 
+import io.rangeview.table.row.OmittedRowException;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
@@ -164,6 +165,9 @@ public final class ViewReader {
                     return new Reply.Success(
                             throttledRead.readRows(generations.maskHiddenRows(snapshot), read.request(), warnings));
                 }
+            } catch (OmittedRowException omission) {
+                    Schema schema = context.getMetadataService().getMetadata().schema();
+                    return new Reply.Failure(omission.createRefusal(schema, read.request().tableId()));
             }
         }
     }

@@ -34,7 +34,6 @@ final class CopyReader {
     private final List<ViewFunction> views;
     private final Counters counters;
     private final int chunkBytes;
-    private final List<OmittedRows.Row> omittedRows = new ArrayList<>(0);
     private long byteCount;
     private long rowCount;
 
@@ -88,12 +87,6 @@ final class CopyReader {
         return rowCount;
     }
 
-    /** Passes the rows that the chunk omits to {@code report}. */
-    void reportOmittedRows(Table baseTable, ChunkEnd end, OmittedRows report) {
-        KeyRange scannedKeys = new KeyRange(getStartKey(), Objects.requireNonNullElse(end.nextKey(), tableKeys.end()));
-        report.recordScan(baseTable, views, scannedKeys, omittedRows);
-    }
-
     private byte[] getStartKey() {
         return destinations.stream()
                 .map(Destination::startKey)
@@ -114,9 +107,6 @@ final class CopyReader {
             ViewRow row = view.deriveRow(key, baseRow, loader);
             if (row != null) {
                 distributeRow(view, key, row, loader);
-            } else if (view.hasOversizedKey(baseRow)) {
-                counters.increment(Counters.Counter.OVERSIZED_VIEW_KEYS);
-                omittedRows.add(new OmittedRows.Row(view.getView(), key, baseRow));
             }
         }
     }

@@ -82,10 +82,6 @@ final class CopyTask {
                 end -> end.map(CopyReader.ChunkEnd::index).orElse(0L);
         replica.readVerifiedSnapshot(
                 context.getRuntime().backgroundWorkers(), reader::readChunk, indexExtractor, chunkEnd -> {
-                    Table baseTable = replica.getSchema().getSchema().findTable(RowKeys.getTableId(tableKeys.start()));
-                    if (baseTable != null && chunkEnd != null) {
-                        chunkEnd.ifPresent(end -> reader.reportOmittedRows(baseTable, end, host.getOmittedRows()));
-                    }
                     sendChunks(activeFeeds, destinations, reader, chunkEnd == null ? null : chunkEnd.orElse(null));
                 });
     }

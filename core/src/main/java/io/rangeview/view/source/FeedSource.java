@@ -39,7 +39,6 @@ public final class FeedSource implements ReplicaObserver {
 
     private final ShardContext context;
     private final IntFunction<@Nullable BaseReplica> replicaFinder;
-    private final OmittedRows omittedRows;
     private final CopyScheduler copyScheduler;
     private final CatchUpScheduler catchUpScheduler;
     private final Int2ObjectHashMap<RangeSource> sources = new Int2ObjectHashMap<>();
@@ -51,7 +50,6 @@ public final class FeedSource implements ReplicaObserver {
     public FeedSource(ShardContext context, IntFunction<@Nullable BaseReplica> replicaFinder) {
         this.context = context;
         this.replicaFinder = replicaFinder;
-        this.omittedRows = new OmittedRows(context);
         this.copyScheduler = new CopyScheduler(context, this);
         this.catchUpScheduler = new CatchUpScheduler(context, this);
         this.urgentProofs = new CoalescedTask(context.getRuntime().loop(), () -> sendProofs(true));
@@ -89,9 +87,7 @@ public final class FeedSource implements ReplicaObserver {
         }
     }
 
-    public OmittedRows getOmittedRows() {
-        return omittedRows;
-    }
+    
 
     int getSourceCount() {
         return sources.size();

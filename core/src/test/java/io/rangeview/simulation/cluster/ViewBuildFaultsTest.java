@@ -23,7 +23,6 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.row.ViewFunction;
-import io.rangeview.view.source.OmittedRows;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,47 +89,6 @@ final class ViewBuildFaultsTest {
         assertThat(writeSizes).allMatch(byteCount -> byteCount < rowBytes * stopCount / 4);
     }
 
-    @Test
-    void reportsRowWhoseViewKeyIsTooLongAndBuildsTheOthers() {
-        Table view = createManifestView();
-        cluster.writeRows(machine, 10, 1, ViewFunction.MAX_KEY_VALUE_BYTES);
-        cluster.waitFor(
-                cluster.startWrite(machine, 7, List.of(createUpsert(3, 1, ViewFunction.MAX_KEY_VALUE_BYTES + 1))));
-
-        List<String> logLines = captureLog(() -> cluster.createView(view));
-
-        assertThat(listValues(cluster.listRows(view), Shipments.STOP))
-                .hasSize(10)
-                .containsOnly(0);
-        assertThat(logLines)
-                .isNotEmpty()
-                .allMatch(line -> line.contains(
-                        "View freight.by_manifest omits the row of freight.shipments with id = 7 AND stop = 3"));
-        assertThat(listOmittedKeys()).containsOnly("id = 7 AND stop = 3");
-
-        cluster.waitFor(cluster.startWrite(machine, 7, List.of(createUpsert(3, 1, 10))));
-        cluster.runJob(JobKind.REBUILD, view.id());
-
-        assertThat(cluster.listRows(view)).hasSize(11);
-        assertThat(listOmittedKeys()).isEmpty();
-    }
-
-    @Test
-    void limitsTheRateOfReportsOfOmittedRows() {
-        int stopCount = 150;
-        cluster.waitFor(cluster.startWrite(
-                machine,
-                0,
-                IntStream.range(0, stopCount)
-                        .mapToObj(stop -> createUpsert(stop, 1, ViewFunction.MAX_KEY_VALUE_BYTES + 1))
-                        .toList()));
-
-        List<String> logLines = captureLog(() -> cluster.createView(createManifestView()));
-
-        assertThat(cluster.sumCounter(Counter.OVERSIZED_VIEW_KEYS)).isEqualTo(3L * stopCount);
-        assertThat(logLines).hasSize(3 * 100);
-    }
-
     /** Cuts the power of all nodes after the build's first checkpoints, when more than half of the rows are copied. */
     private void interruptBuild() {
         cluster.writeRows(machine, ROW_COUNT, 1, 1_000);
@@ -146,40 +104,4 @@ final class ViewBuildFaultsTest {
         cluster.getMachines().forEach(each -> each.getProcess().cutPower());
     }
 
-    private List<String> listOmittedKeys() {
-        return cluster.getMachines().stream()
-                .flatMap(each -> cluster.getStatus(each).views().getFirst().omittedRows().stream())
-                .toList();
-    }
-
-    private static List<String> captureLog(Runnable action) {
-        Logger logger = (Logger) LoggerFactory.getLogger(OmittedRows.class);
-        ListAppender<ILoggingEvent> appender = new ListAppender<>();
-        appender.start();
-        logger.addAppender(appender);
-        logger.setLevel(Level.WARN);
-        logger.setAdditive(false);
-        try {
-            action.run();
-        } finally {
-            logger.detachAppender(appender);
-            logger.setLevel(null);
-            logger.setAdditive(true);
-        }
-        return appender.list.stream().map(ILoggingEvent::getFormattedMessage).toList();
-    }
-
-    private static Table createManifestView() {
-        List<Column> clustering = new ArrayList<>(DRIVER_VIEW.clusteringKey());
-        clustering.addFirst(new Column(Shipments.MANIFEST, "manifest", ScalarType.BLOB, ColumnKind.CLUSTERING, false));
-        return new Table(
-                2,
-                TABLE.keyspace(),
-                "by_manifest",
-                DRIVER_VIEW.partitionKey(),
-                clustering,
-                List.of(),
-                Map.of(),
-                DRIVER_VIEW.view());
-    }
 }

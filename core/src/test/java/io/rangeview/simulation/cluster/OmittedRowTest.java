@@ -1,0 +1,121 @@
+package io.rangeview.simulation.cluster;
+
+import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
+import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
+import static io.rangeview.simulation.model.Shipments.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobSpecification;
+import io.rangeview.cluster.job.JobTotals;
+import io.rangeview.request.ReadResult;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnKind;
+import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.Table;
+import io.rangeview.simulation.model.Shipments;
+import io.rangeview.table.row.ViewFunction;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A view that is created over rows whose key value is too long. */
+final class OmittedRowTest {
+    private static final int OVERSIZED_BYTES = ViewFunction.MAX_KEY_VALUE_BYTES + 1;
+
+    private final ShipmentCluster cluster = new ShipmentCluster(1, 3);
+    private final Machine machine = cluster.getMachine(0);
+
+    @ParameterizedTest(name = "format {0}")
+    @ValueSource(ints = {1, Table.FORMAT_VERSION})
+    void refusesReadsAndNamesTheRowAcrossARestartUntilItIsCorrected(int formatVersion) {
+        cluster.writeRows(machine, 10, 1, ViewFunction.MAX_KEY_VALUE_BYTES);
+        cluster.waitFor(cluster.startWrite(machine, 7, List.of(createUpsert(3, 1, OVERSIZED_BYTES))));
+        cluster.createView(createManifestView().withFormatVersion(formatVersion));
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.getMachines().forEach(each -> each.getProcess().cutPower());
+        cluster.getMachines().forEach(Machine::start);
+        cluster.waitUntilHealthy();
+        cluster.runJob(JobKind.REPAIR, JobSpecification.ALL_VIEWS);
+
+        assertThat(getView().id()).isEqualTo(formatVersion == 1 ? 3 : 2);
+        assertThat(listRefusals()).singleElement().asString().contains("freight.shipments with id = 7 AND stop = 3");
+        assertThat(listOmittedKeys()).containsOnly("id = 7 AND stop = 3");
+
+        cluster.waitFor(cluster.startWrite(machine, 7, List.of(createUpsert(3, 1, 10))));
+
+        assertThat(listRefusals()).isEmpty();
+        cluster.runFor(Duration.ofSeconds(3));
+        assertThat(cluster.listRows(getView())).hasSize(11);
+        assertThat(listOmittedKeys()).isEmpty();
+    }
+
+    @Test
+    void listsFurtherRowsAsTheFirstAreCorrected() {
+        writeStops(110, OVERSIZED_BYTES);
+        cluster.createView(createManifestView());
+        cluster.runFor(Duration.ofSeconds(3));
+        assertThat(listOmittedKeys()).hasSize(100);
+
+        writeStops(109, 1);
+        cluster.runFor(Duration.ofSeconds(3));
+
+        assertThat(listOmittedKeys()).containsOnly("id = 0 AND stop = 109");
+    }
+
+    @Test
+    void upgradesAViewWithShortKeyValuesWithoutARebuild() {
+        cluster.writeRows(machine, 10, 1, OVERSIZED_BYTES);
+        cluster.createView(DRIVER_VIEW.withFormatVersion(1));
+
+        cluster.waitUntil("the view is upgraded", () -> getView().hasCurrentFormat());
+
+        assertThat(getView()).isEqualTo(DRIVER_VIEW);
+        assertThat(listRefusals()).isEmpty();
+    }
+
+    private void writeStops(int stopCount, int manifestBytes) {
+        cluster.waitFor(cluster.startWrite(
+                machine, 0, IntStream.range(0, stopCount).mapToObj(stop -> createUpsert(stop, 1, manifestBytes)).toList()));
+    }
+
+    private Table getView() {
+        return machine.getMetadata().schema().getViews().getFirst();
+    }
+
+    private List<String> listRefusals() {
+        List<String> messages = new ArrayList<>();
+        for (int range = 0; range < ShipmentCluster.RANGE_COUNT; range++) {
+            CompletableFuture<ReadResult> read = cluster.startRead(machine, getView(), range, true);
+            cluster.waitUntil("the read ends", read::isDone);
+            if (read.isCompletedExceptionally()) {
+                messages.add(read.exceptionNow().getMessage());
+            }
+        }
+        return messages;
+    }
+
+    private List<String> listOmittedKeys() {
+        return cluster.getStatus(machine).views().getFirst().omittedRows();
+    }
+
+    private static Table createManifestView() {
+        List<Column> clustering = new ArrayList<>(DRIVER_VIEW.clusteringKey());
+        clustering.addFirst(new Column(Shipments.MANIFEST, "manifest", ScalarType.BLOB, ColumnKind.CLUSTERING, false));
+        return new Table(
+                2,
+                TABLE.keyspace(),
+                "by_manifest",
+                DRIVER_VIEW.partitionKey(),
+                clustering,
+                List.of(),
+                Map.of(),
+                DRIVER_VIEW.view());
+    }
+}
