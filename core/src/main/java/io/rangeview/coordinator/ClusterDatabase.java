@@ -260,8 +260,7 @@ public final class ClusterDatabase implements Database {
     }
 
     private CompletableFuture<ReadResult> readLargeColumns(int tableId, int range) {
-        return startRead(range, new RangeRequest.LargeColumnsRead(tableId))
-                .thenApply(result -> requireNonNull(result));
+        return startRead(range, new RangeRequest.LargeColumnsRead(tableId)).thenApply(result -> requireNonNull(result));
     }
 
     private CompletableFuture<@Nullable ReadResult> startRead(int range, RangeRequest request) {

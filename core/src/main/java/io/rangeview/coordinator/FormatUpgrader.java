@@ -1,6 +1,5 @@
 package io.rangeview.coordinator;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.cluster.ClusterMetadata;
@@ -12,18 +11,20 @@ import io.rangeview.runtime.EventLoop;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnFilter;
 import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.PartitionKeys;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A view is not read until it is upgraded. If any of its rows can differ between the versions, it gets a new id and is
  * built again; otherwise it keeps its rows.
+ *
+ * <p>A base table whose partition key can omit fields ({@link PartitionKeys}) is scanned first. Meanwhile statements cannot
+ * name a key with several encodings. If a stored key is not canonical, that lasts until the table is truncated.
  */
 final class FormatUpgrader {
     private static final Logger LOGGER = LoggerFactory.getLogger(FormatUpgrader.class);
@@ -42,6 +46,7 @@ final class FormatUpgrader {
     private final Database database;
     private final EventLoop loop;
     private final LargeColumnsReader largeColumnsReader;
+    private final Set<Integer> uncanonicalTableIds = new HashSet<>();
     private boolean isRunning;
 
     @FunctionalInterface
@@ -63,7 +68,7 @@ final class FormatUpgrader {
     private void startAttempt() {
         ClusterMetadata metadata = database.getMetadata();
         List<Table> tables = metadata.schema().tables().stream()
-                .filter(table -> !table.hasCurrentFormat())
+                .filter(table -> !table.hasCurrentFormat() && !uncanonicalTableIds.contains(table.id()))
                 .toList();
         if (isRunning || tables.isEmpty()) {
             return;
@@ -94,7 +99,14 @@ final class FormatUpgrader {
                 .orElse(true);
     }
 
-    private CompletableFuture<?> upgradeTables(List<Table> tables) {
+    /** Scans one table only when nothing else is left, so that no view waits for a scan. */
+    private CompletableFuture<?> upgradeTables(List<Table> pendingTables) {
+        List<Table> tables = pendingTables.stream()
+                .filter(table -> table.isView() || !PartitionKeys.hasFields(table))
+                .toList();
+        if (tables.isEmpty()) {
+            return upgradeAfterScan(pendingTables.getFirst());
+        }
         Set<Integer> rebuiltViewIds = new HashSet<>();
         CompletableFuture<Void> checks = CompletableFuture.completedFuture(null);
         for (Table view : tables.stream().filter(Table::isView).toList()) {
@@ -110,7 +122,9 @@ final class FormatUpgrader {
     private CompletableFuture<Boolean> needsRebuild(Table view) {
         boolean hasElementFilter =
                 requireNonNull(view.view()).filters().stream().anyMatch(ColumnFilter::testsExpirableElement);
-        return hasElementFilter ? CompletableFuture.completedFuture(true) : hasLargeKeyValue(view, 0);
+        return hasElementFilter || PartitionKeys.hasFields(view)
+                ? CompletableFuture.completedFuture(true)
+                : hasLargeKeyValue(view, 0);
     }
 
     /** Version 1 has no trace of a row whose key value is too long. Such a value is a large cell of the base table. */
@@ -123,21 +137,73 @@ final class FormatUpgrader {
         return IntStream.range(firstRange, endRange)
                 .mapToObj(range -> largeColumnsReader
                         .readLargeColumns(baseTableId, range)
-                        .thenApply(result -> hasValue(result, columnId -> isKeyColumn(view, columnId))))
-                .reduce(CompletableFuture.completedFuture(false), (left, right) -> left.thenCombine(right, Boolean::logicalOr))
-                .thenCompose(isFound -> isFound ? CompletableFuture.completedFuture(true) : hasLargeKeyValue(view, endRange));
+                        .thenApply(result -> namesKeyColumn(result, view)))
+                .reduce(
+                        CompletableFuture.completedFuture(false),
+                        (left, right) -> left.thenCombine(right, Boolean::logicalOr))
+                .thenCompose(isFound ->
+                        isFound ? CompletableFuture.completedFuture(true) : hasLargeKeyValue(view, endRange));
     }
 
-    private static boolean isKeyColumn(Table view, byte[] columnId) {
-        Column column = view.findColumn((int) Values.decodeInteger(columnId));
-        return column != null && column.isPrimaryKey();
+    private CompletableFuture<?> upgradeAfterScan(Table table) {
+        CompletableFuture<Boolean> scan = new CompletableFuture<>();
+        scanKeys(table, RowKeys.getTokenKeyRange(table.id(), Long.MIN_VALUE, Long.MAX_VALUE), scan);
+        return scan.thenCompose(areKeysCanonical -> {
+            if (areKeysCanonical) {
+                return database.changeSchema(schema -> upgradeSchema(schema, List.of(table), Set.of()));
+            }
+            uncanonicalTableIds.add(table.id());
+            LOGGER.warn(
+                    "Table {} has a partition key that omits null fields, so it refuses keys that end in a null field."
+                            + " Export it, TRUNCATE it and import it",
+                    table.getQualifiedName());
+            return CompletableFuture.completedFuture(false);
+        });
     }
 
-    /** {@code result} has one column, and no null in it. */
-    private static boolean hasValue(ReadResult result, Predicate<byte[]> predicate) {
+    /** Completes {@code areKeysCanonical} on the event loop. */
+    private void scanKeys(Table table, KeyRange keys, CompletableFuture<Boolean> areKeysCanonical) {
+        List<ReadRequest.Selector> selectors = table.partitionKey().stream()
+                .map(column -> new ReadRequest.Selector(column.id(), false))
+                .toList();
+        long schemaVersion = database.getMetadata().schema().version();
+        ReadRequest request =
+                new ReadRequest(table.id(), schemaVersion, keys, false, selectors, Integer.MAX_VALUE, false);
+        var _ = database.read(request.withStaticOnlyRows())
+                .thenAcceptAsync(
+                        result -> {
+                            boolean isCanonical = hasOnlyCanonicalKeys(table, result);
+                            if (isCanonical && result.remainingKeys() != null) {
+                                scanKeys(table, result.remainingKeys(), areKeysCanonical);
+                            } else {
+                                areKeysCanonical.complete(isCanonical);
+                            }
+                        },
+                        loop)
+                .exceptionally(failure -> {
+                    areKeysCanonical.completeExceptionally(failure);
+                    return null;
+                });
+    }
+
+    private static boolean hasOnlyCanonicalKeys(Table table, ReadResult result) {
         ByteReader reader = new ByteReader(result.rows());
         while (reader.hasRemaining()) {
-            if (predicate.test(reader.readRaw(reader.readInt()))) {
+            for (Column column : table.partitionKey()) {
+                byte[] value = reader.readRaw(reader.readInt());
+                if (!Arrays.equals(value, PartitionKeys.addOmittedFields(column.type(), value))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private static boolean namesKeyColumn(ReadResult columnIds, Table view) {
+        ByteReader reader = new ByteReader(columnIds.rows());
+        while (reader.hasRemaining()) {
+            Column column = view.findColumn((int) Values.decodeInteger(reader.readRaw(reader.readInt())));
+            if (column != null && column.isPrimaryKey()) {
                 return true;
             }
         }

@@ -1,11 +1,11 @@
 package io.rangeview.coordinator;
 
-import io.rangeview.schema.Values;
-import io.rangeview.request.ReadResult;
 import io.rangeview.request.ReadRequest;
+import io.rangeview.request.ReadResult;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.schema.Values;
 import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.ReplicaHost;
@@ -127,7 +127,8 @@ final class RequestHandler {
     private static void readLargeColumns(BaseReplica replica, int tableId, Consumer<Reply> callback) {
         replica.confirmFreshness(isConfirmed -> {
             List<Integer> columnIds = replica.getLargeColumnIds(tableId);
-            byte[] rows = Values.encodeFields(columnIds.stream().map(Values::encodeInt).toList());
+            byte[] rows = Values.encodeFields(
+                    columnIds.stream().map(Values::encodeInt).toList());
             callback.accept(
                     isConfirmed
                             ? new Reply.Success(new ReadResult(columnIds.size(), rows, null, List.of()))

@@ -1,6 +1,5 @@
 package io.rangeview.node;
 
-import io.rangeview.repair.OmittedRowFinder;
 import io.rangeview.cluster.LocalReplica;
 import io.rangeview.cluster.ReplicaReconciler;
 import io.rangeview.coordinator.CoordinatorEnvironment;
@@ -10,6 +9,7 @@ import io.rangeview.flow.LoadDirectory;
 import io.rangeview.flow.LoadReport;
 import io.rangeview.flow.NodeHealth;
 import io.rangeview.flow.QueueProbe;
+import io.rangeview.repair.OmittedRowFinder;
 import io.rangeview.repair.RepairShard;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.replication.RaftHost;
@@ -74,7 +74,8 @@ final class Shard {
         this.replicas = new ReplicaHost(context, environment.baseStore(), raftHost, feedSource);
         this.views = new ViewHost(context, shared.viewStorage(), gate, options.queueBytes());
         this.repairShard = new RepairShard(context, replicas, views);
-        this.omittedRowFinder = new OmittedRowFinder(runtime, context.getMaintenanceBudget(), context.getCounters(), replicas::listReplicas);
+        this.omittedRowFinder = new OmittedRowFinder(
+                runtime, context.getMaintenanceBudget(), context.getCounters(), replicas::listReplicas);
         ViewReader viewReader = new ViewReader(context, environment.viewStore(), gate, shared.viewControl());
         this.coordinator = createCoordinator(viewReader, options.requestTimeout());
         this.replayMonitor = new ReplayMonitor(runtime, context::getMetadata, replicas);

@@ -58,14 +58,20 @@ public final class OmittedRowFinder {
      * @param unscannedKeys null once the scan has ended
      * @param checkedIndex the rows were read at this log index or later
      */
-    private record Findings(NavigableMap<byte[], String> primaryKeys, @Nullable KeyRange unscannedKeys, long checkedIndex) {
+    private record Findings(
+            NavigableMap<byte[], String> primaryKeys,
+            @Nullable KeyRange unscannedKeys,
+            long checkedIndex) {
         boolean needsScan() {
             return unscannedKeys != null && primaryKeys.size() < MAX_LISTED_ROWS;
         }
     }
 
     public OmittedRowFinder(
-            ShardRuntime runtime, MaintenanceBudget budget, Counters counters, Supplier<List<BaseReplica>> replicaLister) {
+            ShardRuntime runtime,
+            MaintenanceBudget budget,
+            Counters counters,
+            Supplier<List<BaseReplica>> replicaLister) {
         this.runtime = runtime;
         this.budget = budget;
         this.counters = counters;
@@ -86,7 +92,9 @@ public final class OmittedRowFinder {
     }
 
     private void startRound() {
-        findingsBySearch.keySet().removeIf(id -> id.replica().isClosed() || id.replica().isDropped(id.viewId()));
+        findingsBySearch
+                .keySet()
+                .removeIf(id -> id.replica().isClosed() || id.replica().isDropped(id.viewId()));
         replicaLister.get().forEach(this::addSearches);
         dueSearches.addAll(findingsBySearch.keySet());
         continueRound();
@@ -98,7 +106,8 @@ public final class OmittedRowFinder {
             if (replica.getLargeColumnIds(view.getBaseTableId()).stream().anyMatch(view::isKeyColumn)) {
                 KeyRange keys = replica.getKeyspace().getRowKeys(view.getBaseTableId());
                 findingsBySearch.putIfAbsent(
-                        new SearchId(replica, table.id()), new Findings(new TreeMap<>(Arrays::compareUnsigned), keys, 0));
+                        new SearchId(replica, table.id()),
+                        new Findings(new TreeMap<>(Arrays::compareUnsigned), keys, 0));
             }
         }
     }
@@ -129,7 +138,11 @@ public final class OmittedRowFinder {
                         recordFindings(id, view.getView(), findings, newFindings);
                     }
                     long byteCount = findings.needsScan() ? MAX_CHUNK_BYTES : 0;
-                    budget.paceRead(MaintenancePriority.REBUILD, byteCount, findings.primaryKeys().size(), this::continueRound);
+                    budget.paceRead(
+                            MaintenancePriority.REBUILD,
+                            byteCount,
+                            findings.primaryKeys().size(),
+                            this::continueRound);
                 });
     }
 
@@ -156,7 +169,9 @@ public final class OmittedRowFinder {
     private static Findings updateFindings(
             StoreReader snapshot, Table baseTable, ViewFunction view, Findings findings, long index) {
         NavigableMap<byte[], String> primaryKeys = new TreeMap<>(findings.primaryKeys());
-        primaryKeys.keySet().removeIf(key -> !view.hasOversizedKey(BaseRow.decodeLiveCells(snapshot.get(Family.ROWS, key))));
+        primaryKeys
+                .keySet()
+                .removeIf(key -> !view.hasOversizedKey(BaseRow.decodeLiveCells(snapshot.get(Family.ROWS, key))));
         KeyRange keys = findings.unscannedKeys();
         if (keys == null) {
             return new Findings(primaryKeys, null, index);

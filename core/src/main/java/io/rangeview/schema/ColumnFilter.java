@@ -1,9 +1,9 @@
 package io.rangeview.schema;
 
-import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A condition on one column. It has no operand for {@code IS NOT NULL}, any number for {@code IN}, otherwise one. */
@@ -43,7 +43,8 @@ public record ColumnFilter(int columnId, CqlType type, Operator operator, List<b
         int offset = operator == Operator.CONTAINS_KEY ? 0 : entryWidth - 1;
         CqlType elementType = collectionType.getElementType(offset);
         return IntStream.range(0, elements.size() / entryWidth)
-                .filter(index -> elementType.compare(elements.get(index * entryWidth + offset), operands.getFirst()) == 0);
+                .filter(index ->
+                        elementType.compare(elements.get(index * entryWidth + offset), operands.getFirst()) == 0);
     }
 
     public ColumnFilter withType(CqlType newType) {

@@ -50,7 +50,7 @@ public sealed interface CompositeType extends CqlType permits TupleType, UserTyp
         }
     }
 
-    /** Keeps the number of encoded fields, because a driver computes the token of a key from the bytes it sends. */
+    /** Keeps the number of encoded fields, which matters only to {@link PartitionKeys}. */
     @Override
     default byte[] normalize(byte[] value) {
         List<byte @Nullable []> fields = decodeFields(value);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param options the options of the {@code WITH} clause, each value as CQL source text, such as {@code 'a comment'}
  * @param view null for a base table
  * @param formatVersion {@link #FORMAT_VERSION}, or 1 until a table of release 0.1.0 is upgraded. It selects how view rows
- *     are derived, so that older log entries and digests keep their meaning
+ *     are derived and partition keys encoded, so that older log entries and digests keep their meaning
  */
 public record Table(
         int id,
@@ -37,7 +37,6 @@ public record Table(
         @Nullable ViewDefinition view,
         int formatVersion) {
     public static final int FORMAT_VERSION = 2;
-
 
     /** Raises {@code nextColumnId} above the ids of the columns. The JSON of version 1 has no {@code formatVersion}. */
     public Table {
@@ -65,7 +64,20 @@ public record Table(
             List<Column> regularColumns,
             Map<String, String> options,
             @Nullable ViewDefinition view) {
-        this(id, keyspace, name, partitionKey, clusteringKey, List.of(), regularColumns, 0, Map.of(), 0, options, view, FORMAT_VERSION);
+        this(
+                id,
+                keyspace,
+                name,
+                partitionKey,
+                clusteringKey,
+                List.of(),
+                regularColumns,
+                0,
+                Map.of(),
+                0,
+                options,
+                view,
+                FORMAT_VERSION);
     }
 
     public boolean isView() {
@@ -125,7 +137,9 @@ public record Table(
 
     /** Returns whether a statement has the same plan on this table and on {@code other}, a version of it. */
     boolean hasSamePlans(Table other) {
-        return getColumns().equals(other.getColumns()) && defaultTtlSeconds == other.defaultTtlSeconds && formatVersion == other.formatVersion;
+        return getColumns().equals(other.getColumns())
+                && defaultTtlSeconds == other.defaultTtlSeconds
+                && formatVersion == other.formatVersion;
     }
 
     public Table withId(int newId) {
@@ -217,6 +231,7 @@ public record Table(
                 draft.droppedColumnTypes,
                 draft.defaultTtlSeconds,
                 draft.options,
-                draft.view, draft.formatVersion);
+                draft.view,
+                draft.formatVersion);
     }
 }

@@ -1,6 +1,5 @@
 package io.rangeview.query;
 
-import io.rangeview.table.row.OmittedRowException;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.metrics.Counters;
 import io.rangeview.raft.AppliedPosition;
@@ -27,6 +26,7 @@ import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.read.RowReader;
 import io.rangeview.table.row.BaseRow;
+import io.rangeview.table.row.OmittedRowException;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.RowStorage;
 import io.rangeview.table.row.ValueLoader;

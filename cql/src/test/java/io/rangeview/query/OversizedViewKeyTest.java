@@ -30,7 +30,8 @@ class OversizedViewKeyTest {
                 .containsExactly(1);
         assertThat(fixture.selectValues("SELECT id FROM sorted WHERE shelf = 1 AND title > 'n'"))
                 .containsExactly(3);
-        assertThat(fixture.selectValues("SELECT id FROM sorted WHERE shelf = 2")).containsExactly(4);
+        assertThat(fixture.selectValues("SELECT id FROM sorted WHERE shelf = 2"))
+                .containsExactly(4);
     }
 
     @Test
@@ -46,7 +47,8 @@ class OversizedViewKeyTest {
     void followsTheRowUntilItsValueExpires() {
         createView("shelf, title, id");
         fixture.executeQuery("UPDATE books SET shelf = 2, pages = 5 WHERE id = 2");
-        assertThat(fixture.selectValues("SELECT id FROM sorted WHERE shelf = 1")).containsExactly(1, 3);
+        assertThat(fixture.selectValues("SELECT id FROM sorted WHERE shelf = 1"))
+                .containsExactly(1, 3);
         fixture.assertInvalid("SELECT id FROM sorted WHERE shelf = 2", REFUSAL);
 
         fixture.database.advanceTime(Duration.ofSeconds(10));

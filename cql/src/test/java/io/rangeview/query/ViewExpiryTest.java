@@ -19,7 +19,12 @@ class ViewExpiryTest {
             set<int>      | tags IS NOT NULL                    | {}     | {1}    | {2}    | 20
             """)
     void hidesARowOnceNoElementSatisfiesTheFilter(
-            String type, String filter, String permanent, String forTenSeconds, String forTwentySeconds, int expectedSeconds) {
+            String type,
+            String filter,
+            String permanent,
+            String forTenSeconds,
+            String forTwentySeconds,
+            int expectedSeconds) {
         QueryFixture fixture = new QueryFixture(
                 "CREATE TABLE books (id int PRIMARY KEY, shelf int, tags " + type + ")",
                 "CREATE MATERIALIZED VIEW tagged AS SELECT id FROM books WHERE shelf IS NOT NULL AND " + filter

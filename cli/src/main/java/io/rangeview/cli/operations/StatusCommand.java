@@ -137,7 +137,7 @@ public final class StatusCommand extends BaseCommand {
             getOutput()
                     .printf(
                             "%nWARNING: view %s refuses the reads that reach these base rows (at least %d), in which a value of its key"
- + " exceeds 65535 bytes. Shorten or delete those values:%n",
+                                    + " exceeds 65535 bytes. Shorten or delete those values:%n",
                             view.name(), view.omittedRows().size());
             printProblems(view.omittedRows());
         }

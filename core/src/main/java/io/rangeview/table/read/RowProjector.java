@@ -1,6 +1,5 @@
 package io.rangeview.table.read;
 
-import io.rangeview.table.row.OmittedRow;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.request.ReadRequest;
@@ -12,6 +11,7 @@ import io.rangeview.storage.StoreReader;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.CellSection;
 import io.rangeview.table.row.LargeCells;
+import io.rangeview.table.row.OmittedRow;
 import io.rangeview.table.row.Stamp;
 import io.rangeview.table.row.ValueLoader;
 import io.rangeview.table.row.VisibleRow;

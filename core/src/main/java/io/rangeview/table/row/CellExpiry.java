@@ -1,9 +1,9 @@
 package io.rangeview.table.row;
 
-import java.util.stream.IntStream;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -38,7 +38,8 @@ public final class OmittedRow {
     public static void refuseUnlessExpired(byte[] record, long nowSeconds) {
         CellSection section = CellSection.readFrom(new ByteReader(record));
         if (section.expiry() == null || !section.expiry().isRowExpired(nowSeconds)) {
-            throw new OmittedRowException(CellSection.read(new ByteReader(section.cells().getFirst().payload())));
+            throw new OmittedRowException(
+                    CellSection.read(new ByteReader(section.cells().getFirst().payload())));
         }
     }
 
@@ -58,7 +59,8 @@ public final class OmittedRow {
         if (partitionKey.stream().anyMatch(OmittedRow::isOversized)) {
             // The shortened values are still too long for a statement to name, so only scans reach them.
             List<byte[]> shortenedValues = partitionKey.stream()
-                    .map(value -> isOversized(value) ? Arrays.copyOf(value, ViewFunction.MAX_KEY_VALUE_BYTES + 1) : value)
+                    .map(value ->
+                            isOversized(value) ? Arrays.copyOf(value, ViewFunction.MAX_KEY_VALUE_BYTES + 1) : value)
                     .toList();
             writer.writeRaw(RowKeys.encodeRowKey(view, shortenedValues, List.of()));
         } else {

@@ -24,10 +24,12 @@ public final class OmittedRowException extends DriftException {
         if (view == null) {
             return RequestException.createStaleSchema(viewId);
         }
-        Table baseTable = requireNonNull(schema.findTable(requireNonNull(view.view()).baseTableId()));
+        Table baseTable =
+                requireNonNull(schema.findTable(requireNonNull(view.view()).baseTableId()));
         return new RequestException(
                 RequestException.Kind.INVALID,
-                "View " + view.getQualifiedName() + " cannot answer this read: the row of " + baseTable.getQualifiedName()
+                "View " + view.getQualifiedName() + " cannot answer this read: the row of "
+                        + baseTable.getQualifiedName()
                         + " with " + OmittedRow.formatPrimaryKey(baseTable.getPrimaryKey(), baseKeyCells)
                         + " belongs to it, but has more than " + ViewFunction.MAX_KEY_VALUE_BYTES
                         + " bytes in a key column of the view. Shorten or delete that value; 'rangeview status' lists"

@@ -1,6 +1,5 @@
 package io.rangeview.table.row;
 
-import java.util.function.IntPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.ByteWriter;
@@ -9,6 +8,7 @@ import io.rangeview.schema.ColumnFilter;
 import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.InvalidValueException;
 import io.rangeview.schema.Operator;
+import io.rangeview.schema.PartitionKeys;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.ViewBuckets;
@@ -16,6 +16,8 @@ import io.rangeview.schema.ViewDefinition;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Two base rows never share a view key. Base partitions differ by their keys' bytes, and clustering values by CQL
  * order. So if a base partition key column that has equivalent values is a clustering column of the view, each view key
- * ends with the base partition prefix.
+ * ends with the base partition prefix. So it does if the view adds omitted fields to such a column ({@link PartitionKeys}),
+ * because a base table of format 1 can have a partition for each encoding.
  *
  * <p>The function is the same at every schema version, so a task may apply it to rows of a later one. That is why a
  * {@code SELECT *} view takes every stored cell, and not those of the columns that it has now. For the same reason, a view
@@ -66,7 +69,9 @@ public final class ViewFunction {
         this.elementFilters = filters.stream()
                 .filter(filter -> view.hasCurrentFormat() && filter.testsExpirableElement())
                 .toList();
-        this.needsKeySuffix = view.clusteringKey().stream()
+        Stream<Column> paddedColumns = view.partitionKey().stream()
+                .filter(column -> view.hasCurrentFormat() && PartitionKeys.hasFields(column.type()));
+        this.needsKeySuffix = Stream.concat(paddedColumns, view.clusteringKey().stream())
                 .filter(column -> column.type().hasEquivalentValues())
                 .map(column -> requireNonNull(baseTable.findColumn(column.id())))
                 .anyMatch(baseColumn -> baseColumn.kind() == ColumnKind.PARTITION_KEY);
@@ -95,6 +100,7 @@ public final class ViewFunction {
         if (partitionKey == null || clustering == null || !matchesFilters(row, loader)) {
             return null;
         }
+        partitionKey = toCanonicalKey(partitionKey);
         if (hasOversizedKey(row)) {
             return view.hasCurrentFormat() ? createOmittedRow(partitionKey, clustering, baseKey, row, loader) : null;
         }
@@ -139,6 +145,15 @@ public final class ViewFunction {
         return false;
     }
 
+    private List<byte[]> toCanonicalKey(List<byte[]> partitionKey) {
+        try {
+            return PartitionKeys.toCanonicalKey(view, partitionKey);
+        } catch (InvalidValueException exception) {
+            throw new DriftException(
+                    "a stored value of the view's partition key is invalid: " + exception.getMessage());
+        }
+    }
+
     private byte[] toStoredKey(byte[] key, byte[] baseKey) {
         return buckets == null ? key : buckets.toStoredKey(key, buckets.computeBucket(baseKey));
     }
@@ -147,7 +162,9 @@ public final class ViewFunction {
             List<byte[]> partitionKey, List<byte[]> clustering, byte[] baseKey, BaseRow row, ValueLoader loader) {
         return OmittedRow.createRow(
                 toStoredKey(OmittedRow.encodeKey(view, partitionKey, clustering, baseKey), baseKey),
-                row.cells().stream().filter(cell -> baseKeyColumnIds.get(cell.columnId())).toList(),
+                row.cells().stream()
+                        .filter(cell -> baseKeyColumnIds.get(cell.columnId()))
+                        .toList(),
                 deriveExpiry(row, _ -> false, loader),
                 RowKeys.getToken(baseKey));
     }

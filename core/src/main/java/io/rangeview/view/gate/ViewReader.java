@@ -2,7 +2,6 @@ package io.rangeview.view.gate;
 
 import static io.rangeview.flow.ServiceLimits.PREFERRED_PROOF_AGE_NANOS;
 
-import io.rangeview.table.row.OmittedRowException;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
@@ -14,6 +13,7 @@ import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.table.replica.CheckedRead;
 import io.rangeview.table.replica.ShardContext;
+import io.rangeview.table.row.OmittedRowException;
 import io.rangeview.view.segment.ViewGenerations;
 import io.rangeview.view.stream.ProbeStamp;
 import java.util.ArrayDeque;
@@ -166,8 +166,9 @@ public final class ViewReader {
                             throttledRead.readRows(generations.maskHiddenRows(snapshot), read.request(), warnings));
                 }
             } catch (OmittedRowException omission) {
-                    Schema schema = context.getMetadataService().getMetadata().schema();
-                    return new Reply.Failure(omission.createRefusal(schema, read.request().tableId()));
+                Schema schema = context.getMetadataService().getMetadata().schema();
+                return new Reply.Failure(
+                        omission.createRefusal(schema, read.request().tableId()));
             }
         }
     }

@@ -2,7 +2,6 @@ package io.rangeview.view.source;
 
 import io.rangeview.metrics.Counters;
 import io.rangeview.schema.KeyRange;
-import io.rangeview.schema.Table;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
@@ -13,11 +12,9 @@ import io.rangeview.table.row.RowScanner;
 import io.rangeview.table.row.ValueLoader;
 import io.rangeview.table.row.ViewFunction;
 import io.rangeview.table.row.ViewRow;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

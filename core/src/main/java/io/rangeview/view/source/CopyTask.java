@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.schema.KeyRange;
-import io.rangeview.schema.RowKeys;
-import io.rangeview.schema.Table;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.table.row.ViewFunction;

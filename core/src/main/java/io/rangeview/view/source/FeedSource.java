@@ -87,8 +87,6 @@ public final class FeedSource implements ReplicaObserver {
         }
     }
 
-    
-
     int getSourceCount() {
         return sources.size();
     }

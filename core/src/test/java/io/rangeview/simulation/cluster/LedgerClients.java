@@ -86,9 +86,11 @@ final class LedgerClients {
     }
 
     private void sendRequest(Machine machine) {
-        Schema schema = random.nextInt(REQUESTS_PER_STALE_PLAN) == 0
+        Schema nodeSchema = machine.getMetadata().schema();
+        boolean isPlanStale = random.nextInt(REQUESTS_PER_STALE_PLAN) == 0;
+        Schema schema = (isPlanStale && schemaBeforeAlteration.version() < nodeSchema.version())
                 ? schemaBeforeAlteration
-                : machine.getMetadata().schema();
+                : nodeSchema;
         if (!clients.canSend(machine) || Ledger.findAccounts(schema) == null) {
             return;
         }
@@ -190,7 +192,8 @@ final class LedgerClients {
                         lease,
                         new RowOperation.Upsert(List.of(), true, owner, addEntry(Ledger.ACTIVE - 1), 0),
                         new RowOperation.Upsert(List.of(), false, List.of(), addEntry(Ledger.ACTIVE), ttlSeconds))
-                : createWrite(schema, table, lease, new RowOperation.Upsert(List.of(), true, owner, List.of(), ttlSeconds));
+                : createWrite(
+                        schema, table, lease, new RowOperation.Upsert(List.of(), true, owner, List.of(), ttlSeconds));
         clients.send(
                 machine,
                 table.id(),
@@ -229,7 +232,8 @@ final class LedgerClients {
         int lease = random.nextInt(Math.max(0, leases.getLeaseCount() - RECENT_LEASE_COUNT), leases.getLeaseCount());
         Table table = drawTableOrView(schema, findLeaseTable(schema, lease));
         sendRead(machine, schema, table, lease, (rows, stalenessNanos, startNanos, source) -> {
-            boolean isPresent = isPermit(lease) && !table.isView() ? rows.stream().anyMatch(Ledger::isActive) : !rows.isEmpty();
+            boolean isPresent =
+                    (isPermit(lease) && !table.isView()) ? rows.stream().anyMatch(Ledger::isActive) : !rows.isEmpty();
             leases.addRead(lease, isPresent, stalenessNanos, startNanos, simulator.getNowNanos(), source);
         });
     }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
-import io.rangeview.cluster.job.JobTotals;
 import io.rangeview.request.ReadResult;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
@@ -82,7 +81,11 @@ final class OmittedRowTest {
 
     private void writeStops(int stopCount, int manifestBytes) {
         cluster.waitFor(cluster.startWrite(
-                machine, 0, IntStream.range(0, stopCount).mapToObj(stop -> createUpsert(stop, 1, manifestBytes)).toList()));
+                machine,
+                0,
+                IntStream.range(0, stopCount)
+                        .mapToObj(stop -> createUpsert(stop, 1, manifestBytes))
+                        .toList()));
     }
 
     private Table getView() {

@@ -146,7 +146,9 @@ final class ShipmentCluster {
 
     /** Reads the first rows of one range through {@code machine}. */
     CompletableFuture<ReadResult> startRead(Machine machine, Table table, int range, boolean isSerial) {
-        ReadRequest request = createRequest(table, getKeys(table, range), isSerial);
+        long schemaVersion = machine.getMetadata().schema().version();
+        ReadRequest request =
+                ModelRow.createRequest(table, schemaVersion, getKeys(table, range), false, Integer.MAX_VALUE, isSerial);
         return call(machine, node -> node.getDatabase().read(request));
     }
 

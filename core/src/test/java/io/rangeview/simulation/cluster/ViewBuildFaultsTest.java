@@ -2,34 +2,18 @@ package io.rangeview.simulation.cluster;
 
 import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
-import static io.rangeview.simulation.cluster.ShipmentCluster.listValues;
-import static io.rangeview.simulation.model.Shipments.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import ch.qos.logback.classic.Level;
-import ch.qos.logback.classic.Logger;
-import ch.qos.logback.classic.spi.ILoggingEvent;
-import ch.qos.logback.core.read.ListAppender;
-import io.rangeview.cluster.job.JobKind;
 import io.rangeview.metrics.Counters.Counter;
-import io.rangeview.schema.Column;
-import io.rangeview.schema.ColumnKind;
-import io.rangeview.schema.ScalarType;
-import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.SimulatedStore;
-import io.rangeview.simulation.model.Shipments;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.table.row.ViewFunction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.slf4j.LoggerFactory;
 
 /** Kinds of fault that have stopped view builds in other databases, or made them skip rows. */
 final class ViewBuildFaultsTest {
@@ -103,5 +87,4 @@ final class ViewBuildFaultsTest {
         }
         cluster.getMachines().forEach(each -> each.getProcess().cutPower());
     }
-
 }

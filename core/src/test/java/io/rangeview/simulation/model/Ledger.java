@@ -1,15 +1,15 @@
 package io.rangeview.simulation.model;
 
-import io.rangeview.schema.Operator;
-import io.rangeview.schema.ColumnFilter;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnFilter;
 import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Keyspace;
+import io.rangeview.schema.Operator;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
@@ -73,7 +73,8 @@ public final class Ledger {
         Column head = new Column(HEAD, "head", ScalarType.INT, ColumnKind.REGULAR, false);
         Table permits = createTable(firstId + 4, "permits", List.of(flags, head, owner));
         Table permitView = createView(firstId + 5, permits);
-        ColumnFilter filter = new ColumnFilter(ENTRIES, flags.type(), Operator.CONTAINS, List.of(Values.encodeInt(ACTIVE)));
+        ColumnFilter filter =
+                new ColumnFilter(ENTRIES, flags.type(), Operator.CONTAINS, List.of(Values.encodeInt(ACTIVE)));
         tables.addAll(List.of(permits, permitView.withView(permitView.view().withFilters(List.of(filter), ""))));
         List<Keyspace> keyspaces = new ArrayList<>(schema.keyspaces());
         keyspaces.add(new Keyspace(KEYSPACE, Map.of(), true));

@@ -84,7 +84,9 @@ final class TableChanges {
             if (table.id() == baseTable.id()) {
                 tables.add(table.withId(newBaseTableId).withFormatVersion(Table.FORMAT_VERSION));
             } else if (view != null && view.baseTableId() == baseTable.id()) {
-                tables.add(table.withId(++lastId).withFormatVersion(Table.FORMAT_VERSION).withView(view.withBaseTableId(newBaseTableId)));
+                tables.add(table.withId(++lastId)
+                        .withFormatVersion(Table.FORMAT_VERSION)
+                        .withView(view.withBaseTableId(newBaseTableId)));
             } else {
                 tables.add(table);
             }

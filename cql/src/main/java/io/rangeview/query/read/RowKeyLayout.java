@@ -1,6 +1,7 @@
 package io.rangeview.query.read;
 
 import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.PartitionKeys;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Tokens;
@@ -25,7 +26,7 @@ final class RowKeyLayout {
     }
 
     byte[] serializePartitionKey(List<byte @Nullable []> row) {
-        return Tokens.serializePartitionKey(getValues(row, partitionIndexes));
+        return Tokens.serializePartitionKey(getPartitionKey(row));
     }
 
     /** Compares two rows of one partition. */
@@ -44,12 +45,16 @@ final class RowKeyLayout {
 
     /** Returns the keys that share the key values of {@code row}: its own, if the layout has all clustering columns. */
     KeyRange getRowKeys(List<byte @Nullable []> row) {
-        return KeyRange.ofPrefix(
-                RowKeys.encodeRowKey(table, getValues(row, partitionIndexes), getValues(row, clusteringIndexes)));
+        return KeyRange.ofPrefix(RowKeys.encodeRowKey(table, getPartitionKey(row), getValues(row, clusteringIndexes)));
     }
 
     KeyRange getPartitionKeys(List<byte @Nullable []> row) {
-        return KeyRange.ofPrefix(RowKeys.encodeRowKey(table, getValues(row, partitionIndexes), List.of()));
+        return KeyRange.ofPrefix(RowKeys.encodeRowKey(table, getPartitionKey(row), List.of()));
+    }
+
+    /** A view row has the values of its base row, which may omit fields. */
+    private List<byte[]> getPartitionKey(List<byte @Nullable []> row) {
+        return PartitionKeys.toCanonicalKey(table, getValues(row, partitionIndexes));
     }
 
     /** Omits nulls. */

@@ -1,14 +1,21 @@
 package io.rangeview.query.restriction;
 
+import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.term.Scope;
 import io.rangeview.query.term.Term;
+import io.rangeview.schema.Column;
 import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.PartitionKeys;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
+import io.rangeview.schema.Tokens;
 import io.rangeview.schema.Values;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** A compiled {@code WHERE} clause, which yields keys and key ranges once values are bound. */
 public final class KeyRestrictions {
@@ -62,6 +69,9 @@ public final class KeyRestrictions {
     /** Returns the distinct partition keys, in ascending order of their values. */
     public List<List<byte[]>> evaluatePartitionKeys(Scope scope) {
         List<List<byte[]>> keys = evaluateProduct(partitionKey, scope, 1);
+        if (PartitionKeys.hasFields(table)) {
+            keys = toCanonicalKeys(keys);
+        }
         if (partitionKey.size() > 1) {
             for (List<byte[]> key : keys) {
                 // Each component of a compound key is serialized with a 2-byte length and a terminator.
@@ -117,6 +127,31 @@ public final class KeyRestrictions {
 
     public boolean hasTokenBounds() {
         return tokenSlice.isBounded();
+    }
+
+    private List<List<byte[]>> toCanonicalKeys(List<List<byte[]>> keys) {
+        Set<ByteBuffer> serializedKeys = new HashSet<>();
+        List<List<byte[]>> canonicalKeys = new ArrayList<>(keys.size());
+        for (List<byte[]> key : keys) {
+            List<byte[]> canonicalKey = PartitionKeys.toCanonicalKey(table, key);
+            for (int index = 0; index < key.size(); index++) {
+                checkCanonicalValue(table.partitionKey().get(index), canonicalKey.get(index));
+            }
+            if (serializedKeys.add(ByteBuffer.wrap(Tokens.serializePartitionKey(canonicalKey)))) {
+                canonicalKeys.add(canonicalKey);
+            }
+        }
+        return canonicalKeys;
+    }
+
+    private void checkCanonicalValue(Column column, byte[] value) {
+        KeyTerms.checkLength(value, column);
+        if (!table.isView() && !table.hasCurrentFormat() && PartitionKeys.hasTrailingNullField(column.type(), value)) {
+            throw QueryException.createUndefined("the value of partition key " + column.name()
+                    + " ends in a null field,"
+                    + " and release 0.1.0 may have stored it in " + table.getQualifiedName() + " under several tokens."
+                    + " If this persists after the upgrade's scan of the table, export it, TRUNCATE it and import it");
+        }
     }
 
     private KeyRange getTokenKeys(long firstToken, long lastToken) {

@@ -9,6 +9,7 @@ import static io.rangeview.schema.ScalarType.TIMEUUID;
 
 import io.rangeview.schema.Column;
 import io.rangeview.schema.CqlType;
+import io.rangeview.schema.PartitionKeys;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Tokens;
@@ -33,7 +34,11 @@ final class NativeFunctions {
         if (name.equals("token")) {
             List<CqlType> types =
                     table.partitionKey().stream().map(Column::type).toList();
-            return List.of(new Function(name, types, BIGINT, (arguments, _) -> computeToken(arguments)));
+            return List.of(new Function(
+                    name,
+                    types,
+                    BIGINT,
+                    (arguments, _) -> computeToken(PartitionKeys.toCanonicalKey(table, arguments))));
         }
         return FUNCTIONS_BY_NAME.getOrDefault(name, List.of());
     }
