@@ -63,3 +63,19 @@ We first thought that one limit was enough. In about 1 of 500 simulated runs a r
 leader had trimmed the entries after it, and copied again without end. The leader now keeps entries for a responsive
 member up to four times the limit. This widens the window and does not remove it: a copy must still end before the node
 has logged about 1.5 GiB (small nodes) to 12 GiB (large ones). Removing the limit needs a sparser index.
+
+## A failed sync
+
+The log stops at the first failed sync, and the restart used to sync the last segment again. That is not enough on Linux,
+which marks the pages clean when their write fails: recovery reads the frame from the page cache, the second sync succeeds
+without writing, and a later power loss removes a frame that the node has acknowledged by then. The kernel's behavior is
+from the literature and was not reproduced here.
+
+| Option | Verdict |
+| --- | --- |
+| Record the failure in a file | The disk that failed must take that write, and the process may die first |
+| Drop the file's cached pages before recovery | Needs a native call, and `posix_fadvise` is only advice |
+| Write the last frame again at every start, from the bytes that were replayed | Chosen. It costs one frame, and needs no knowledge of the failure |
+
+`SimulatedLogDirectory` now drops the unsynced bytes at a failed sync. With that model the existing crash test failed, and
+it passes with the rewrite.

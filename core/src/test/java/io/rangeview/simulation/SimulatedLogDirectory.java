@@ -12,7 +12,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Log files in memory. A power loss keeps a random subset of the unsynced sectors, and either all or none of the
- * unsynced changes of names.
+ * unsynced changes of names. A failed sync drops the unsynced bytes as Linux does: reads still return them, but no later
+ * sync writes them.
  */
 public final class SimulatedLogDirectory implements LogDirectory {
     private static final int SECTOR_BYTES = 512;
@@ -121,6 +122,9 @@ public final class SimulatedLogDirectory implements LogDirectory {
 
         @Override
         public void sync() throws IOException {
+            if (remainingOperationCount <= 0) {
+                unsyncedExtents.clear();
+            }
             countOperation();
             if (isSyncEnabled) {
                 unsyncedExtents.forEach(extent -> persist(extent.start(), extent.end()));

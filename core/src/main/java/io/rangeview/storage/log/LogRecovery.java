@@ -1,5 +1,6 @@
 package io.rangeview.storage.log;
 
+import java.util.Arrays;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.storage.CorruptionException;
@@ -16,6 +17,7 @@ final class LogRecovery {
     private long sequence;
     private long salt;
     private int offset;
+    private int lastFrameOffset;
     private int segmentRecordCount;
     private long syncCount;
 
@@ -51,6 +53,15 @@ final class LogRecovery {
         return offset;
     }
 
+    int getLastFrameOffset() {
+        return lastFrameOffset;
+    }
+
+    /** Returns the bytes of the last frame as they were replayed. */
+    byte[] copyLastFrame() {
+        return Arrays.copyOfRange(segment.array(), lastFrameOffset, offset);
+    }
+
     int getLastSegmentRecordCount() {
         return segmentRecordCount;
     }
@@ -82,6 +93,7 @@ final class LogRecovery {
             }
             replayFrame(header.payloadLength());
             syncCount = header.number();
+            lastFrameOffset = offset;
             offset += SegmentFormat.FRAME_HEADER_BYTES + header.payloadLength();
             header = SegmentFormat.findFrameHeader(segment, offset, salt);
         }

@@ -73,10 +73,17 @@ final class SegmentFiles implements Closeable {
         return files;
     }
 
-    /** Continues the last segment. What recovery read may only have been in the page cache, so this syncs it. */
-    void resumeWriting(long lastSalt) throws IOException {
-        salt = lastSalt;
-        segments.lastEntry().getValue().file.sync();
+    /**
+     * Continues the last segment, after making its last frame durable. Recovery may have read that frame from the page
+     * cache only. A sync alone would not do: when one fails, Linux marks the pages clean, and the next succeeds without
+     * writing them. No earlier frame is in doubt, because a frame is written only after the one before is durable.
+     */
+    void resumeWriting(LogRecovery recovery) throws IOException {
+        salt = recovery.getLastSalt();
+        LogFile file = segments.lastEntry().getValue().file;
+        byte[] lastFrame = recovery.copyLastFrame();
+        file.write(recovery.getLastFrameOffset(), lastFrame, lastFrame.length);
+        file.sync();
         directory.syncNames();
     }
 

@@ -68,7 +68,7 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
                     recovery.getLastSequence(),
                     recovery.getEndOffset(),
                     recovery.getLastSegmentRecordCount());
-            files.resumeWriting(recovery.getLastSalt());
+            files.resumeWriting(recovery);
             files.writeSeal(recovery.getEndOffset(), syncCount.get() + 1);
         }
         syncCountAtStart = syncCount.get();

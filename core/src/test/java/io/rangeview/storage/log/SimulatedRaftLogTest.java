@@ -62,6 +62,22 @@ final class SimulatedRaftLogTest extends RaftLogContract {
     }
 
     @Test
+    void frameThatIsReplayedAfterItsSyncFailedSurvivesPowerLoss() {
+        log.saveNodeValue(1, 1);
+        syncLog();
+        log.saveNodeValue(2, 2);
+        log.requestSync(_ -> {}, () -> {});
+        log.writeFrame();
+        directory.failAfter(0);
+        log.syncFrame();
+
+        directory.failAfter(Long.MAX_VALUE);
+        assertThat(openLog().getNodeValues()).containsKey(2L);
+        directory = directory.copy(); // Only the synced bytes.
+        assertThat(openLog().getNodeValues()).containsKey(2L);
+    }
+
+    @Test
     void flippedBitIsCorruptionOrOutsideTheSyncedFrames() throws IOException {
         LogModel model = LogModel.EMPTY;
         for (int step = 1; step <= 150; step++) {
