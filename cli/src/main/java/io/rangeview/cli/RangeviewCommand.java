@@ -14,9 +14,11 @@ import io.rangeview.cli.demo.DemoCommand;
 import io.rangeview.cli.drill.DrillCommand;
 import io.rangeview.cli.local.AddressPrefix;
 import io.rangeview.cli.local.CpuList;
+import io.rangeview.cli.operations.CloneNodeCommand;
 import io.rangeview.cli.operations.ConfirmDisksCommand;
 import io.rangeview.cli.operations.DebugCommand;
 import io.rangeview.cli.operations.JobsCommand;
+import io.rangeview.cli.operations.MoveNodeCommand;
 import io.rangeview.cli.operations.RebuildCommand;
 import io.rangeview.cli.operations.RecoverRangeCommand;
 import io.rangeview.cli.operations.RemoveNodeCommand;
@@ -55,6 +57,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             RebuildCommand.class,
             JobsCommand.class,
             RemoveNodeCommand.class,
+            MoveNodeCommand.class,
+            CloneNodeCommand.class,
             ConfirmDisksCommand.class,
             RecoverRangeCommand.class,
             ShellCommand.class,

@@ -116,4 +116,9 @@ public record ClusterMetadata(
         }
         return null;
     }
+
+    public ClusterMetadata withIdentity(ClusterIdentity newIdentity) {
+        return new ClusterMetadata(
+                version, newIdentity, members, ranges, schema, jobs, roles, removedNodes, unreportedDrift);
+    }
 }

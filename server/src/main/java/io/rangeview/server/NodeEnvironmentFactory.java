@@ -3,6 +3,7 @@ package io.rangeview.server;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.NodeInfo;
+import io.rangeview.cluster.metadata.DirectoryOrigin;
 import io.rangeview.cluster.metadata.MetadataOptions;
 import io.rangeview.node.NodeEnvironment;
 import io.rangeview.node.NodeOptions;
@@ -38,10 +39,14 @@ final class NodeEnvironmentFactory {
 
     /** Blocks until {@code storage} is open. */
     NodeEnvironment createEnvironment(
-            NodeIdentity identity, List<ShardRuntime> shards, List<Transport> transports, NodeStorage storage) {
+            NodeIdentity identity,
+            DirectoryOrigin origin,
+            List<ShardRuntime> shards,
+            List<Transport> transports,
+            NodeStorage storage) {
         RocksStores stores = storage.awaitStores();
         return new NodeEnvironment(
-                createMetadataOptions(identity, stores),
+                createMetadataOptions(identity, stores).withOrigin(origin),
                 shards,
                 transports,
                 storage.awaitLog(),

@@ -4,7 +4,9 @@ import io.rangeview.admin.service.AdminServer;
 import io.rangeview.admin.service.StatusExchange;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.Member;
 import io.rangeview.cluster.RemovedNode;
+import io.rangeview.cluster.metadata.DirectoryOrigin;
 import io.rangeview.node.Node;
 import io.rangeview.node.NodeEnvironment;
 import io.rangeview.node.NodeStatus;
@@ -22,6 +24,7 @@ import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.ClusterDirectory;
 import io.rangeview.server.directory.DataDirectory;
 import io.rangeview.server.directory.NodeIdentity;
+import io.rangeview.server.directory.OriginalCluster;
 import io.rangeview.server.security.NodeSecurity;
 import io.rangeview.transport.netty.InternodeServer;
 import io.rangeview.transport.netty.TransportOptions;
@@ -30,6 +33,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -40,7 +44,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One start of one node id: it assembles the node, serves until the first {@link StopReason}, and closes everything in
  * reverse order. The CQL port opens only when the node is a member of a cluster whose ranges are placed, so that no
- * driver sees an empty ring, and when it has replayed its log, so that no request competes with that.
+ * driver sees an empty ring; when the metadata lists no address from before a move or copy, so that no driver goes there;
+ * and when it has replayed its log, so that no request competes with that.
  */
 final class NodeInstance {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeInstance.class);
@@ -96,7 +101,10 @@ final class NodeInstance {
     }
 
     private void startAndServe() {
+        directory.checkAddress(configuration.getInternodeAddress());
+        Set<InetSocketAddress> originalAddresses = readOriginalAddresses();
         NodeIdentity identity = directory.loadIdentity(clusterIdentity.clusterId());
+        DirectoryOrigin origin = new DirectoryOrigin(directory.isCopied(identity), originalAddresses);
         LOGGER.info(
                 "Starting node {} of cluster '{}' at {}",
                 identity.nodeId(),
@@ -112,17 +120,18 @@ final class NodeInstance {
         InternodeServer internodeServer = bindInternodeServer(runtime, security);
 
         NodeEnvironment environment = new NodeEnvironmentFactory(configuration, clusterIdentity, directory, diskMeter)
-                .createEnvironment(identity, runtime.getShards(), internodeServer.getTransports(), storage);
-        directory.markStarted(identity);
+                .createEnvironment(identity, origin, runtime.getShards(), internodeServer.getTransports(), storage);
+        directory.markStarted(identity, configuration.getInternodeAddress());
         CompletableFuture<Node> startedNode = Node.start(environment);
         if (awaitUnlessStopped(startedNode)) {
-            serveUntilStopped(startedNode.join(), identity, runtime, internodeServer, security);
+            serveUntilStopped(startedNode.join(), identity, origin, runtime, internodeServer, security);
         }
     }
 
     private void serveUntilStopped(
             Node node,
             NodeIdentity identity,
+            DirectoryOrigin origin,
             NettyRuntime runtime,
             InternodeServer internodeServer,
             @Nullable NodeSecurity security) {
@@ -133,12 +142,15 @@ final class NodeInstance {
         statusExchange.start();
         internodeServer.start();
         node.getMetadataService()
-                .addListener(runtime.getLoops().getFirst(), metadata -> observeMembership(identity, metadata));
+                .addListener(runtime.getLoops().getFirst(), metadata -> observeMembership(identity, origin, metadata));
         AdministeredNodeAdapter adapter = new AdministeredNodeAdapter(
                 identity, configuration.address(), node, localStatusSupplier, statusExchange, internodeServer);
         AdminServer adminServer = startAdminServer(adapter, security);
         if (awaitUnlessStopped(memberSignal) && awaitUnlessStopped(node.awaitReplay())) {
             adapter.setCqlServer(startCqlServer(node, runtime, adminServer.getViewStatusSource(), security));
+        }
+        if (origin.isCopied() && awaitUnlessStopped(awaitMetadataLeader(node))) {
+            directory.recordLocation(identity.clusterId(), configuration.getInternodeAddress());
         }
         StopReason reason = stopSignal.join();
         adapter.setCqlServer(null);
@@ -151,6 +163,21 @@ final class NodeInstance {
         }
     }
 
+    private Set<InetSocketAddress> readOriginalAddresses() {
+        OriginalCluster original = new ClusterDirectory(configuration.clusterDirectory()).readOriginal();
+        if (original == null) {
+            return Set.of();
+        }
+        original.checkIsNotReferencedBy(configuration);
+        LOGGER.info("This cluster is a clone. It serves CQL once each copied node has started or was removed");
+        return original.getAddresses();
+    }
+
+    /** A leader shows that this node's disk is current or is being caught up. */
+    private static CompletableFuture<ClusterMetadata> awaitMetadataLeader(Node node) {
+        return node.getMetadataService().readLatest().exceptionallyCompose(_ -> awaitMetadataLeader(node));
+    }
+
     /** Returns whether {@code future} completed before a stop. */
     private boolean awaitUnlessStopped(CompletableFuture<?> future) {
         CompletableFuture.anyOf(future, stopSignal).join();
@@ -158,7 +185,7 @@ final class NodeInstance {
     }
 
     private InternodeServer bindInternodeServer(NettyRuntime runtime, @Nullable NodeSecurity security) {
-        InetSocketAddress address = getAddress(configuration.internodePort());
+        InetSocketAddress address = configuration.getInternodeAddress();
         TransportOptions options = new TransportOptions(
                 clusterIdentity.clusterId(),
                 address,
@@ -216,16 +243,24 @@ final class NodeInstance {
         return server;
     }
 
-    private void observeMembership(NodeIdentity identity, ClusterMetadata metadata) {
+    private void observeMembership(NodeIdentity identity, DirectoryOrigin origin, ClusterMetadata metadata) {
         RemovedNode removal = metadata.findRemovedNode(identity.nodeId());
         if (removal != null && removal.wasAlive()) {
             requestStop(new StopReason.Removed());
         } else if (removal != null) {
             requestStop(new StopReason.UntrustedData("the cluster removed node " + removal.id() + " in its absence"));
-        } else if (metadata.findMember(identity.nodeId()) != null
-                && !metadata.ranges().isEmpty()) {
+        } else if (!metadata.ranges().isEmpty() && areAddressesCurrent(identity, origin, metadata)) {
             memberSignal.complete(null);
         }
+    }
+
+    private boolean areAddressesCurrent(NodeIdentity identity, DirectoryOrigin origin, ClusterMetadata metadata) {
+        Member self = metadata.findMember(identity.nodeId());
+        return self != null
+                && self.info().getInternodeAddress().equals(configuration.getInternodeAddress())
+                && metadata.members().stream()
+                        .noneMatch(member -> origin.originalAddresses()
+                                .contains(member.info().getInternodeAddress()));
     }
 
     private void handleFailure(Throwable failure) {

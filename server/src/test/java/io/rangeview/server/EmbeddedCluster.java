@@ -9,8 +9,11 @@ import io.rangeview.admin.ClientCredentials;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.ClusterDirectory;
 import io.rangeview.server.directory.ClusterSettings;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +22,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** Nodes 1 to N on a random loopback prefix, each on its own thread of this JVM. */
 final class EmbeddedCluster implements AutoCloseable {
@@ -28,14 +32,16 @@ final class EmbeddedCluster implements AutoCloseable {
     private record RunningNode(NodeSupervisor supervisor, CompletableFuture<Integer> exitCode) {}
 
     private final Path root;
+    private final int initialNodeCount;
     private final Map<String, Object> extraSettings;
     private final ClusterDirectory clusterDirectory;
     private final String addressPrefix;
     private final Map<Integer, RunningNode> nodesByNumber = new TreeMap<>();
 
-    private EmbeddedCluster(Path root, Map<String, Object> extraSettings) {
+    private EmbeddedCluster(Path root, int initialNodeCount, Map<String, Object> extraSettings) {
         Random random = new Random();
         this.root = root;
+        this.initialNodeCount = initialNodeCount;
         this.extraSettings = extraSettings;
         this.clusterDirectory = new ClusterDirectory(root.resolve("cluster"));
         this.addressPrefix = "127." + random.nextInt(64, 255) + "." + random.nextInt(256) + ".";
@@ -43,7 +49,7 @@ final class EmbeddedCluster implements AutoCloseable {
 
     static EmbeddedCluster startCluster(Path root, int nodeCount, Map<String, Object> extraSettings)
             throws InterruptedException {
-        EmbeddedCluster cluster = new EmbeddedCluster(root, extraSettings);
+        EmbeddedCluster cluster = new EmbeddedCluster(root, nodeCount, extraSettings);
         ClusterSettings settings = new ClusterSettings("test", RANGE_COUNT, SHARD_COUNT, nodeCount);
         cluster.clusterDirectory.initializeCluster(settings, cluster.getDataDirectory(1));
         for (int number = 1; number <= nodeCount; number++) {
@@ -58,12 +64,28 @@ final class EmbeddedCluster implements AutoCloseable {
         return cluster;
     }
 
+    /** Returns a stopped cluster with other addresses, on copies of this stopped cluster's files. */
+    EmbeddedCluster copyTo(Path newRoot) throws IOException {
+        try (Stream<Path> paths = Files.walk(root)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, newRoot.resolve(root.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
+            }
+        }
+        return new EmbeddedCluster(newRoot, initialNodeCount, extraSettings);
+    }
+
     NodeConfiguration createConfiguration(int number, Path dataDirectory) {
+        List<String> seeds =
+                Stream.of(1, 2).limit(initialNodeCount).map(this::getAddress).toList();
+        return createConfiguration(number, dataDirectory, seeds);
+    }
+
+    NodeConfiguration createConfiguration(int number, Path dataDirectory, List<String> seeds) {
         Map<String, Object> settings = new HashMap<>(extraSettings);
         settings.put("address", getAddress(number));
         settings.put("rack", "rack" + number % 3);
         settings.put("data_directory", dataDirectory.toString());
-        settings.put("seeds", List.of(getAddress(1), getAddress(2)));
+        settings.put("seeds", seeds);
         settings.put("memory", "512m");
         return NodeConfiguration.parseSettings(settings, root);
     }

@@ -1,11 +1,14 @@
 package io.rangeview.cli.local;
 
+import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.metadata.MetadataRecovery;
 import io.rangeview.repair.DriftInjector;
 import io.rangeview.repair.DriftKind;
 import io.rangeview.schema.Table;
+import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.DataDirectory;
+import io.rangeview.server.directory.NodeCloner;
 import io.rangeview.storage.ChecksummedFile;
 import io.rangeview.storage.buffer.RocksStores;
 import java.nio.file.Files;
@@ -56,6 +59,16 @@ public final class StoppedNode implements AutoCloseable {
         long nodeId =
                 directory.loadIdentity(readMetadata().identity().clusterId()).nodeId();
         MetadataRecovery.forceSingleVoter(new ChecksummedFile(directory.getMetadataFile()), nodeId);
+    }
+
+    /** Lets the node start at the address in {@code configuration}, as the same member of the same cluster. */
+    public void moveNode(NodeConfiguration configuration) {
+        directory.recordLocation(directory.readIdentity().clusterId(), configuration.getInternodeAddress());
+    }
+
+    /** See {@link NodeCloner#cloneNode}. */
+    public ClusterIdentity cloneNode(NodeConfiguration configuration) {
+        return NodeCloner.cloneNode(configuration, directory);
     }
 
     @Override

@@ -74,7 +74,7 @@ final class MemberDiskEvidence implements DiskEvidence {
         if (groupId != MetadataReplica.GROUP_ID) {
             return isSoleReplica(groupId);
         }
-        return !options.isDirectoryCopied() && (isFirstOpen || haveKnownNodesCheckedDisk());
+        return !options.origin().isCopied() && (isFirstOpen || haveKnownNodesCheckedDisk());
     }
 
     private void handleMetadata(ClusterMetadata metadata) {

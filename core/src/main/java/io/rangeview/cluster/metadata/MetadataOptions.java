@@ -13,7 +13,6 @@ import java.util.function.Supplier;
  *
  * @param isFounder true only for the node id that creates the cluster; any other empty disk with this setting would
  *     create a second cluster
- * @param isDirectoryCopied whether the data directory is known to be a copy of the one that the node last ran on
  * @param seeds internode addresses through which this node joins
  * @param nodeDownTimeout how long a member may be unreachable before its replicas are restored on the others
  * @param maxMovesPerReceiver the most replicas that one node copies at a time
@@ -23,7 +22,7 @@ public record MetadataOptions(
         ClusterIdentity identity,
         NodeInfo self,
         boolean isFounder,
-        boolean isDirectoryCopied,
+        DirectoryOrigin origin,
         List<InetSocketAddress> seeds,
         Duration nodeDownTimeout,
         Duration backgroundRepairInterval,
@@ -42,7 +41,7 @@ public record MetadataOptions(
                 identity,
                 self,
                 isFounder,
-                false,
+                DirectoryOrigin.NOT_COPIED,
                 seeds,
                 DEFAULT_NODE_DOWN_TIMEOUT,
                 DEFAULT_BACKGROUND_REPAIR_INTERVAL,
@@ -55,7 +54,7 @@ public record MetadataOptions(
                 identity,
                 self,
                 isFounder,
-                isDirectoryCopied,
+                origin,
                 seeds,
                 timeout,
                 backgroundRepairInterval,
@@ -69,7 +68,7 @@ public record MetadataOptions(
                 identity,
                 self,
                 isFounder,
-                isDirectoryCopied,
+                origin,
                 seeds,
                 nodeDownTimeout,
                 interval,
@@ -82,7 +81,7 @@ public record MetadataOptions(
                 identity,
                 self,
                 isFounder,
-                isDirectoryCopied,
+                origin,
                 seeds,
                 nodeDownTimeout,
                 backgroundRepairInterval,
@@ -95,7 +94,7 @@ public record MetadataOptions(
                 identity,
                 self,
                 isFounder,
-                isDirectoryCopied,
+                origin,
                 seeds,
                 nodeDownTimeout,
                 backgroundRepairInterval,
@@ -103,12 +102,12 @@ public record MetadataOptions(
                 supplier);
     }
 
-    public MetadataOptions withDirectoryCopied(boolean isCopied) {
+    public MetadataOptions withOrigin(DirectoryOrigin newOrigin) {
         return new MetadataOptions(
                 identity,
                 self,
                 isFounder,
-                isCopied,
+                newOrigin,
                 seeds,
                 nodeDownTimeout,
                 backgroundRepairInterval,

@@ -1,5 +1,6 @@
 package io.rangeview.cluster.metadata;
 
+import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.codec.ByteReader;
@@ -9,6 +10,7 @@ import io.rangeview.schema.Schema;
 import io.rangeview.storage.DurableFile;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +69,19 @@ public final class MetadataRecovery {
         file.write(new MetadataSnapshot(
                         snapshot.epoch() + 1, new AppliedPosition(old.index(), old.term(), membership), recovered)
                 .toBytes());
+    }
+
+    /** Gives the metadata of a stopped node, which must have joined, the identity of a clone. */
+    public static void replaceIdentity(DurableFile file, ClusterIdentity identity) {
+        MetadataSnapshot snapshot = MetadataSnapshot.readFrom(new ByteReader(Objects.requireNonNull(file.read())));
+        MetadataState state = snapshot.state();
+        MetadataState cloned = new MetadataState(
+                state.metadata().withIdentity(identity),
+                state.sessions(),
+                state.nextJobId(),
+                state.nextMemberNumber(),
+                state.lastBackgroundRepairMillis());
+        file.write(new MetadataSnapshot(snapshot.epoch(), snapshot.position(), cloned).toBytes());
     }
 
     private static ClusterMetadata raiseVersions(ClusterMetadata metadata) {

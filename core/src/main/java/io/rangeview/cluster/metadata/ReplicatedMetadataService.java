@@ -221,6 +221,7 @@ public final class ReplicatedMetadataService implements MetadataService {
                 .filter(node -> node.id() != runtime.nodeId())
                 .forEach(node -> addresses.add(node.getInternodeAddress()));
         addresses.remove(options.self().getInternodeAddress());
+        addresses.removeAll(options.origin().originalAddresses());
         return List.copyOf(addresses);
     }
 

@@ -1,12 +1,12 @@
 package io.rangeview.storage.log;
 
-import java.util.Arrays;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.log.SegmentFormat.FrameHeader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 

@@ -44,6 +44,10 @@ public record NodeConfiguration(
     private static final int MAX_PORT = 65_535;
     private static final List<String> LOG_LEVELS = List.of("error", "warn", "info", "debug");
 
+    public InetSocketAddress getInternodeAddress() {
+        return new InetSocketAddress(address, internodePort);
+    }
+
     /**
      * Validates {@code settings}, which has the keys of the configuration file.
      *

@@ -12,16 +12,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The files that {@code init} creates and the operator copies to every node. {@code cluster.json} holds a format version
- * and the {@link ClusterIdentity}; {@link CredentialFiles} describes the rest.
+ * The files that {@code init} creates and the operator copies to every node. {@code cluster.json} holds a format version,
+ * the {@link ClusterIdentity} and a clone's {@link OriginalCluster}; {@link CredentialFiles} describes the rest.
  */
 public final class ClusterDirectory {
     private static final int FORMAT_VERSION = 1;
     private static final String IDENTITY_FILE = "cluster.json";
 
-    private record IdentityFile(int formatVersion, ClusterIdentity identity) {}
+    private record IdentityFile(
+            int formatVersion,
+            ClusterIdentity identity,
+            @Nullable OriginalCluster original) {}
 
     private final Path path;
 
@@ -35,7 +39,7 @@ public final class ClusterDirectory {
 
     /**
      * Creates a cluster: writes its identity and credentials, and marks the data directory of its first node. Nothing
-     * else creates a cluster.
+     * else creates an empty cluster.
      *
      * @throws ConfigurationException if either directory is already initialized
      */
@@ -57,29 +61,20 @@ public final class ClusterDirectory {
             new CredentialFiles(path).generateFiles(identity.clusterId());
             dataDirectory.createIdentity(identity.clusterId(), true);
             DurableFiles.writeFile(
-                    path.resolve(IDENTITY_FILE), Json.encode(new IdentityFile(FORMAT_VERSION, identity)));
+                    path.resolve(IDENTITY_FILE), Json.encode(new IdentityFile(FORMAT_VERSION, identity, null)));
             return identity;
         } catch (IOException | GeneralSecurityException exception) {
-            throw new ConfigurationException("cannot write cluster directory " + path + ": " + exception, exception);
+            throw createWriteFailure(exception);
         }
     }
 
     public ClusterIdentity readIdentity() {
-        Path file = path.resolve(IDENTITY_FILE);
-        if (!isInitialized()) {
-            throw new ConfigurationException(
-                    file + " does not exist; copy the cluster directory that 'rangeview init' created");
-        }
-        try {
-            IdentityFile content = Json.decode(Files.readAllBytes(file), IdentityFile.class);
-            if (content.formatVersion() != FORMAT_VERSION) {
-                throw new ConfigurationException(
-                        file + " has format version " + content.formatVersion() + ", expected " + FORMAT_VERSION);
-            }
-            return content.identity();
-        } catch (IOException | DecodingException exception) {
-            throw new ConfigurationException("cannot read " + file + ": " + exception.getMessage(), exception);
-        }
+        return readIdentityFile().identity();
+    }
+
+    /** Returns the cluster that this one was copied from, or null if it is no clone. */
+    public @Nullable OriginalCluster readOriginal() {
+        return readIdentityFile().original();
     }
 
     /** Returns the superuser's login, for the admin API and CQL. It does not need the authority's key. */
@@ -98,6 +93,40 @@ public final class ClusterDirectory {
         } catch (IOException | GeneralSecurityException exception) {
             throw createCredentialFailure(exception);
         }
+    }
+
+    /** Writes the identity of a clone, and new credentials. */
+    void initializeClone(ClusterIdentity identity, OriginalCluster original) {
+        try {
+            DurableFiles.createDirectory(path);
+            new CredentialFiles(path).generateFiles(identity.clusterId());
+            DurableFiles.writeFile(
+                    path.resolve(IDENTITY_FILE), Json.encode(new IdentityFile(FORMAT_VERSION, identity, original)));
+        } catch (IOException | GeneralSecurityException exception) {
+            throw createWriteFailure(exception);
+        }
+    }
+
+    private IdentityFile readIdentityFile() {
+        Path file = path.resolve(IDENTITY_FILE);
+        if (!isInitialized()) {
+            throw new ConfigurationException(
+                    file + " does not exist; copy the cluster directory that 'rangeview init' created");
+        }
+        try {
+            IdentityFile content = Json.decode(Files.readAllBytes(file), IdentityFile.class);
+            if (content.formatVersion() != FORMAT_VERSION) {
+                throw new ConfigurationException(
+                        file + " has format version " + content.formatVersion() + ", expected " + FORMAT_VERSION);
+            }
+            return content;
+        } catch (IOException | DecodingException exception) {
+            throw new ConfigurationException("cannot read " + file + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    private ConfigurationException createWriteFailure(Exception cause) {
+        return new ConfigurationException("cannot write cluster directory " + path + ": " + cause, cause);
     }
 
     private ConfigurationException createCredentialFailure(Exception cause) {

@@ -2,20 +2,27 @@ package io.rangeview.server.directory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.metadata.MetadataRecovery;
 import io.rangeview.server.config.ConfigurationException;
+import io.rangeview.storage.ChecksummedFile;
 import io.rangeview.storage.CorruptionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The locked data directory of one node:
@@ -34,6 +41,7 @@ import java.util.UUID;
  * move.
  */
 public final class DataDirectory implements AutoCloseable {
+    private static final String LOCK_FILE = "lock";
     private static final String IDENTITY_FILE = "identity";
     private static final String METADATA_FILE = "metadata";
     private static final String UNTRUSTED_FILE = "untrusted";
@@ -59,7 +67,7 @@ public final class DataDirectory implements AutoCloseable {
         try {
             DurableFiles.createDirectory(path);
             FileChannel channel =
-                    FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                    FileChannel.open(path.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
             if (!tryLock(channel)) {
                 channel.close();
                 throw new ConfigurationException("data directory " + path + " is in use by a running node");
@@ -85,6 +93,37 @@ public final class DataDirectory implements AutoCloseable {
     /** Returns whether the directory holds no identity and no data. */
     public boolean isEmpty() {
         return NODE_ENTRIES.stream().noneMatch(this::hasEntry);
+    }
+
+    /**
+     * Refuses a directory whose node last ran at another address, before anything dials a peer or sets the data aside.
+     *
+     * @throws ConfigurationException if the directory is a copy or its node has moved
+     */
+    public void checkAddress(InetSocketAddress address) {
+        InetSocketAddress lastAddress = hasEntry(IDENTITY_FILE) ? findLastAddress(readIdentity()) : null;
+        if (lastAddress != null && !lastAddress.equals(address)) {
+            throw new ConfigurationException("data directory " + path + " belongs to the node at "
+                    + NodeLocation.formatAddress(lastAddress) + ", and this node is at "
+                    + NodeLocation.formatAddress(address) + ". If the directory is a copy, run 'rangeview clone-node'"
+                    + " to make it part of a separate cluster. Only if the node itself has moved, and will never run at"
+                    + " its old address again, run 'rangeview move-node'");
+        }
+    }
+
+    /** Returns whether the files were copied since {@code identity} recorded its location. */
+    public boolean isCopied(NodeIdentity identity) {
+        NodeLocation location = identity.location();
+        return location != null && location.directoryBirthMillis() != readBirthMillis();
+    }
+
+    /** Returns the stored identity, of whichever cluster and format version. */
+    public NodeIdentity readIdentity() {
+        try {
+            return NodeIdentity.fromBytes(Files.readAllBytes(path.resolve(IDENTITY_FILE)));
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read " + path.resolve(IDENTITY_FILE) + ": " + exception, exception);
+        }
     }
 
     /**
@@ -121,13 +160,17 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
-    /** Records that the log and both stores exist. */
-    public void markStarted(NodeIdentity identity) {
-        if (!identity.hasStarted()) {
-            NodeIdentity updated =
-                    new NodeIdentity(identity.clusterId(), identity.nodeId(), identity.isFounder(), true);
-            writeFile(IDENTITY_FILE, updated.toBytes());
+    /** Records that the log and both stores exist, and the location if none is recorded. */
+    public void markStarted(NodeIdentity identity, InetSocketAddress address) {
+        if (!identity.hasStarted() || identity.location() == null) {
+            writeIdentity(identity.clusterId(), identity, true, address);
         }
+    }
+
+    /** Records that this directory is the current one of its node, which runs at {@code address} in the cluster. */
+    public void recordLocation(UUID clusterId, InetSocketAddress address) {
+        NodeIdentity identity = readIdentity();
+        writeIdentity(clusterId, identity, identity.hasStarted(), address);
     }
 
     /** Records durably that the content must never be served again. The log and the stores may still be open. */
@@ -166,9 +209,38 @@ public final class DataDirectory implements AutoCloseable {
 
     NodeIdentity createIdentity(UUID clusterId, boolean isFounder) {
         long nodeId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
-        NodeIdentity identity = new NodeIdentity(clusterId, nodeId, isFounder, false);
+        NodeIdentity identity = new NodeIdentity(clusterId, nodeId, isFounder, false, null);
         writeFile(IDENTITY_FILE, identity.toBytes());
         return identity;
+    }
+
+    private void writeIdentity(UUID clusterId, NodeIdentity identity, boolean hasStarted, InetSocketAddress address) {
+        NodeLocation location = new NodeLocation(address, readBirthMillis());
+        NodeIdentity updated =
+                new NodeIdentity(clusterId, identity.nodeId(), identity.isFounder(), hasStarted, location);
+        writeFile(IDENTITY_FILE, updated.toBytes());
+    }
+
+    /** A directory of format version 1 has no location, but its metadata lists the node. */
+    private @Nullable InetSocketAddress findLastAddress(NodeIdentity identity) {
+        NodeLocation location = identity.location();
+        if (location != null) {
+            return location.address();
+        }
+        ClusterMetadata metadata = MetadataRecovery.readMetadata(new ChecksummedFile(getMetadataFile()));
+        Member member = metadata == null ? null : metadata.findMember(identity.nodeId());
+        return member == null ? null : member.info().getInternodeAddress();
+    }
+
+    /** Without birth times the JDK returns the modification time, which for the lock file never changes either. */
+    private long readBirthMillis() {
+        try {
+            return Files.readAttributes(path.resolve(LOCK_FILE), BasicFileAttributes.class)
+                    .creationTime()
+                    .toMillis();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     private void moveEntries(List<String> names, Path target) throws IOException {

@@ -6,16 +6,24 @@ import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.storage.CorruptionException;
 import java.util.UUID;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The identity file of a data directory:
- * {@code [format version:4][cluster id:16][node id:8][isFounder:1][hasStarted:1][CRC-32C of the preceding bytes:4]}.
- * The format version covers the whole directory. Every version keeps the first and the last field.
+ * {@code [format version:4][cluster id:16][node id:8][isFounder:1][hasStarted:1][location][CRC-32C of the preceding bytes:4]},
+ * where the {@link NodeLocation} may be absent. The format version covers the whole directory.
+ * Every version keeps the first and the last field.
  *
  * @param isFounder {@code init} marked this directory, so the node creates the metadata group
  * @param hasStarted the log and both stores were created, so a missing one means lost data
+ * @param location null before the first start, and in a directory of format version 1
  */
-public record NodeIdentity(UUID clusterId, long nodeId, boolean isFounder, boolean hasStarted) {
+public record NodeIdentity(
+        UUID clusterId,
+        long nodeId,
+        boolean isFounder,
+        boolean hasStarted,
+        @Nullable NodeLocation location) {
     private static final int FORMAT_VERSION = 2;
     private static final int MIN_FORMAT_VERSION = 1;
 
@@ -27,6 +35,9 @@ public record NodeIdentity(UUID clusterId, long nodeId, boolean isFounder, boole
                 .writeLong(nodeId)
                 .writeBoolean(isFounder)
                 .writeBoolean(hasStarted);
+        if (location != null) {
+            location.writeTo(writer);
+        }
         return writer.writeInt(computeChecksum(writer.getArray(), writer.getLength()))
                 .toByteArray();
     }
@@ -38,14 +49,19 @@ public record NodeIdentity(UUID clusterId, long nodeId, boolean isFounder, boole
                         != computeChecksum(bytes, checksumOffset)) {
             throw new CorruptionException("the identity file has a wrong checksum");
         }
-        ByteReader reader = new ByteReader(bytes);
+        ByteReader reader = new ByteReader(bytes, 0, checksumOffset);
         int formatVersion = reader.readInt();
         if (formatVersion < MIN_FORMAT_VERSION || formatVersion > FORMAT_VERSION) {
             throw new ConfigurationException("the data directory has format version " + formatVersion
                     + ", and this program reads versions " + MIN_FORMAT_VERSION + " to " + FORMAT_VERSION);
         }
         UUID clusterId = new UUID(reader.readLong(), reader.readLong());
-        return new NodeIdentity(clusterId, reader.readLong(), reader.readBoolean(), reader.readBoolean());
+        return new NodeIdentity(
+                clusterId,
+                reader.readLong(),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.hasRemaining() ? NodeLocation.readFrom(reader) : null);
     }
 
     private static int computeChecksum(byte[] bytes, int length) {

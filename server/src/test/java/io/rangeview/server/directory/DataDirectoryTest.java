@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.storage.CorruptionException;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
     private static final UUID CLUSTER_ID = new UUID(1, 2);
+    private static final InetSocketAddress ADDRESS = new InetSocketAddress("127.0.0.1", 7000);
 
     @TempDir
     Path path;
@@ -36,7 +38,7 @@ class DataDirectoryTest {
             Files.createDirectory(path.resolve(name));
         }
         Files.writeString(directory.getMetadataFile(), "metadata");
-        directory.markStarted(founder);
+        directory.markStarted(founder, ADDRESS);
     }
 
     @AfterEach
@@ -65,8 +67,9 @@ class DataDirectoryTest {
         assertThatThrownBy(() -> DataDirectory.lockDirectory(path)).hasMessageContaining("in use");
         directory.close();
         directory = DataDirectory.lockDirectory(path);
-        assertThat(directory.loadIdentity(CLUSTER_ID))
-                .isEqualTo(new NodeIdentity(CLUSTER_ID, founder.nodeId(), true, true));
+        NodeIdentity identity = directory.loadIdentity(CLUSTER_ID);
+        assertThat(identity).isEqualTo(new NodeIdentity(CLUSTER_ID, founder.nodeId(), true, true, identity.location()));
+        assertThat(directory.isCopied(identity)).isFalse();
     }
 
     @Test
@@ -74,6 +77,20 @@ class DataDirectoryTest {
         assertThatThrownBy(() -> directory.loadIdentity(new UUID(3, 4)))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContaining("belongs to cluster " + CLUSTER_ID);
+    }
+
+    @Test
+    void refusesAnotherAddressEvenWithUntrustedDataUntilTheNodeIsMoved() {
+        InetSocketAddress otherAddress = new InetSocketAddress("127.0.0.1", 7001);
+        directory.markUntrusted("old disk");
+        directory.checkAddress(ADDRESS);
+        assertThatThrownBy(() -> directory.checkAddress(otherAddress))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContainingAll("127.0.0.1:7000", "127.0.0.1:7001", "clone-node", "move-node");
+
+        directory.recordLocation(CLUSTER_ID, otherAddress);
+        directory.checkAddress(otherAddress);
+        assertThatThrownBy(() -> directory.checkAddress(ADDRESS)).isInstanceOf(ConfigurationException.class);
     }
 
     @Test

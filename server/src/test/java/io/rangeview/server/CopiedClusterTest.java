@@ -1,0 +1,170 @@
+package io.rangeview.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangeview.admin.ClusterStatus;
+import io.rangeview.replication.QuorumStatus.WaitCause;
+import io.rangeview.server.config.NodeConfiguration;
+import io.rangeview.server.directory.DataDirectory;
+import io.rangeview.server.directory.NodeCloner;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Data directories that are copied or moved to other addresses. */
+@Timeout(120)
+class CopiedClusterTest {
+    private static final List<Integer> NODE_NUMBERS = List.of(1, 2, 3);
+
+    @TempDir
+    Path root;
+
+    private final List<AutoCloseable> resources = new ArrayList<>();
+    private EmbeddedCluster original;
+    private ClusterStatus originalStatus;
+    private EmbeddedCluster copy;
+
+    @AfterEach
+    void closeResources() throws Exception {
+        for (AutoCloseable resource : resources) {
+            resource.close();
+        }
+    }
+
+    @Test
+    void copyStartsOnlyAsSeparateClusterAndNeverDialsItsOriginal() throws Exception {
+        copyCluster(3);
+        List<ServerSocketChannel> originalPorts = listenAtOriginalAddresses();
+        convertIdentityToFormatVersion1(copy.getDataDirectory(3));
+        for (int number : NODE_NUMBERS) {
+            copy.startNode(number);
+            assertThat(copy.awaitExit(number)).isEqualTo(NodeSupervisor.EXIT_INVALID_CONFIGURATION);
+        }
+        assertThatThrownBy(() -> cloneNode(getConfiguration(1))).hasMessageContaining("describes no clone");
+        Files.move(getConfiguration(1).clusterDirectory(), root.resolve("unused"));
+        NodeConfiguration withOriginalSeeds =
+                copy.createConfiguration(1, copy.getDataDirectory(1), List.of(original.getAddress(2)));
+        assertThatThrownBy(() -> cloneNode(withOriginalSeeds)).hasMessageContaining("'seeds' names");
+
+        NODE_NUMBERS.forEach(number -> cloneNode(getConfiguration(number)));
+        assertThat(new NodeSupervisor(withOriginalSeeds).runNode())
+                .isEqualTo(NodeSupervisor.EXIT_INVALID_CONFIGURATION);
+        ClusterStatus status = startCopy();
+
+        assertThat(status.clusterId()).isNotEqualTo(originalStatus.clusterId());
+        for (ServerSocketChannel port : originalPorts) {
+            assertThat(port.accept())
+                    .as("a connection to %s", port.getLocalAddress())
+                    .isNull();
+        }
+    }
+
+    @Test
+    void wholeClusterMovesToNewAddresses() throws Exception {
+        copyCluster(3);
+        for (int number : NODE_NUMBERS) {
+            moveNode(number);
+        }
+        assertThat(startCopy().clusterId()).isEqualTo(originalStatus.clusterId());
+    }
+
+    @Test
+    void restoredOnlyNodeWaitsForOneConfirmation() throws Exception {
+        copyCluster(1);
+        Files.move(original.getDataDirectory(1), root.resolve("unused"));
+        Files.move(copy.getDataDirectory(1), original.getDataDirectory(1));
+        byte[] copiedIdentity = readIdentityFile(original.getDataDirectory(1));
+        original.startNode(1);
+        original.waitUntil(() -> original.getClient(1).getStatus().waits().stream()
+                .anyMatch(wait -> wait.metadata() && wait.cause() == WaitCause.SOLE_VOTER));
+
+        original.getClient(1).confirmDisks();
+        original.waitUntilHealthy();
+        original.stopNode(1);
+        assertThat(readIdentityFile(original.getDataDirectory(1))).isNotEqualTo(copiedIdentity);
+        original.startNode(1);
+        original.waitUntilHealthy();
+    }
+
+    private void copyCluster(int nodeCount) throws IOException, InterruptedException {
+        original = EmbeddedCluster.startCluster(root.resolve("original"), nodeCount, Map.of());
+        resources.add(original);
+        originalStatus = original.getClient(1).getStatus();
+        NODE_NUMBERS.subList(0, nodeCount).forEach(original::stopNode);
+        copy = original.copyTo(root.resolve("copy"));
+        resources.add(copy);
+    }
+
+    /** Starts the copy, and checks that it consists of the original's node ids at its own addresses. */
+    private ClusterStatus startCopy() throws InterruptedException {
+        NODE_NUMBERS.forEach(copy::startNode);
+        copy.waitUntilHealthy();
+        ClusterStatus status = copy.getClient(1).getStatus();
+        assertThat(status.nodes())
+                .extracting(ClusterStatus.NodeSummary::id)
+                .isEqualTo(originalStatus.nodes().stream()
+                        .map(ClusterStatus.NodeSummary::id)
+                        .toList());
+        assertThat(status.nodes())
+                .extracting(ClusterStatus.NodeSummary::address)
+                .containsExactlyInAnyOrderElementsOf(
+                        NODE_NUMBERS.stream().map(copy::getAddress).toList());
+        return status;
+    }
+
+    private List<ServerSocketChannel> listenAtOriginalAddresses() throws IOException {
+        List<ServerSocketChannel> ports = new ArrayList<>();
+        for (int number : NODE_NUMBERS) {
+            ServerSocketChannel port = ServerSocketChannel.open();
+            resources.add(port);
+            port.bind(new InetSocketAddress(original.getAddress(number), NodeConfiguration.DEFAULT_INTERNODE_PORT));
+            port.configureBlocking(false);
+            ports.add(port);
+        }
+        return ports;
+    }
+
+    private NodeConfiguration getConfiguration(int number) {
+        return copy.createConfiguration(number, copy.getDataDirectory(number));
+    }
+
+    private void moveNode(int number) {
+        try (DataDirectory directory = DataDirectory.lockDirectory(copy.getDataDirectory(number))) {
+            directory.recordLocation(
+                    directory.readIdentity().clusterId(),
+                    getConfiguration(number).getInternodeAddress());
+        }
+    }
+
+    private static void cloneNode(NodeConfiguration configuration) {
+        try (DataDirectory directory = DataDirectory.lockDirectory(configuration.dataDirectory())) {
+            NodeCloner.cloneNode(configuration, directory);
+        }
+    }
+
+    private static byte[] readIdentityFile(Path dataDirectory) throws IOException {
+        return Files.readAllBytes(dataDirectory.resolve("identity"));
+    }
+
+    /** Removes the location, so that only the metadata file holds the node's address. */
+    private static void convertIdentityToFormatVersion1(Path dataDirectory) throws IOException {
+        ByteBuffer content = ByteBuffer.allocate(34).putInt(1).put(readIdentityFile(dataDirectory), 4, 26);
+        CRC32C checksum = new CRC32C();
+        checksum.update(content.array(), 0, content.position());
+        Files.write(
+                dataDirectory.resolve("identity"),
+                content.putInt((int) checksum.getValue()).array());
+    }
+}
