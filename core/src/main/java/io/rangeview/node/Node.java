@@ -52,6 +52,10 @@ public final class Node {
         return metadataService;
     }
 
+    public ViewGate getViewGate() {
+        return gate;
+    }
+
     public FaultInjector getFaultInjector() {
         return shards.getFirst().getContext().getFaults();
     }

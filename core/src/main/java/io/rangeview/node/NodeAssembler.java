@@ -68,7 +68,7 @@ final class NodeAssembler implements ViewReplicaControl {
 
     @Override
     public void requestProofs(int viewId) {
-        shards.forEach(shard -> shard.getLoop().execute(() -> shard.getViews().requestProofs(viewId)));
+        shards.forEach(shard -> shard.getLoop().execute(() -> shard.getViews().requestProofs()));
     }
 
     @Override

@@ -72,7 +72,7 @@ final class Shard {
                 () -> applyBacklog.measureBacklogNanos(getReplicas().listReplicas()));
         this.feedSource = new FeedSource(context, this::findReplica);
         this.replicas = new ReplicaHost(context, environment.baseStore(), raftHost, feedSource);
-        this.views = new ViewHost(context, shared.viewStorage(), gate, options.queueBytes());
+        this.views = new ViewHost(context, shared.viewStorage(), gate, health::isSlow, options.queueBytes());
         this.repairShard = new RepairShard(context, replicas, views);
         this.omittedRowFinder = new OmittedRowFinder(
                 runtime, context.getMaintenanceBudget(), context.getCounters(), replicas::listReplicas);

@@ -22,8 +22,6 @@ public final class ShardContext {
     public static final long SEND_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private static final long LONG_SEND_QUEUE_BYTES = 1 << 20;
-    /** Above a long queue and one catch-up chunk together. */
-    private static final long FULL_SEND_QUEUE_BYTES = 6 << 20;
 
     private final ShardRuntime runtime;
     private final Transport transport;
@@ -154,11 +152,6 @@ public final class ShardContext {
 
     public void setMetadata(ClusterMetadata newMetadata) {
         metadata = newMetadata;
-    }
-
-    /** Returns whether the transport may soon drop messages to {@code nodeId}, so that live feeds have to catch up later. */
-    public boolean isSendQueueFull(long nodeId) {
-        return transport.getQueuedBytes(nodeId) > FULL_SEND_QUEUE_BYTES;
     }
 
     /** Returns whether bulk data for {@code nodeId} has to wait, so that it does not fill the queue. */

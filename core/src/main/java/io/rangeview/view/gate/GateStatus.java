@@ -46,6 +46,10 @@ public record GateStatus(
         return new GateStatus(condition, oldestRange, oldestProof.combineOldest(other.oldestProof), areBothFlushed);
     }
 
+    public GateStatus withProof(ProbeStamp proof) {
+        return new GateStatus(condition, baseRange, proof, isFlushed);
+    }
+
     public long computeProofAgeNanos(Clock clock) {
         return oldestProof == null ? 0 : oldestProof.computeAgeNanos(clock);
     }

@@ -76,7 +76,7 @@ public final class ViewGate {
     }
 
     /** Runs {@code listener} on the publishing shard's loop after each published state. */
-    void addListener(Runnable listener) {
+    public void addListener(Runnable listener) {
         listeners.add(listener);
     }
 

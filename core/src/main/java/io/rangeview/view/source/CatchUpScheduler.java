@@ -3,13 +3,13 @@ package io.rangeview.view.source;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.runtime.CoalescedTask;
-import io.rangeview.runtime.EventLoop;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.ViewFunction;
 import io.rangeview.view.stream.FeedPosition;
-import io.rangeview.view.stream.SubscriberMessage;
+import io.rangeview.view.stream.FrameKind;
+import io.rangeview.view.stream.RejectionCause;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,7 +41,7 @@ final class CatchUpScheduler {
     private static final long STALLED_READER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final ShardContext context;
-    private final FeedSource host;
+    private final FeedControl control;
     private final NavigableMap<Priority, OutgoingFeed> waitingFeeds = new TreeMap<>(
             Comparator.comparingLong(Priority::missingEntryCount).thenComparingLong(Priority::arrivalNumber));
     private final Map<OutgoingFeed, Priority> prioritiesByFeed = new HashMap<>();
@@ -52,9 +52,9 @@ final class CatchUpScheduler {
 
     private record Priority(long missingEntryCount, long arrivalNumber) {}
 
-    CatchUpScheduler(ShardContext context, FeedSource host) {
+    CatchUpScheduler(ShardContext context, FeedControl control) {
         this.context = context;
-        this.host = host;
+        this.control = control;
         this.dispatcher = new CoalescedTask(context.getRuntime().loop(), this::startReads);
     }
 
@@ -87,8 +87,7 @@ final class CatchUpScheduler {
     }
 
     private static long countMissingEntries(OutgoingFeed feed) {
-        return feed.getSource().getReplica().getAppliedIndex()
-                - feed.getPosition().cursor();
+        return feed.getReplica().getAppliedIndex() - feed.getPosition().cursor();
     }
 
     private void startReads() {
@@ -117,7 +116,7 @@ final class CatchUpScheduler {
     }
 
     private void startRead(OutgoingFeed feed) {
-        BaseReplica replica = feed.getSource().getReplica();
+        BaseReplica replica = feed.getReplica();
         ViewFunction view = requireNonNull(replica.getSchema().findView(feed.getViewId()));
         CatchUpReader reader = getOrCreateReader(feed, view);
         List<Integer> largeColumnIds = replica.getLargeColumnIds(view.getBaseTableId());
@@ -132,7 +131,7 @@ final class CatchUpScheduler {
         CatchUpReader reader = readersByFeed.get(feed);
         if (reader == null || !reader.continuesFrom(feed.getViewRanges(), feed.getPosition())) {
             reader = new CatchUpReader(
-                    feed.getSource().getReplica().getKeyspace(),
+                    feed.getReplica().getKeyspace(),
                     view,
                     feed.getViewRanges(),
                     feed.getPosition(),
@@ -149,9 +148,9 @@ final class CatchUpScheduler {
             }
             sendOnceVerified(feed, chunk);
         } else if (result == CatchUpReader.NoChunk.CHANGE_LOG_TRIMMED) {
-            rejectFeed(feed, SubscriberMessage.RejectionCause.CHANGE_LOG_TRIMMED);
+            rejectFeed(feed, RejectionCause.CHANGE_LOG_TRIMMED);
         } else if (result == null || feed.getStage() == OutgoingFeed.Stage.CLOSED) {
-            rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE);
+            rejectFeed(feed, RejectionCause.UNAVAILABLE);
         } else {
             addFeed(feed);
             finishChunk();
@@ -159,52 +158,41 @@ final class CatchUpScheduler {
     }
 
     private void sendOnceVerified(OutgoingFeed feed, CatchUpReader.Chunk chunk) {
-        BaseReplica replica = feed.getSource().getReplica();
+        BaseReplica replica = feed.getReplica();
         boolean isSmall =
                 chunk.mutations().stream().mapToLong(RowMutation::getByteCount).sum() < SMALL_CHUNK_BYTES;
-        Runnable completion = isSmall ? () -> {} : this::finishChunk;
         if (isSmall) {
             finishChunk();
         }
         replica.getVerifier().awaitVerified(chunk.position().highWaterMark(), isVerified -> {
             if (isVerified && !replica.isDropped(feed.getViewId())) {
-                sendFrames(feed, chunk.position(), new ArrayDeque<>(chunk.mutations()), completion);
+                sendFrames(feed, chunk.position(), new ArrayDeque<>(chunk.mutations()));
             } else {
-                host.rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE);
-                completion.run();
+                control.rejectFeed(feed, RejectionCause.UNAVAILABLE);
+            }
+            if (!isSmall) {
+                finishChunk();
             }
         });
     }
 
-    private void rejectFeed(OutgoingFeed feed, SubscriberMessage.RejectionCause cause) {
-        host.rejectFeed(feed, cause);
+    private void rejectFeed(OutgoingFeed feed, RejectionCause cause) {
+        control.rejectFeed(feed, cause);
         finishChunk();
     }
 
-    /**
-     * Sends a chunk that ends at {@code end}. Its first frame raises the high-water mark, and only its last moves the
-     * cursor. So a frame that the transport dropped would make the next subscription repeat the whole chunk.
-     */
-    private void sendFrames(
-            OutgoingFeed feed, FeedPosition end, ArrayDeque<RowMutation> unsentMutations, Runnable completion) {
-        while (feed.getStage() != OutgoingFeed.Stage.CLOSED) {
-            if (!feed.hasCredit() || context.isSendQueueLong(feed.getSubscriberId())) {
-                EventLoop loop = context.getRuntime().loop();
-                loop.schedule(
-                        ShardContext.SEND_RETRY_DELAY_NANOS, () -> sendFrames(feed, end, unsentMutations, completion));
-                return;
-            }
-            List<RowMutation> mutations = takeFrameMutations(unsentMutations);
-            if (unsentMutations.isEmpty()) {
-                feed.sendPacedFrame(SubscriberMessage.FrameKind.CATCH_UP, end, mutations);
-                feed.getSource().advanceFeed(feed);
-                break;
-            }
-            long cursor = feed.getPosition().cursor();
-            FeedPosition partial = new FeedPosition(end.state(), cursor, end.highWaterMark(), end.chain(), null);
-            feed.sendPacedFrame(SubscriberMessage.FrameKind.CATCH_UP, partial, mutations);
+    /** Sends a chunk that ends at {@code end}. Its first frame raises the high-water mark, and only its last moves the cursor. */
+    private void sendFrames(OutgoingFeed feed, FeedPosition end, ArrayDeque<RowMutation> unsentMutations) {
+        if (feed.getStage() == OutgoingFeed.Stage.CLOSED) {
+            return;
         }
-        completion.run();
+        FeedPosition partial =
+                new FeedPosition(end.state(), feed.getPosition().cursor(), end.highWaterMark(), end.chain(), null);
+        do {
+            List<RowMutation> mutations = takeFrameMutations(unsentMutations);
+            feed.sendPacedFrame(FrameKind.CATCH_UP, unsentMutations.isEmpty() ? end : partial, mutations);
+        } while (!unsentMutations.isEmpty());
+        control.advanceFeed(feed);
     }
 
     private static List<RowMutation> takeFrameMutations(ArrayDeque<RowMutation> unsentMutations) {

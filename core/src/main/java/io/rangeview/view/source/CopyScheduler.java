@@ -17,20 +17,20 @@ final class CopyScheduler {
     private static final long START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final ShardContext context;
-    private final FeedSource host;
+    private final FeedControl control;
     private final Map<TaskKey, CopyTask> tasks = new LinkedHashMap<>();
     private final CoalescedTask dispatcher;
 
     private record TaskKey(BaseReplica replica, int tableId) {}
 
-    CopyScheduler(ShardContext context, FeedSource host) {
+    CopyScheduler(ShardContext context, FeedControl control) {
         this.context = context;
-        this.host = host;
+        this.control = control;
         this.dispatcher = new CoalescedTask(context.getRuntime().loop(), this::runTasks);
     }
 
     void addFeed(OutgoingFeed feed) {
-        BaseReplica replica = feed.getSource().getReplica();
+        BaseReplica replica = feed.getReplica();
         int tableId =
                 requireNonNull(replica.getSchema().findView(feed.getViewId())).getBaseTableId();
         tasks.computeIfAbsent(new TaskKey(replica, tableId), this::createTask).addFeed(feed);
@@ -44,7 +44,7 @@ final class CopyScheduler {
     }
 
     private CopyTask createTask(TaskKey key) {
-        CopyTask task = new CopyTask(context, host, key.replica(), key.tableId());
+        CopyTask task = new CopyTask(context, control, this::requestDispatch, key.replica(), key.tableId());
         task.pauseFor(START_DELAY_NANOS);
         return task;
     }

@@ -8,8 +8,9 @@ import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.table.row.ViewFunction;
 import io.rangeview.view.stream.FeedPosition;
+import io.rangeview.view.stream.FrameKind;
+import io.rangeview.view.stream.RejectionCause;
 import io.rangeview.view.stream.SegmentState;
-import io.rangeview.view.stream.SubscriberMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,16 +28,18 @@ final class CopyTask {
     private static final long SLOW_FEED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final ShardContext context;
-    private final FeedSource host;
+    private final FeedControl control;
+    private final Runnable idleListener;
     private final BaseReplica replica;
     private final KeyRange tableKeys;
     private final List<OutgoingFeed> feeds = new ArrayList<>();
     private boolean isBusy;
-    private long chunkStartNanos;
 
-    CopyTask(ShardContext context, FeedSource host, BaseReplica replica, int tableId) {
+    /** Creates a task that runs {@code idleListener} whenever it could start another chunk. */
+    CopyTask(ShardContext context, FeedControl control, Runnable idleListener, BaseReplica replica, int tableId) {
         this.context = context;
-        this.host = host;
+        this.control = control;
+        this.idleListener = idleListener;
         this.replica = replica;
         this.tableKeys = replica.getKeyspace().getRowKeys(tableId);
     }
@@ -70,7 +73,6 @@ final class CopyTask {
             return;
         }
         isBusy = true;
-        chunkStartNanos = context.getNowNanos();
         List<CopyReader.Destination> destinations =
                 activeFeeds.stream().map(this::createDestination).toList();
         int chunkBytes = context.getFaults().getChunkSize(CopyReader.CHUNK_BYTES);
@@ -89,18 +91,10 @@ final class CopyTask {
             List<CopyReader.Destination> destinations,
             CopyReader reader,
             CopyReader.@Nullable ChunkEnd end) {
-        if (activeFeeds.stream().anyMatch(this::waitsForSendQueue)) {
-            context.getRuntime()
-                    .loop()
-                    .schedule(
-                            ShardContext.SEND_RETRY_DELAY_NANOS,
-                            () -> sendChunks(activeFeeds, destinations, reader, end));
-            return;
-        }
         for (int index = 0; index < activeFeeds.size(); index++) {
             OutgoingFeed feed = activeFeeds.get(index);
             if (end == null || replica.isDropped(feed.getViewId())) {
-                host.rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE);
+                control.rejectFeed(feed, RejectionCause.UNAVAILABLE);
             } else if (feed.getStage() == OutgoingFeed.Stage.COPYING) {
                 sendChunk(feed, destinations.get(index), end);
             }
@@ -114,16 +108,9 @@ final class CopyTask {
         }
     }
 
-    /** After {@link #SLOW_FEED_NANOS} the chunk is sent anyway, so that a slow feed runs out of credit and is left behind. */
-    private boolean waitsForSendQueue(OutgoingFeed feed) {
-        return feed.getStage() == OutgoingFeed.Stage.COPYING
-                && context.isSendQueueLong(feed.getSubscriberId())
-                && context.getNowNanos() - chunkStartNanos < SLOW_FEED_NANOS;
-    }
-
     private void resume() {
         isBusy = false;
-        host.getCopyScheduler().requestDispatch();
+        idleListener.run();
     }
 
     private CopyReader.Destination createDestination(OutgoingFeed feed) {
@@ -132,7 +119,7 @@ final class CopyTask {
         return new CopyReader.Destination(view, feed.getViewRanges(), startKey, new ArrayList<>());
     }
 
-    private static void sendChunk(OutgoingFeed feed, CopyReader.Destination destination, CopyReader.ChunkEnd end) {
+    private void sendChunk(OutgoingFeed feed, CopyReader.Destination destination, CopyReader.ChunkEnd end) {
         byte[] nextKey = end.nextKey();
         if (nextKey != null && Arrays.compareUnsigned(nextKey, destination.startKey()) <= 0) {
             return;
@@ -141,9 +128,9 @@ final class CopyTask {
         long cursor = oldPosition.checkpointKey() == null ? end.index() : oldPosition.cursor();
         SegmentState state = nextKey == null ? SegmentState.COMPLETE : SegmentState.COPYING;
         FeedPosition position = new FeedPosition(state, cursor, end.index(), end.chain(), nextKey);
-        feed.sendPacedFrame(SubscriberMessage.FrameKind.COPY, position, destination.mutations());
+        feed.sendPacedFrame(FrameKind.COPY, position, destination.mutations());
         if (nextKey == null) {
-            feed.getSource().advanceFeed(feed);
+            control.advanceFeed(feed);
         }
     }
 }

@@ -1,68 +1,102 @@
 package io.rangeview.view.source;
 
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.table.apply.ViewDelta;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.agrona.collections.ArrayUtil;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * The feeds of one base replica, by view and view range. A replica serves a third of the cluster's nodes, and a delta
- * concerns about one of them, so a write must not visit every feed.
+ * The live feeds of one shard, by view range and base range. A replica serves a third of the cluster's nodes, and a delta concerns
+ * about one of them, so a write must not visit every feed. A subscriber's feeds nearly all have the same view ranges, which are
+ * indexed once for all of them.
  */
 final class FeedIndex {
-    private static final OutgoingFeed[] NO_FEEDS = {};
+    private static final Interest[] NO_INTERESTS = {};
 
     private final int rangeCount;
+    private final Map<InterestKey, Interest> interests = new HashMap<>();
+    private final Int2ObjectHashMap<Interest[][]> interestsByViewId = new Int2ObjectHashMap<>();
 
-    /** The innermost arrays are never changed, so all view ranges that only one feed has share one. */
-    private final Int2ObjectHashMap<OutgoingFeed[][]> feedsByViewId = new Int2ObjectHashMap<>();
+    private record InterestKey(int viewId, BitSet viewRanges) {}
+
+    /** The feeds that have one {@link InterestKey}. */
+    private static final class Interest {
+        final Int2ObjectHashMap<List<OutgoingFeed>> feedsByBaseRange = new Int2ObjectHashMap<>();
+    }
 
     FeedIndex(int rangeCount) {
         this.rangeCount = rangeCount;
     }
 
-    OutgoingFeed[] findFeeds(int viewId, int viewRange) {
-        OutgoingFeed[][] feedsByRange = feedsByViewId.get(viewId);
-        return feedsByRange == null ? NO_FEEDS : feedsByRange[viewRange];
-    }
-
-    void addFeed(OutgoingFeed feed) {
-        OutgoingFeed[][] feedsByRange = feedsByViewId.computeIfAbsent(feed.getViewId(), _ -> createEmptyRanges());
-        OutgoingFeed[] onlyFeed = {feed};
-        for (int range : listRanges(feed)) {
-            OutgoingFeed[] others = feedsByRange[range];
-            if (others.length == 0) {
-                feedsByRange[range] = onlyFeed;
-            } else {
-                feedsByRange[range] = Arrays.copyOf(others, others.length + 1);
-                feedsByRange[range][others.length] = feed;
+    /** Adds {@code delta} to each live feed that lacks it, and to {@code dueFeeds} the feeds that had no unsent delta. */
+    void distributeDelta(int baseRange, ViewDelta delta, List<OutgoingFeed> dueFeeds) {
+        Interest[][] interestsByRange = interestsByViewId.get(delta.viewId());
+        if (interestsByRange == null) {
+            return;
+        }
+        for (Interest interest : interestsByRange[delta.viewRange()]) {
+            for (OutgoingFeed feed : interest.feedsByBaseRange.getOrDefault(baseRange, List.of())) {
+                if (delta.index() > feed.getPosition().cursor() && feed.addDelta(delta.mutation())) {
+                    dueFeeds.add(feed);
+                }
             }
         }
     }
 
+    void addFeed(OutgoingFeed feed) {
+        interests
+                .computeIfAbsent(getKey(feed), this::createInterest)
+                .feedsByBaseRange
+                .computeIfAbsent(feed.getReplica().getRange(), _ -> new ArrayList<>(1))
+                .add(feed);
+    }
+
     void removeFeed(OutgoingFeed feed) {
-        OutgoingFeed[][] feedsByRange = feedsByViewId.get(feed.getViewId());
-        if (feedsByRange == null) {
-            return;
+        InterestKey key = getKey(feed);
+        Interest interest = requireNonNull(interests.get(key));
+        List<OutgoingFeed> feeds =
+                requireNonNull(interest.feedsByBaseRange.get(feed.getReplica().getRange()));
+        feeds.remove(feed);
+        if (feeds.isEmpty()) {
+            interest.feedsByBaseRange.remove(feed.getReplica().getRange());
         }
-        for (int range : listRanges(feed)) {
-            OutgoingFeed[] feeds = feedsByRange[range];
-            feedsByRange[range] = feeds.length == 1
-                    ? NO_FEEDS
-                    : Arrays.stream(feeds).filter(other -> !other.equals(feed)).toArray(OutgoingFeed[]::new);
-        }
-        if (Arrays.stream(feedsByRange).allMatch(feeds -> feeds.length == 0)) {
-            feedsByViewId.remove(feed.getViewId());
+        if (interest.feedsByBaseRange.isEmpty()) {
+            interests.remove(key);
+            updateRanges(key, others -> ArrayUtil.remove(others, interest));
+            if (interests.keySet().stream().noneMatch(other -> other.viewId() == key.viewId())) {
+                interestsByViewId.remove(key.viewId());
+            }
         }
     }
 
-    private OutgoingFeed[][] createEmptyRanges() {
-        OutgoingFeed[][] feedsByRange = new OutgoingFeed[rangeCount][];
-        Arrays.fill(feedsByRange, NO_FEEDS);
-        return feedsByRange;
+    private static InterestKey getKey(OutgoingFeed feed) {
+        return new InterestKey(feed.getViewId(), feed.getViewRanges());
     }
 
-    private int[] listRanges(OutgoingFeed feed) {
-        BitSet ranges = feed.getViewRanges();
-        return ranges.stream().filter(range -> range < rangeCount).toArray();
+    private Interest createInterest(InterestKey key) {
+        Interest interest = new Interest();
+        updateRanges(key, others -> ArrayUtil.add(others, interest));
+        return interest;
+    }
+
+    private void updateRanges(InterestKey key, UnaryOperator<Interest[]> update) {
+        Interest[][] interestsByRange = interestsByViewId.computeIfAbsent(key.viewId(), _ -> createEmptyRanges());
+        key.viewRanges().stream()
+                .filter(range -> range < rangeCount)
+                .forEach(range -> interestsByRange[range] = update.apply(interestsByRange[range]));
+    }
+
+    private Interest[][] createEmptyRanges() {
+        Interest[][] interestsByRange = new Interest[rangeCount][];
+        Arrays.fill(interestsByRange, NO_INTERESTS);
+        return interestsByRange;
     }
 }

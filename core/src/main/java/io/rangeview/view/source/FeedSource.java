@@ -3,233 +3,265 @@ package io.rangeview.view.source;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.ByteReader;
-import io.rangeview.runtime.CoalescedTask;
+import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.table.apply.AppliedBatch;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.ReplicaObserver;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
+import io.rangeview.view.stream.RejectionCause;
+import io.rangeview.view.stream.SegmentState;
 import io.rangeview.view.stream.SourceMessage;
+import io.rangeview.view.stream.StreamEvent;
+import io.rangeview.view.stream.StreamRequest;
+import io.rangeview.view.stream.StreamTiming;
 import io.rangeview.view.stream.SubscriberMessage;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
-import org.agrona.collections.Int2ObjectHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the subscriptions to the base replicas of one shard. */
+/** Serves the streams of one shard from its base replicas, and passes each feed to the producer of its next frames. */
 public final class FeedSource implements ReplicaObserver {
-    private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long SUBSCRIBER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long PIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
-    /** Periodic probes wait this long, so that those of many nodes share a read index. */
-    private static final long MIN_PROBE_BATCHING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** With many subscribers some probe arrives all the time, so the wait sets the rate of read index rounds. */
-    private static final long PROBE_BATCHING_NANOS_PER_SUBSCRIBER = TimeUnit.MILLISECONDS.toNanos(5);
-
-    private static final long MAX_PROBE_BATCHING_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-    private final ShardContext context;
+    private final ShardRuntime runtime;
+    private final Transport transport;
     private final IntFunction<@Nullable BaseReplica> replicaFinder;
+    private final Map<Long, OutgoingStream> streamsById = new LinkedHashMap<>();
+    private final Map<Integer, RangeSource> sourcesByRange = new LinkedHashMap<>();
+    /** The feeds that become live once their subscriber has stored their last copy or catch-up frame. */
+    private final Set<OutgoingFeed> drainingFeeds = new HashSet<>();
+
+    private final FeedControl control = new Control();
+    private final FeedIndex feedIndex;
+    private final RecentDeltas recentDeltas;
+    private final StreamSender.QueuePool queuePool;
+    private final ProofRounds proofRounds;
     private final CopyScheduler copyScheduler;
     private final CatchUpScheduler catchUpScheduler;
-    private final Int2ObjectHashMap<RangeSource> sources = new Int2ObjectHashMap<>();
-    private final Map<Long, Map<Long, OutgoingFeed>> feedsBySubscriberId = new TreeMap<>();
-    private final Set<RangeSource> probedSources = new LinkedHashSet<>();
-    private final CoalescedTask urgentProofs;
-    private boolean areProofsScheduled;
 
     public FeedSource(ShardContext context, IntFunction<@Nullable BaseReplica> replicaFinder) {
-        this.context = context;
+        this.runtime = context.getRuntime();
+        this.transport = context.getTransport();
         this.replicaFinder = replicaFinder;
-        this.copyScheduler = new CopyScheduler(context, this);
-        this.catchUpScheduler = new CatchUpScheduler(context, this);
-        this.urgentProofs = new CoalescedTask(context.getRuntime().loop(), () -> sendProofs(true));
-        context.getTransport().setHandler(Channel.FEED_SOURCE, this::handleMessage);
-        context.getTransport().addPeerListener((nodeId, isReachable) -> {
-            if (!isReachable) {
-                listFeeds(nodeId).forEach(feed -> rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE));
-            }
-        });
-        context.getRuntime().loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
-        context.getRuntime().loop().scheduleRepeatedly(PIN_INTERVAL_NANOS, this::pinChangeLogs);
+        this.feedIndex = new FeedIndex(context.getLayout().rangeCount());
+        this.recentDeltas = new RecentDeltas(runtime.clock(), context.getQueueBytes());
+        // The newest of the queued rows are also among the recent deltas, and take no memory of their own.
+        this.queuePool = new StreamSender.QueuePool(2 * context.getQueueBytes());
+        this.proofRounds = new ProofRounds(runtime, sourcesByRange.values());
+        this.copyScheduler = new CopyScheduler(context, control);
+        this.catchUpScheduler = new CatchUpScheduler(context, control);
+        transport.setHandler(Channel.FEED_SOURCE, this::handleMessage);
+        transport.addPeerListener((nodeId, isReachable) ->
+                resetStreams(stream -> !isReachable && stream.getSender().getSubscriberId() == nodeId));
+        runtime.loop().scheduleRepeatedly(StreamTiming.PROBE_INTERVAL_NANOS, this::handleTick);
+        runtime.loop().scheduleRepeatedly(PIN_INTERVAL_NANOS, this::pinChangeLogs);
     }
 
     @Override
     public void handleBatch(BaseReplica replica, AppliedBatch batch) {
-        RangeSource source = sources.get(replica.getRange());
-        if (source != null) {
-            source.handleBatch(batch);
+        RangeSource source = getOrCreateSource(replica, batch.record().firstIndex() - 1);
+        if (!batch.deltas().isEmpty()) {
+            recentDeltas.addBatch(source.getRecentDeltas(), batch);
         }
+        source.checkSchema();
     }
 
     @Override
     public void handleVerified(BaseReplica replica, long index, long chain) {
-        RangeSource source = sources.get(replica.getRange());
-        if (source != null) {
-            source.releaseDeltas(index, chain);
+        if (!replica.isClosed()) {
+            getOrCreateSource(replica, replica.getAppliedIndex()).releaseDeltas(index, chain);
         }
     }
 
     @Override
     public void handleClose(BaseReplica replica) {
-        RangeSource source = sources.remove(replica.getRange());
+        RangeSource source = sourcesByRange.get(replica.getRange());
         if (source != null) {
-            source.listFeeds().forEach(feed -> rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE));
+            source.listFeeds().forEach(feed -> control.rejectFeed(feed, RejectionCause.UNAVAILABLE));
+            sourcesByRange.remove(replica.getRange());
         }
     }
 
-    int getSourceCount() {
-        return sources.size();
-    }
-
-    CopyScheduler getCopyScheduler() {
-        return copyScheduler;
-    }
-
-    CatchUpScheduler getCatchUpScheduler() {
-        return catchUpScheduler;
-    }
-
-    void rejectFeed(OutgoingFeed feed, SubscriberMessage.RejectionCause cause) {
-        if (feed.getStage() != OutgoingFeed.Stage.CLOSED) {
-            closeFeed(feed);
-            boolean isReplicaClosed = feed.getSource().getReplica().isClosed();
-            sendRejection(
-                    feed.getSubscriberId(),
-                    feed.getId(),
-                    isReplicaClosed ? SubscriberMessage.RejectionCause.UNAVAILABLE : cause);
+    private RangeSource getOrCreateSource(BaseReplica replica, long startIndex) {
+        RangeSource source = sourcesByRange.get(replica.getRange());
+        if (source == null) {
+            source = new RangeSource(replica, startIndex, feedIndex, control);
+            sourcesByRange.put(replica.getRange(), source);
         }
+        return source;
     }
 
-    /** Answers the feed's latest probe with a proof, if it is live when the replica has confirmed its freshness. */
-    void requestProof(OutgoingFeed feed, boolean isUrgent) {
-        feed.getSource().addProbedFeed(feed);
-        probedSources.add(feed.getSource());
-        if (isUrgent) {
-            urgentProofs.requestRun();
-        } else if (!areProofsScheduled) {
-            areProofsScheduled = true;
-            long delayNanos = Math.clamp(
-                    feedsBySubscriberId.size() * PROBE_BATCHING_NANOS_PER_SUBSCRIBER,
-                    MIN_PROBE_BATCHING_NANOS,
-                    MAX_PROBE_BATCHING_NANOS);
-            context.getRuntime().loop().schedule(delayNanos, () -> {
-                areProofsScheduled = false;
-                sendProofs(false);
-            });
-        }
-    }
-
-    /** In a large cluster, thousands of feeds become live within seconds, and must share read index rounds. */
-    void requestFirstProof(OutgoingFeed feed) {
-        requestProof(feed, feedsBySubscriberId.size() <= Transport.MAX_PEER_COUNT_WITHOUT_DEFERRAL);
-    }
-
-    private void sendProofs(boolean isUrgent) {
-        probedSources.forEach(source -> source.sendProofs(isUrgent));
-        probedSources.clear();
+    private RangeSource getSource(int baseRange) {
+        return requireNonNull(sourcesByRange.get(baseRange));
     }
 
     private void handleMessage(long senderId, ByteReader reader) {
-        Map<Long, OutgoingFeed> feeds = feedsBySubscriberId.getOrDefault(senderId, Map.of());
-        switch (SourceMessage.readFrom(reader)) {
-            case SourceMessage.Subscribe subscribe -> {
-                if (!feeds.containsKey(subscribe.subscriptionId())) {
-                    openFeed(senderId, subscribe);
-                }
+        SourceMessage message = SourceMessage.readFrom(reader);
+        OutgoingStream stream = streamsById.get(message.streamId());
+        if (stream == null && message.sequence() == 1) {
+            stream = openStream(senderId, message.streamId());
+        }
+        if (stream == null || stream.getSender().getSubscriberId() != senderId) {
+            if (!message.isReset()) {
+                transport.send(senderId, Channel.FEED_SUBSCRIBER, SubscriberMessage.createReset(message.streamId()));
             }
-            case SourceMessage.Unsubscribe(long subscriptionId) ->
-                Optional.ofNullable(feeds.get(subscriptionId)).ifPresent(this::closeFeed);
-            case SourceMessage.Acknowledgement(long subscriptionId, long frameCount) -> {
-                Optional.ofNullable(feeds.get(subscriptionId)).ifPresent(feed -> feed.acknowledgeFrames(frameCount));
-                copyScheduler.requestDispatch();
-                catchUpScheduler.requestDispatch();
+        } else if (message.isReset()) {
+            closeStream(stream);
+        } else if (message.sequence() > stream.getRequestSequence() + 1) {
+            resetStreams(stream::equals);
+        } else if (message.sequence() == stream.getRequestSequence() + 1) {
+            stream.recordMessage(runtime.getNowNanos());
+            for (StreamRequest request : message.requests()) {
+                handleRequest(stream, request);
             }
-            case SourceMessage.Probe probe -> feeds.values().forEach(feed -> handleProbe(feed, probe));
         }
     }
 
-    private void openFeed(long subscriberId, SourceMessage.Subscribe request) {
-        BaseReplica replica = replicaFinder.apply(request.baseRange());
-        if (replica == null || replica.getEpoch() != request.epoch()) {
-            sendRejection(subscriberId, request.subscriptionId(), SubscriberMessage.RejectionCause.UNAVAILABLE);
+    private void handleRequest(OutgoingStream stream, StreamRequest request) {
+        switch (request) {
+            case StreamRequest.Join join -> join.feeds().forEach(start -> openFeed(stream, join, start));
+            case StreamRequest.Leave(int feedNumber) -> {
+                OutgoingFeed feed = stream.findFeed(feedNumber);
+                if (feed != null) {
+                    closeFeed(feed);
+                }
+            }
+            case StreamRequest.Acknowledgement(int feedNumber) -> {
+                OutgoingFeed feed = stream.findFeed(feedNumber);
+                if (feed != null) {
+                    acknowledgeFrame(feed);
+                }
+            }
+            case StreamRequest.Credit credit -> stream.getSender().addCredit(credit);
+            case StreamRequest.Probe probe -> proofRounds.addProbe(stream.getSender(), probe);
+        }
+    }
+
+    private OutgoingStream openStream(long subscriberId, long streamId) {
+        var sender = new StreamSender(runtime, transport, subscriberId, streamId, queuePool, this::requestDispatch);
+        OutgoingStream stream = new OutgoingStream(sender, runtime.getNowNanos());
+        streamsById.put(streamId, stream);
+        return stream;
+    }
+
+    private void resetStreams(Predicate<OutgoingStream> predicate) {
+        for (OutgoingStream stream :
+                streamsById.values().stream().filter(predicate).toList()) {
+            closeStream(stream);
+            StreamSender sender = stream.getSender();
+            SubscriberMessage reset = SubscriberMessage.createReset(sender.getStreamId());
+            transport.send(sender.getSubscriberId(), Channel.FEED_SUBSCRIBER, reset);
+        }
+    }
+
+    private void closeStream(OutgoingStream stream) {
+        stream.getSender().close();
+        stream.listFeeds().forEach(this::closeFeed);
+        streamsById.remove(stream.getSender().getStreamId());
+    }
+
+    private void openFeed(OutgoingStream stream, StreamRequest.Join join, StreamRequest.FeedStart start) {
+        if (stream.findFeed(start.feedNumber()) != null) {
             return;
         }
-        RangeSource source = sources.computeIfAbsent(request.baseRange(), _ -> new RangeSource(context, this, replica));
-        OutgoingFeed feed = new OutgoingFeed(context, subscriberId, request, source);
-        feedsBySubscriberId
-                .computeIfAbsent(subscriberId, _ -> new LinkedHashMap<>())
-                .put(feed.getId(), feed);
-        source.addFeed(feed);
+        BaseReplica replica = replicaFinder.apply(start.baseRange());
+        if (replica == null || replica.getEpoch() != start.epoch()) {
+            stream.getSender().sendNow(new StreamEvent.Rejection(start.feedNumber(), RejectionCause.UNAVAILABLE));
+            return;
+        }
+        OutgoingFeed feed = new OutgoingFeed(runtime.clock(), stream.getSender(), replica, join, start);
+        stream.addFeed(feed);
+        getOrCreateSource(replica, replica.getAppliedIndex()).addFeed(feed);
     }
 
-    private void handleProbe(OutgoingFeed feed, SourceMessage.Probe probe) {
-        boolean isUrgent = probe.urgentViewId() != 0;
-        feed.recordProbe(probe.stamp());
-        switch (feed.getStage()) {
-            case LIVE -> {
-                if (!isUrgent || probe.urgentViewId() == feed.getViewId()) {
-                    requestProof(feed, isUrgent);
-                }
-            }
-            case COPYING, CATCHING_UP -> {
-                if (!isUrgent) {
-                    feed.sendKeepAlive();
-                }
-            }
-            case VALIDATING, AWAITING_SCHEMA, CLOSED -> {}
+    private void acknowledgeFrame(OutgoingFeed feed) {
+        feed.acknowledgeFrame();
+        if (!feed.hasUnacknowledgedFrames() && drainingFeeds.remove(feed)) {
+            control.advanceFeed(feed);
         }
+        requestDispatch();
     }
 
     private void closeFeed(OutgoingFeed feed) {
-        feed.setStage(OutgoingFeed.Stage.CLOSED);
-        feed.getSource().removeFeed(feed);
-        requireNonNull(feedsBySubscriberId.get(feed.getSubscriberId())).remove(feed.getId());
+        getSource(feed.getReplica().getRange()).closeFeed(feed);
+        requireNonNull(streamsById.get(feed.getSender().getStreamId())).removeFeed(feed);
+        drainingFeeds.remove(feed);
         catchUpScheduler.removeFeed(feed);
         copyScheduler.requestDispatch();
     }
 
-    private void sendRejection(long subscriberId, long subscriptionId, SubscriberMessage.RejectionCause cause) {
-        context.getTransport()
-                .send(subscriberId, Channel.FEED_SUBSCRIBER, new SubscriberMessage.Rejection(subscriptionId, cause));
+    private void requestDispatch() {
+        copyScheduler.requestDispatch();
+        catchUpScheduler.requestDispatch();
     }
 
     private void handleTick() {
-        for (OutgoingFeed feed : listAllFeeds()) {
-            if (context.getNowNanos() - feed.getLastProbeNanos() >= SUBSCRIBER_TIMEOUT_NANOS) {
-                rejectFeed(feed, SubscriberMessage.RejectionCause.UNAVAILABLE);
+        long nowNanos = runtime.getNowNanos();
+        resetStreams(stream -> stream.hasTimedOut(nowNanos));
+        for (OutgoingStream stream : streamsById.values()) {
+            stream.getSender().checkBulkLane();
+            if (stream.areCursorsDue(nowNanos)) {
+                stream.sendCursors(baseRange -> getSource(baseRange).getReleasedPosition(), nowNanos);
             }
         }
-        feedsBySubscriberId.values().removeIf(Map::isEmpty);
-        copyScheduler.requestDispatch();
+        recentDeltas.removeExpiredBatches();
+        requestDispatch();
     }
 
     /** A rebuild catches up from the index at which its copy started, possibly at another replica. */
     private void pinChangeLogs() {
-        for (OutgoingFeed feed : listAllFeeds()) {
-            if (feed.getStage() != OutgoingFeed.Stage.LIVE && feed.getPosition().cursor() > 0) {
-                feed.getSource().getReplica().pinChangeLog(feed.getPosition().cursor());
+        for (OutgoingStream stream : List.copyOf(streamsById.values())) {
+            for (OutgoingFeed feed : stream.listFeeds()) {
+                if (feed.getStage() != OutgoingFeed.Stage.LIVE
+                        && feed.getPosition().cursor() > 0) {
+                    feed.getReplica().pinChangeLog(feed.getPosition().cursor());
+                }
             }
         }
     }
 
-    private List<OutgoingFeed> listFeeds(long subscriberId) {
-        return List.copyOf(
-                feedsBySubscriberId.getOrDefault(subscriberId, Map.of()).values());
-    }
+    private final class Control implements FeedControl {
+        @Override
+        public void advanceFeed(OutgoingFeed feed) {
+            if (feed.getStage() == OutgoingFeed.Stage.CLOSED) {
+                return;
+            }
+            if (feed.getPosition().state() != SegmentState.COMPLETE) {
+                feed.advanceStage(OutgoingFeed.Stage.COPYING);
+                copyScheduler.addFeed(feed);
+                return;
+            }
+            if (feed.getStage() == OutgoingFeed.Stage.COPYING) {
+                feed.advanceStage(OutgoingFeed.Stage.CATCHING_UP);
+            }
+            RangeSource source = getSource(feed.getReplica().getRange());
+            source.awaitHighWaterMark(feed, () -> {
+                if (!source.canStartLiveFrames(feed)) {
+                    feed.advanceStage(OutgoingFeed.Stage.CATCHING_UP);
+                    catchUpScheduler.addFeed(feed);
+                } else if (feed.hasUnacknowledgedFrames()) {
+                    drainingFeeds.add(feed);
+                } else {
+                    source.startLiveFrames(feed);
+                }
+            });
+        }
 
-    private List<OutgoingFeed> listAllFeeds() {
-        return feedsBySubscriberId.values().stream()
-                .flatMap(feeds -> feeds.values().stream())
-                .toList();
+        @Override
+        public void rejectFeed(OutgoingFeed feed, RejectionCause cause) {
+            if (feed.getStage() != OutgoingFeed.Stage.CLOSED) {
+                closeFeed(feed);
+                RejectionCause sentCause = feed.getReplica().isClosed() ? RejectionCause.UNAVAILABLE : cause;
+                feed.getSender().sendNow(new StreamEvent.Rejection(feed.getNumber(), sentCause));
+            }
+        }
     }
 }

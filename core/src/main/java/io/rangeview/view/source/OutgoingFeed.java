@@ -1,40 +1,41 @@
 package io.rangeview.view.source;
 
-import io.rangeview.table.replica.ShardContext;
+import io.rangeview.runtime.Clock;
+import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.row.RowMutation;
-import io.rangeview.transport.Channel;
 import io.rangeview.view.stream.FeedPosition;
-import io.rangeview.view.stream.ProbeStamp;
-import io.rangeview.view.stream.SourceMessage;
-import io.rangeview.view.stream.SubscriberMessage;
-import java.util.ArrayDeque;
+import io.rangeview.view.stream.FrameKind;
+import io.rangeview.view.stream.StreamEvent;
+import io.rangeview.view.stream.StreamRequest;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
 
 /**
- * One subscription at its source. It moves through the {@link Stage}s in order, may skip any, and returns from {@code
- * LIVE} to {@code CATCHING_UP} when the connection's queue is long or a live frame would be too large.
+ * One feed at its source. It moves through the {@link Stage}s in order, may skip any, and never returns to an earlier one: a live
+ * feed that cannot be given a delta is closed, and its subscriber joins again.
  */
 final class OutgoingFeed {
-    /** Only a catch-up can divide the mutations of one log entry into several frames, so it sends those above this size. */
-    static final int MAX_FRAME_BYTES = 8 << 20;
+    /** A catch-up divides its chunks into frames of about this size. */
+    static final int MAX_FRAME_BYTES = 1 << 20;
 
     private static final int MAX_UNACKNOWLEDGED_FRAMES = 2;
 
-    private final ShardContext context;
-    private final long subscriberId;
-    private final SourceMessage.Subscribe request;
-    private final RangeSource source;
-    /** The sequence numbers of the copy and catch-up frames that the subscriber has not stored yet. */
-    private final ArrayDeque<Long> unacknowledgedFrames = new ArrayDeque<>(MAX_UNACKNOWLEDGED_FRAMES);
+    /** How often a copy without rows for this feed sends its checkpoint. */
+    private static final long EMPTY_COPY_FRAME_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    private final Clock clock;
+    private final StreamSender sender;
+    private final BaseReplica replica;
+    private final int number;
+    private final int viewId;
+    private final BitSet viewRanges;
     private Stage stage = Stage.VALIDATING;
     private FeedPosition position;
-    private long frameCount;
-    private long dueIndex;
-    private ProbeStamp latestStamp;
-    private long lastProbeNanos;
+    private long subscriberCursor;
+    private List<RowMutation> unsentDeltas = List.of();
+    private int unacknowledgedFrameCount;
     private long lastPacedFrameNanos;
 
     enum Stage {
@@ -43,121 +44,125 @@ final class OutgoingFeed {
         /** Waits for the log entry that creates the view. */
         AWAITING_SCHEMA,
         COPYING,
+        /** Takes catch-up frames, or waits until the subscriber has stored them, because live frames could overtake them. */
         CATCHING_UP,
+        /** Has had every delta that its range has released. */
         LIVE,
         CLOSED
     }
 
-    OutgoingFeed(ShardContext context, long subscriberId, SourceMessage.Subscribe request, RangeSource source) {
-        this.context = context;
-        this.subscriberId = subscriberId;
-        this.request = request;
-        this.source = source;
-        this.position = request.position();
-        this.latestStamp = request.stamp();
-        this.lastProbeNanos = context.getNowNanos();
+    OutgoingFeed(
+            Clock clock,
+            StreamSender sender,
+            BaseReplica replica,
+            StreamRequest.Join join,
+            StreamRequest.FeedStart start) {
+        this.clock = clock;
+        this.sender = sender;
+        this.replica = replica;
+        this.number = start.feedNumber();
+        this.viewId = join.viewId();
+        this.viewRanges = join.viewRanges();
+        this.position = start.position();
+        this.subscriberCursor = position.cursor();
+        this.lastPacedFrameNanos = clock.getMonotonicNanos();
     }
 
-    long getId() {
-        return request.subscriptionId();
+    int getNumber() {
+        return number;
     }
 
-    long getSubscriberId() {
-        return subscriberId;
+    StreamSender getSender() {
+        return sender;
+    }
+
+    BaseReplica getReplica() {
+        return replica;
     }
 
     int getViewId() {
-        return request.viewId();
+        return viewId;
     }
 
     /** Returns the subscribed view ranges, which nobody changes. */
     BitSet getViewRanges() {
-        return request.viewRanges();
-    }
-
-    RangeSource getSource() {
-        return source;
+        return viewRanges;
     }
 
     Stage getStage() {
         return stage;
     }
 
-    void setStage(Stage newStage) {
-        source.recordStageChange(stage, newStage);
-        stage = newStage;
+    /** Enters {@code nextStage}, and tells the subscriber if the feed has thereby been accepted or become live. */
+    void advanceStage(Stage nextStage) {
+        if (nextStage.compareTo(stage) < 0) {
+            throw new IllegalStateException("feed " + number + " cannot return from " + stage + " to " + nextStage);
+        }
+        if (nextStage == Stage.LIVE) {
+            sender.sendDeferrable(new StreamEvent.Live(number));
+        } else if (stage == Stage.AWAITING_SCHEMA && nextStage != Stage.CLOSED) {
+            sender.sendDeferrable(new StreamEvent.Queued(number));
+        }
+        stage = nextStage;
     }
 
-    /** Returns the subscriber's position once it has applied every frame sent so far. */
+    /** Returns the position from which the next frame continues. */
     FeedPosition getPosition() {
         return position;
     }
 
-    ProbeStamp getLatestStamp() {
-        return latestStamp;
-    }
-
-    long getLastProbeNanos() {
-        return lastProbeNanos;
-    }
-
-    void recordProbe(ProbeStamp stamp) {
-        lastProbeNanos = context.getNowNanos();
-        if (stamp.isAfter(latestStamp)) {
-            latestStamp = stamp;
-        }
-    }
-
     /** Returns whether the subscriber is ready for another copy or catch-up frame. */
     boolean hasCredit() {
-        return unacknowledgedFrames.size() < MAX_UNACKNOWLEDGED_FRAMES;
+        return unacknowledgedFrameCount < MAX_UNACKNOWLEDGED_FRAMES && !sender.isBulkQueueFull();
     }
 
     boolean hasLackedCreditFor(long durationNanos) {
-        return !hasCredit() && context.getNowNanos() - lastPacedFrameNanos >= durationNanos;
+        return !hasCredit() && clock.getMonotonicNanos() - lastPacedFrameNanos >= durationNanos;
     }
 
-    void acknowledgeFrames(long storedFrameCount) {
-        unacknowledgedFrames.removeIf(sequence -> sequence < storedFrameCount);
+    boolean hasUnacknowledgedFrames() {
+        return unacknowledgedFrameCount > 0;
     }
 
-    /** Sends deltas or a proof. Unless a read waits for it, the frame may wait for others to the same node. */
-    void sendLiveFrame(
-            FeedPosition newPosition, List<RowMutation> mutations, @Nullable ProbeStamp proof, boolean isUrgent) {
-        sendFrame(SubscriberMessage.FrameKind.LIVE, newPosition, mutations, proof, isUrgent);
+    void acknowledgeFrame() {
+        unacknowledgedFrameCount = Math.max(0, unacknowledgedFrameCount - 1);
     }
 
-    /** Sends a copy or catch-up frame, which uses up credit. */
-    void sendPacedFrame(SubscriberMessage.FrameKind kind, FeedPosition newPosition, List<RowMutation> mutations) {
-        unacknowledgedFrames.addLast(frameCount);
-        lastPacedFrameNanos = context.getNowNanos();
-        sendFrame(kind, newPosition, mutations, null, !newPosition.isExact());
-    }
-
-    void sendKeepAlive() {
-        sendFrame(SubscriberMessage.FrameKind.KEEP_ALIVE, position, List.of(), null, false);
-    }
-
-    /** Returns whether this is the first call with {@code releasedIndex}, which must not decrease. */
-    boolean markDeltasDue(long releasedIndex) {
-        boolean isFirst = dueIndex != releasedIndex;
-        dueIndex = releasedIndex;
+    /** Adds a delta to the next live frame, and returns whether it is the first. */
+    boolean addDelta(RowMutation mutation) {
+        boolean isFirst = unsentDeltas.isEmpty();
+        if (isFirst) {
+            unsentDeltas = new ArrayList<>(2);
+        }
+        unsentDeltas.add(mutation);
         return isFirst;
     }
 
-    private void sendFrame(
-            SubscriberMessage.FrameKind kind,
-            FeedPosition newPosition,
-            List<RowMutation> mutations,
-            @Nullable ProbeStamp proof,
-            boolean isUrgent) {
-        var frame = new SubscriberMessage.Frame(
-                getId(), frameCount++, kind, position.cursor(), newPosition, mutations, proof);
-        if (isUrgent) {
-            context.getTransport().send(subscriberId, Channel.FEED_SUBSCRIBER, frame);
-        } else {
-            context.getTransport().sendDeferrable(subscriberId, Channel.FEED_SUBSCRIBER, frame);
+    /** Sends the added deltas, which are all up to {@code newPosition}. */
+    void sendLiveFrame(FeedPosition newPosition) {
+        sender.sendDeferrable(
+                new StreamEvent.Frame(number, FrameKind.LIVE, subscriberCursor, newPosition, unsentDeltas));
+        unsentDeltas = List.of();
+        recordSentPosition(newPosition);
+    }
+
+    /** Sends a copy or catch-up frame, which uses up credit. Most copy frames without rows are left to the next frame. */
+    void sendPacedFrame(FrameKind kind, FeedPosition newPosition, List<RowMutation> mutations) {
+        long nowNanos = clock.getMonotonicNanos();
+        boolean isOnlyCheckpoint = mutations.isEmpty() && newPosition.checkpointKey() != null;
+        if (isOnlyCheckpoint && nowNanos - lastPacedFrameNanos < EMPTY_COPY_FRAME_INTERVAL_NANOS) {
+            position = newPosition;
+            return;
         }
+        unacknowledgedFrameCount++;
+        lastPacedFrameNanos = nowNanos;
+        sender.sendBulk(new StreamEvent.Frame(number, kind, subscriberCursor, newPosition, mutations));
+        recordSentPosition(newPosition);
+    }
+
+    /** Notes the position that the subscriber has once it has applied every event sent so far. */
+    void recordSentPosition(FeedPosition newPosition) {
         position = newPosition;
+        subscriberCursor = newPosition.cursor();
     }
 }

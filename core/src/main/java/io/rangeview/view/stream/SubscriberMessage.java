@@ -2,93 +2,52 @@ package io.rangeview.view.stream;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
-import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
-import io.rangeview.table.row.RowMutation;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** The FEED_SUBSCRIBER channel: what a base replica sends to a view replica. */
-public sealed interface SubscriberMessage extends Encodable {
-    int FRAME_TAG = 0;
-    int REJECTION_TAG = 1;
+/**
+ * The FEED_SUBSCRIBER channel: what a source sends to a subscriber.
+ *
+ * @param incarnation chosen at random by the source when it opens the stream. A late duplicate of the first request can open a
+ *     stream again that the source has forgotten, and the events of the two must not be mixed
+ * @param sequence counts the lane's messages from 1; 0 resets the stream
+ * @param queuedMillis for how long the oldest of the events has waited for credit
+ */
+public record SubscriberMessage(
+        long streamId, long incarnation, Lane lane, long sequence, int queuedMillis, List<StreamEvent> events)
+        implements Encodable {
+    private static final Lane[] LANES = Lane.values();
 
-    long subscriptionId();
-
-    /** What a frame's mutations are. */
-    enum FrameKind {
-        /** The deltas of the indexes after the old cursor, up to the new one. */
-        LIVE,
-        /** The truth, at the new high-water mark, of each row that changed between the old and the new cursor. */
-        CATCH_UP,
-        /** The view rows, at the new high-water mark, of the base rows between the old and the new checkpoint key. */
-        COPY,
-        /** None: the source is alive and the subscription waits for its turn. */
-        KEEP_ALIVE
+    public static SubscriberMessage createReset(long streamId) {
+        return new SubscriberMessage(streamId, 0, Lane.LIVE, 0, 0, List.of());
     }
 
-    /** Why a source ends a subscription. */
-    enum RejectionCause {
-        /** Another source may be able to serve it. */
-        UNAVAILABLE,
-        /** The source's change log starts after the cursor. */
-        CHANGE_LOG_TRIMMED,
-        /** The segments hold deltas that the majority did not derive. */
-        CHAIN_MISMATCH
+    public boolean isReset() {
+        return sequence == 0;
     }
 
-    /**
-     * Moves a subscription's segments from {@code fromCursor} to {@code position}.
-     *
-     * @param sequence counts the subscription's frames from 0; a gap ends the subscription
-     * @param proof if not null, {@code position} includes every write that was acknowledged before this stamp
-     */
-    record Frame(
-            long subscriptionId,
-            long sequence,
-            FrameKind kind,
-            long fromCursor,
-            FeedPosition position,
-            List<RowMutation> mutations,
-            @Nullable ProbeStamp proof)
-            implements SubscriberMessage {
-        @Override
-        public void writeTo(ByteWriter writer) {
-            writer.writeByte(FRAME_TAG)
-                    .writeLong(subscriptionId)
-                    .writeVarLong(sequence)
-                    .writeEnum(kind)
-                    .writeVarLong(fromCursor);
-            position.writeTo(writer);
-            writer.writeList(mutations, RowMutation::writeTo).writeBoolean(proof != null);
-            if (proof != null) {
-                proof.writeTo(writer);
-            }
+    /** Returns the credit that the message uses. */
+    public long getByteCount() {
+        long byteCount = 0;
+        for (StreamEvent event : events) {
+            byteCount += event.getByteCount();
         }
+        return byteCount;
     }
 
-    /** The source has ended the subscription. */
-    record Rejection(long subscriptionId, RejectionCause cause) implements SubscriberMessage {
-        @Override
-        public void writeTo(ByteWriter writer) {
-            writer.writeByte(REJECTION_TAG).writeLong(subscriptionId).writeEnum(cause);
-        }
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeLong(streamId).writeLong(incarnation).writeEnum(lane).writeVarLong(sequence);
+        writer.writeVarLong(queuedMillis).writeList(events, StreamEvent::writeTo);
     }
 
-    static SubscriberMessage readFrom(ByteReader reader) {
-        int tag = reader.readByte();
-        return switch (tag) {
-            case FRAME_TAG ->
-                new Frame(
-                        reader.readLong(),
-                        reader.readVarLong(),
-                        reader.readEnum(FrameKind.values()),
-                        reader.readVarLong(),
-                        FeedPosition.readFrom(reader),
-                        reader.readList(RowMutation::readFrom),
-                        reader.readBoolean() ? ProbeStamp.readFrom(reader) : null);
-            case REJECTION_TAG -> new Rejection(reader.readLong(), reader.readEnum(RejectionCause.values()));
-            default -> throw new DecodingException("unknown feed subscriber message tag " + tag);
-        };
+    public static SubscriberMessage readFrom(ByteReader reader) {
+        return new SubscriberMessage(
+                reader.readLong(),
+                reader.readLong(),
+                reader.readEnum(LANES),
+                reader.readVarLong(),
+                reader.readVarInt(),
+                reader.readList(StreamEvent::readFrom));
     }
 }

@@ -6,6 +6,7 @@ import io.rangeview.table.replica.StoreFlusher;
 import io.rangeview.view.stream.SegmentState;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Flushes the view store while segments are being built, so that a crash repeats only the last few seconds of a task
@@ -39,11 +40,11 @@ final class BuildCheckpointer {
         writer.runAfterWrite(() -> flusher.flushStore(callback));
     }
 
-    void flushIfDue(List<SegmentGroup> groups) {
+    void flushIfDue(Supplier<List<SegmentGroup>> groups) {
         long elapsedNanos = runtime.getNowNanos() - lastFlushNanos;
         boolean isDue = hasUnflushedProgress
                 ? elapsedNanos >= BUILD_FLUSH_INTERVAL_NANOS
-                        || groups.stream().allMatch(group -> group.getState() == SegmentState.COMPLETE)
+                        || groups.get().stream().allMatch(group -> group.getState() == SegmentState.COMPLETE)
                 : elapsedNanos >= IDLE_FLUSH_INTERVAL_NANOS;
         if (isFlushing || !isDue) {
             return;
@@ -51,7 +52,7 @@ final class BuildCheckpointer {
         isFlushing = true;
         hasUnflushedProgress = false;
         lastFlushNanos = runtime.getNowNanos();
-        List<SegmentGroup> completedGroups = groups.stream()
+        List<SegmentGroup> completedGroups = groups.get().stream()
                 .filter(group -> group.getState() == SegmentState.COMPLETE && !group.isCompletionFlushed())
                 .toList();
         flushStore(() -> {

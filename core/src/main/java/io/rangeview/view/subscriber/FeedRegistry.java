@@ -1,11 +1,11 @@
 package io.rangeview.view.subscriber;
 
-import io.rangeview.view.gate.GateState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** One shard's incoming feeds, by view. */
 final class FeedRegistry {
@@ -17,6 +17,11 @@ final class FeedRegistry {
         }
         ViewStorage.computeHeldRanges(feeds)
                 .forEach((viewId, ranges) -> getOrCreateView(viewId).setHeldRanges(ranges));
+    }
+
+    @Nullable
+    ViewFeeds findView(int viewId) {
+        return viewsById.get(viewId);
     }
 
     ViewFeeds getOrCreateView(int viewId) {
@@ -49,10 +54,5 @@ final class FeedRegistry {
             }
         }
         return groups;
-    }
-
-    GateState computeGateState(int viewId) {
-        ViewFeeds view = viewsById.get(viewId);
-        return view == null ? GateState.EMPTY : view.computeGateState();
     }
 }

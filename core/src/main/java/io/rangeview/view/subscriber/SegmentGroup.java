@@ -6,21 +6,19 @@ import io.rangeview.view.gate.GateStatus;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.ProbeStamp;
 import io.rangeview.view.stream.SegmentState;
-import io.rangeview.view.stream.SubscriberMessage;
+import io.rangeview.view.stream.StreamEvent;
 import java.util.BitSet;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The segments of one {@link IncomingFeed} that share a position, and so one subscription. A rebuild always starts a new
- * group, so a group's state only advances.
+ * The segments of one {@link IncomingFeed} that share a position, and so one subscription. {@link SegmentState} lists the
+ * transitions.
  */
 final class SegmentGroup {
     private final IncomingFeed feed;
     private final BitSet viewRanges;
     private final Subscription subscription = new Subscription();
     private FeedPosition position;
-    private @Nullable ProbeStamp proof;
     private boolean isCompletionFlushed;
     private boolean isRemoved;
     private boolean hasUnreportedDrift;
@@ -54,12 +52,6 @@ final class SegmentGroup {
         return position.state();
     }
 
-    /** Returns the latest proof since the node started, or null. */
-    @Nullable
-    ProbeStamp getProof() {
-        return proof;
-    }
-
     boolean isCompletionFlushed() {
         return isCompletionFlushed;
     }
@@ -89,53 +81,50 @@ final class SegmentGroup {
         return copiedRowCount;
     }
 
-    /** Takes over the rows of a peer copy, which are not flushed yet. */
-    void adoptPosition(FeedPosition copiedPosition) {
-        position = copiedPosition;
+    void addCopiedRows(int rowCount) {
+        copiedRowCount += rowCount;
+        feed.addCopiedRows(rowCount);
     }
 
-    void finishClearing() {
-        position = FeedPosition.createUnbuilt(SegmentState.COPYING, position.highWaterMark());
+    void setPosition(FeedPosition newPosition) {
+        if (!position.state().canAdvanceTo(newPosition.state())) {
+            throw new IllegalStateException("view " + feed.getViewId() + ", base range " + feed.getBaseRange()
+                    + ": segments cannot go from " + position.state() + " to " + newPosition.state());
+        }
+        position = newPosition;
     }
 
     /** Returns whether {@code frame} may be applied: invariants I5 and I6. */
-    boolean canApply(SubscriberMessage.Frame frame) {
-        if (frame.fromCursor() != position.cursor() || frame.position().highWaterMark() < position.highWaterMark()) {
+    boolean canApply(StreamEvent.Frame frame) {
+        FeedPosition next = frame.position();
+        if (frame.fromCursor() != position.cursor()
+                || next.highWaterMark() < position.highWaterMark()
+                || !position.state().canAdvanceTo(next.state())) {
             return false;
         }
         return switch (frame.kind()) {
-            case LIVE -> position.isExact();
+            case LIVE -> position.isExact() && next.isExact();
             case CATCH_UP -> position.state() == SegmentState.COMPLETE;
             case COPY -> position.state() == SegmentState.COPYING;
-            case KEEP_ALIVE -> true;
         };
     }
 
-    void applyFrame(SubscriberMessage.Frame frame) {
-        position = frame.position();
-        if (frame.proof() != null && (proof == null || frame.proof().isAfter(proof))) {
-            proof = frame.proof();
-        }
-        if (frame.kind() == SubscriberMessage.FrameKind.COPY) {
-            copiedRowCount += frame.mutations().size();
-            feed.addCopiedRows(frame.mutations().size());
-        }
-    }
-
     /** Returns whether both groups are ready and flushed at the same index, with the same chain. */
-    boolean canAbsorb(SegmentGroup other) {
-        return isSettled()
-                && other.isSettled()
+    boolean canMergeGroup(SegmentGroup other) {
+        return isProvenAndFlushed()
+                && other.isProvenAndFlushed()
                 && position.cursor() == other.position.cursor()
                 && Objects.equals(position.chain(), other.position.chain());
     }
 
-    void absorb(SegmentGroup other) {
+    /** Takes over the segments of {@code other}. This group must have no source. */
+    void mergeGroup(SegmentGroup other) {
         viewRanges.or(other.viewRanges);
-        proof = requireNonNull(proof).combineOldest(requireNonNull(other.proof));
+        subscription.limitProof(requireNonNull(other.subscription.getProof()));
     }
 
     GateStatus getGateStatus() {
+        ProbeStamp proof = subscription.getProof();
         GateStatus.Condition condition;
         if (position.state() != SegmentState.COMPLETE) {
             condition = GateStatus.Condition.BUILDING;
@@ -151,7 +140,7 @@ final class SegmentGroup {
                 isCompletionFlushed);
     }
 
-    private boolean isSettled() {
-        return position.isExact() && proof != null && isCompletionFlushed;
+    private boolean isProvenAndFlushed() {
+        return position.isExact() && subscription.getProof() != null && isCompletionFlushed;
     }
 }

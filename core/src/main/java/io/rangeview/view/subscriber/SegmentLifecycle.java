@@ -2,17 +2,13 @@ package io.rangeview.view.subscriber;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rangeview.cluster.MetadataCommand;
-import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.metrics.Counters;
-import io.rangeview.storage.Store;
-import io.rangeview.table.replica.ShardContext;
-import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.SegmentState;
-import io.rangeview.view.stream.SubscriberMessage;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,29 +18,29 @@ import org.slf4j.LoggerFactory;
  * A new view, an operator's rebuild and a repair all take that path. A new replica waits for a peer copy, and then
  * only catches up.
  */
-final class SegmentLifecycle {
+final class SegmentLifecycle implements FeedConsumer {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentLifecycle.class);
 
-    private final ShardContext context;
-    private final Store store;
+    private final RandomGenerator random;
+    private final Counters counters;
     private final FeedRegistry registry;
     private final ViewWriter writer;
     private final BuildCheckpointer checkpointer;
     private final SubscriptionManager subscriptions;
 
     SegmentLifecycle(
-            ShardContext context,
-            Store store,
+            RandomGenerator random,
+            Counters counters,
             FeedRegistry registry,
             ViewWriter writer,
             BuildCheckpointer checkpointer,
-            long maxQueuedBytes) {
-        this.context = context;
-        this.store = store;
+            Function<FeedConsumer, SubscriptionManager> subscriptionsFactory) {
+        this.random = random;
+        this.counters = counters;
         this.registry = registry;
         this.writer = writer;
         this.checkpointer = checkpointer;
-        this.subscriptions = new SubscriptionManager(context, registry, this, writer, maxQueuedBytes);
+        this.subscriptions = subscriptionsFactory.apply(this);
     }
 
     SubscriptionManager getSubscriptions() {
@@ -60,9 +56,9 @@ final class SegmentLifecycle {
         }
     }
 
-    boolean needsSource(SegmentGroup group) {
+    @Override
+    public boolean needsSource(SegmentGroup group) {
         return !group.isRemoved()
-                && !context.getMetadata().ranges().isEmpty()
                 && switch (group.getState()) {
                     case AWAITING_PEER, CLEARING -> false;
                     case COPYING ->
@@ -71,60 +67,38 @@ final class SegmentLifecycle {
                 };
     }
 
-    /** Runs {@code acknowledgement} once the frame is stored and the shard is ready for the next one. */
-    void acknowledgeFrame(SubscriberMessage.Frame frame, Runnable acknowledgement) {
-        if (frame.kind() == SubscriberMessage.FrameKind.COPY) {
-            long byteCount = countBytes(frame);
-            int rowCount = frame.mutations().size();
-            writer.runAfterWrite(() -> context.getMaintenanceBudget()
-                    .paceWrite(MaintenancePriority.REBUILD, store, byteCount, rowCount, acknowledgement));
-        } else {
-            writer.runAfterWrite(acknowledgement);
+    @Override
+    public void mergeGroups(IncomingFeed feed) {
+        List<SegmentGroup> groups = feed.getGroups();
+        for (int index = 0; index + 1 < groups.size(); index++) {
+            SegmentGroup group = groups.get(index);
+            List<SegmentGroup> equalGroups = groups.stream()
+                    .skip(index + 1L)
+                    .filter(group::canMergeGroup)
+                    .toList();
+            if (!equalGroups.isEmpty()) {
+                subscriptions.endSubscription(group);
+                equalGroups.forEach(group::mergeGroup);
+                equalGroups.forEach(this::removeGroup);
+                writer.markFeedChanged(feed);
+                subscriptions.renewSubscription(group);
+            }
         }
     }
 
-    void applyFrame(SegmentGroup group, SubscriberMessage.Frame frame) {
-        IncomingFeed feed = group.getFeed();
-        boolean isLive = frame.kind() == SubscriberMessage.FrameKind.LIVE;
-        if (!isLive || !frame.mutations().isEmpty()) {
-            writer.markFeedChanged(feed);
-        } else if (frame.position().cursor() != frame.fromCursor()) {
-            writer.markCursorAdvanced(feed);
-        }
-        boolean becomesInexact =
-                group.getPosition().isExact() && !frame.position().isExact();
-        if (becomesInexact || (frame.proof() != null && subscriptions.isReadWaitingForProofs())) {
-            writer.markGateChanged(feed.getViewId());
-        } else if (!isLive || frame.proof() != null) {
-            markGateImproved(feed);
-        }
-        group.applyFrame(frame);
-        writer.addMutations(feed, frame.mutations());
-        if (isLive) {
-            context.getStatistics().recordViewWrites(frame.mutations(), RowMutation::key);
-        }
-        if (frame.kind() == SubscriberMessage.FrameKind.COPY) {
-            recordCopyProgress(group, frame);
-        } else if (!isLive) {
-            context.getCounters()
-                    .add(Counters.Counter.CATCH_UP_ROWS, frame.mutations().size());
-        } else if (frame.proof() != null && feed.getGroups().size() > 1) {
-            mergeGroups(group);
-        }
-    }
-
-    void rebuildDriftedGroup(SegmentGroup group) {
+    @Override
+    public void rebuildDriftedGroup(SegmentGroup group) {
         IncomingFeed feed = group.getFeed();
         LOGGER.warn(
                 "View {}: the segments from base range {} came from a drifted replica; rebuilding them",
                 feed.getViewId(),
                 feed.getBaseRange());
-        context.getCounters()
-                .add(Counters.Counter.DRIFTED_SEGMENTS, group.getViewRanges().cardinality());
+        counters.add(Counters.Counter.DRIFTED_SEGMENTS, group.getViewRanges().cardinality());
         requireNonNull(startRebuild(feed, group.getViewRanges())).markUnreportedDrift();
     }
 
-    void rebuildOutdatedGroup(SegmentGroup group) {
+    @Override
+    public void rebuildOutdatedGroup(SegmentGroup group) {
         IncomingFeed feed = group.getFeed();
         LOGGER.warn(
                 "View {}: no change log of base range {} reaches back to index {}; rebuilding its segments",
@@ -189,7 +163,7 @@ final class SegmentLifecycle {
         removeSegments(feed, viewRange);
         if (position.state() == SegmentState.COMPLETE) {
             SegmentGroup group = addGroup(feed, viewRange, FeedPosition.createUnbuilt(SegmentState.AWAITING_PEER, 0));
-            group.adoptPosition(position);
+            group.setPosition(position);
             subscriptions.renewSubscription(group);
             return;
         }
@@ -230,11 +204,12 @@ final class SegmentLifecycle {
 
     /** Hides the group's stored rows, and starts its copy once the gate is closed and the store holds the generation. */
     private void clearGroup(SegmentGroup group) {
-        long generation = context.getRuntime().random().nextLong() | 1;
+        long generation = random.nextLong() | 1;
         writer.setGeneration(group.getFeed(), group.getViewRanges(), generation);
         writer.runAfterWrite(() -> {
             if (!group.isRemoved()) {
-                group.finishClearing();
+                group.setPosition(FeedPosition.createUnbuilt(
+                        SegmentState.COPYING, group.getPosition().highWaterMark()));
                 writer.markFeedChanged(group.getFeed());
                 subscriptions.renewSubscription(group);
             }
@@ -249,54 +224,11 @@ final class SegmentLifecycle {
         return group;
     }
 
-    private void mergeGroups(SegmentGroup provenGroup) {
-        IncomingFeed feed = provenGroup.getFeed();
-        List<SegmentGroup> absorbedGroups = feed.getGroups().stream()
-                .filter(other -> !other.equals(provenGroup) && provenGroup.canAbsorb(other))
-                .toList();
-        for (SegmentGroup other : absorbedGroups) {
-            provenGroup.absorb(other);
-            removeGroup(other);
-        }
-        if (!absorbedGroups.isEmpty()) {
-            writer.markFeedChanged(feed);
-            markGateImproved(feed);
-            subscriptions.renewSubscription(provenGroup);
-        }
-    }
-
     private void removeGroup(SegmentGroup group) {
         group.markRemoved();
         group.getFeed().removeGroup(group);
         subscriptions.endSubscription(group);
-    }
-
-    private void recordCopyProgress(SegmentGroup group, SubscriberMessage.Frame frame) {
-        checkpointer.recordProgress();
-        context.getCounters().increment(Counters.Counter.RECOVERY_CHUNKS);
-        context.getCounters()
-                .add(Counters.Counter.COPIED_VIEW_ROWS, frame.mutations().size());
-        context.getCounters().add(Counters.Counter.COPIED_VIEW_BYTES, countBytes(frame));
-        if (group.getState() == SegmentState.COMPLETE) {
-            context.getCounters().increment(Counters.Counter.COMPLETED_TASKS);
-            if (group.hasUnreportedDrift()) {
-                context.getMetadataService()
-                        .submit(new MetadataCommand.ReportSegmentDrift(
-                                context.getNodeId(), group.getViewRanges().cardinality(), group.getCopiedRowCount()));
-            }
-        }
-    }
-
-    private static long countBytes(SubscriberMessage.Frame frame) {
-        return frame.mutations().stream().mapToLong(RowMutation::getByteCount).sum();
-    }
-
-    private void markGateImproved(IncomingFeed feed) {
-        writer.markGateImproved(
-                feed.getViewId(),
-                context.getLayout().rangeCount()
-                        / context.getRuntime().shardCount()
-                        * feed.getGroups().size());
+        writer.markGateOutdated(group.getFeed().getViewId());
     }
 
     private void markChanged(IncomingFeed feed) {

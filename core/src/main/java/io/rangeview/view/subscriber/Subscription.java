@@ -1,44 +1,91 @@
 package io.rangeview.view.subscriber;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.runtime.ShardRuntime;
-import io.rangeview.view.stream.SubscriberMessage;
+import io.rangeview.view.stream.ProbeStamp;
+import io.rangeview.view.stream.StreamTiming;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** A segment group's current subscription, if it has one, and the history by which it chooses its next source. */
+/**
+ * A segment group's feed as its subscriber sees it, the group's proof, and the history by which it chooses its next source.
+ *
+ * <pre>
+ * INACTIVE  -> JOINING   a source was chosen
+ * JOINING   -> QUEUED    Queued, or a copy or catch-up frame
+ * JOINING, QUEUED -> LIVE   Live
+ * LIVE      -> COVERED   the stream's latest proof does not except the base range
+ * COVERED   -> LIVE      the stream's latest proof excepts it
+ * any       -> INACTIVE  a rejection, a timeout, the end of the stream, or a change of the group
+ * </pre>
+ *
+ * While it is {@code COVERED}, its proof is the stream's. It leaves that stage with the stream's stamp of that moment, which
+ * remains true whatever follows, because a group's cursor only advances.
+ */
 final class Subscription {
-    private static final long FIRST_FRAME_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final long PROGRESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long JOIN_TIMEOUT_NANOS = StreamTiming.PROBE_INTERVAL_NANOS;
+    private static final long CATCH_UP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int MAX_TIMEOUT_FACTOR = 4;
-    private static final long MIN_PAIRING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** By then a source that has just started has the deltas after any live cursor. */
+    private static final long MIN_PAIRING_DELAY_NANOS =
+            StreamTiming.CURSOR_INTERVAL_NANOS + StreamTiming.PROBE_INTERVAL_NANOS;
+
     private static final long MAX_PAIRING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    private long id;
+    private Stage stage = Stage.INACTIVE;
     private long sourceId = ShardRuntime.NO_NODE;
-    private long frameCount;
+    private int feedNumber;
+    private @Nullable ProbeStamp ownProof;
+    private @Nullable StreamProof streamProof;
     private long lastProgressNanos;
     private int failureCount;
     private int slotOffset;
     private long pairingDelayNanos = MIN_PAIRING_DELAY_NANOS;
     private long pairingDelayStartNanos;
-    private final Set<Long> trimmedSourceIds = new HashSet<>();
+    private Set<Long> trimmedSourceIds = Set.of();
 
-    boolean isActive() {
-        return sourceId != ShardRuntime.NO_NODE;
+    enum Stage {
+        INACTIVE,
+        JOINING,
+        QUEUED,
+        LIVE,
+        COVERED
     }
 
-    long getId() {
-        return id;
+    Stage getStage() {
+        return stage;
+    }
+
+    boolean isActive() {
+        return stage != Stage.INACTIVE;
+    }
+
+    boolean isLive() {
+        return stage == Stage.LIVE || stage == Stage.COVERED;
     }
 
     long getSourceId() {
         return sourceId;
     }
 
-    long getFrameCount() {
-        return frameCount;
+    int getFeedNumber() {
+        return feedNumber;
+    }
+
+    /** Returns the latest proof since the node started, or null. */
+    @Nullable
+    ProbeStamp getProof() {
+        return streamProof == null ? ownProof : streamProof.getStamp();
+    }
+
+    /** Returns the proof that covers this subscription, or null if its stage is not {@code COVERED}. */
+    @Nullable
+    StreamProof getStreamProof() {
+        return streamProof;
     }
 
     /** Returns the number of subscriptions that have failed since one made progress. */
@@ -51,32 +98,66 @@ final class Subscription {
         return slotOffset;
     }
 
-    void start(long newId, long newSourceId, long nowNanos) {
-        id = newId;
+    void start(long newSourceId, int newFeedNumber, long nowNanos) {
+        changeStage(stage == Stage.INACTIVE, Stage.JOINING);
         sourceId = newSourceId;
-        frameCount = 0;
+        feedNumber = newFeedNumber;
         pairingDelayStartNanos = nowNanos;
         lastProgressNanos = nowNanos;
     }
 
+    void markQueued() {
+        changeStage(stage == Stage.JOINING || stage == Stage.QUEUED, Stage.QUEUED);
+    }
+
+    void recordBulkFrame(long nowNanos) {
+        markQueued();
+        lastProgressNanos = nowNanos;
+        recordSuccess();
+    }
+
+    void markLive(long nowNanos) {
+        changeStage(stage == Stage.JOINING || stage == Stage.QUEUED, Stage.LIVE);
+        lastProgressNanos = nowNanos;
+    }
+
+    /** Takes a proof of the stream that does not except this feed, and follows {@code latest} if that has the same stamp. */
+    void addProof(ProbeStamp stamp, StreamProof latest) {
+        if (ownProof != null && ownProof.isAfter(stamp)) {
+            return;
+        }
+        boolean isLatest = stamp.equals(latest.getStamp());
+        changeStage(stage == Stage.LIVE, isLatest ? Stage.COVERED : Stage.LIVE);
+        ownProof = stamp;
+        if (stamp.monotonicNanos() - lastProgressNanos > 0) {
+            lastProgressNanos = stamp.monotonicNanos();
+        }
+        if (isLatest) {
+            streamProof = latest;
+            recordSuccess();
+        }
+    }
+
+    /** Keeps the stream's current stamp, and takes no later one from it. */
+    void removeCoverage() {
+        changeStage(stage == Stage.COVERED, Stage.LIVE);
+        ownProof = requireNonNull(streamProof).getStamp();
+        streamProof = null;
+        lastProgressNanos = ownProof.monotonicNanos();
+    }
+
     void stop() {
+        if (stage == Stage.COVERED) {
+            removeCoverage();
+        }
+        stage = Stage.INACTIVE;
         sourceId = ShardRuntime.NO_NODE;
     }
 
-    /** Counts a frame. Live frames without a timely proof are no progress, because a source that is cut off still sends them. */
-    void recordFrame(SubscriberMessage.Frame frame, boolean hasTimelyProof, long nowNanos) {
-        frameCount++;
-        if (frame.kind() == SubscriberMessage.FrameKind.LIVE && !hasTimelyProof) {
-            return;
-        }
-        lastProgressNanos = nowNanos;
-        if (frame.kind() != SubscriberMessage.FrameKind.KEEP_ALIVE) {
-            failureCount = 0;
-            trimmedSourceIds.clear();
-            if (slotOffset == 0) {
-                pairingDelayNanos = MIN_PAIRING_DELAY_NANOS;
-            }
-        }
+    /** Makes the proof of an inactive subscription no newer than {@code other}, because its group has gained segments. */
+    void limitProof(ProbeStamp other) {
+        changeStage(stage == Stage.INACTIVE, Stage.INACTIVE);
+        ownProof = requireNonNull(ownProof).combineOldest(other);
     }
 
     void recordFailure() {
@@ -86,14 +167,24 @@ final class Subscription {
 
     /** Records that the source's change log is too short, and returns whether that is so for all of {@code sourceIds}. */
     boolean recordTrimmedSource(List<Long> sourceIds) {
+        trimmedSourceIds = new HashSet<>(trimmedSourceIds);
         trimmedSourceIds.add(sourceId);
         return trimmedSourceIds.containsAll(sourceIds);
     }
 
-    /** In a large cluster the request and the first frame may both be deferred, so that frame gets no shorter timeout. */
-    boolean hasTimedOut(long nowNanos, boolean isClusterLarge) {
-        long timeoutNanos = frameCount == 0 && !isClusterLarge ? FIRST_FRAME_TIMEOUT_NANOS : PROGRESS_TIMEOUT_NANOS;
-        return nowNanos - lastProgressNanos >= timeoutNanos * Math.min(failureCount + 1, MAX_TIMEOUT_FACTOR);
+    /**
+     * Returns whether the source has failed this feed although it has answered a probe sent at {@code provenNanos}. That time stands
+     * still while the stream's events wait for this node, so its own backlog moves no feed. A copy may wait for its turn.
+     */
+    boolean hasTimedOut(long provenNanos, boolean isCopying) {
+        long timeoutNanos = switch (stage) {
+            case JOINING -> JOIN_TIMEOUT_NANOS;
+            case QUEUED -> isCopying ? 0 : CATCH_UP_TIMEOUT_NANOS;
+            case LIVE -> StreamTiming.PROOF_TIMEOUT_NANOS;
+            case INACTIVE, COVERED -> 0;
+        };
+        return timeoutNanos > 0
+                && provenNanos - lastProgressNanos >= timeoutNanos * Math.min(failureCount + 1, MAX_TIMEOUT_FACTOR);
     }
 
     /**
@@ -110,5 +201,20 @@ final class Subscription {
         pairingDelayNanos = Math.min(2 * pairingDelayNanos, MAX_PAIRING_DELAY_NANOS);
         slotOffset = 0;
         return true;
+    }
+
+    private void recordSuccess() {
+        failureCount = 0;
+        trimmedSourceIds = Set.of();
+        if (slotOffset == 0) {
+            pairingDelayNanos = MIN_PAIRING_DELAY_NANOS;
+        }
+    }
+
+    private void changeStage(boolean isAllowed, Stage nextStage) {
+        if (!isAllowed) {
+            throw new IllegalStateException("feed " + feedNumber + " cannot go from " + stage + " to " + nextStage);
+        }
+        stage = nextStage;
     }
 }

@@ -1,12 +1,7 @@
 package io.rangeview.view.subscriber;
 
-import io.rangeview.view.gate.GateState;
-import io.rangeview.view.gate.GateStatus;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -55,24 +50,5 @@ final class ViewFeeds {
 
     void setPausedRanges(BitSet ranges) {
         pausedRanges = ranges;
-    }
-
-    GateState computeGateState() {
-        GateStatus common = GateStatus.NO_SEGMENTS;
-        // While a replica moves, every feed has the same two groups.
-        Map<BitSet, GateStatus> statusesByRanges = new LinkedHashMap<>();
-        for (IncomingFeed feed : feedsByBaseRange.values()) {
-            if (feed.getGroups().size() == 1) {
-                common = common.combine(feed.getGroups().getFirst().getGateStatus());
-            } else {
-                for (SegmentGroup group : feed.getGroups()) {
-                    statusesByRanges.merge(group.getViewRanges(), group.getGateStatus(), GateStatus::combine);
-                }
-            }
-        }
-        Map<Integer, GateStatus> exceptions = new HashMap<>();
-        statusesByRanges.forEach((ranges, status) ->
-                ranges.stream().forEach(range -> exceptions.merge(range, status, GateStatus::combine)));
-        return new GateState(heldRanges, common, exceptions);
     }
 }

@@ -9,10 +9,12 @@ import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.view.gate.ViewGate;
+import io.rangeview.view.stream.StreamTiming;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,13 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ViewHost {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final int TICKS_PER_PROBE = 2;
-    private static final int CURSOR_RECORDS_PER_TICK = 128;
-
-    /** A pass over more groups is less frequent. It only finds timeouts: a lost connection is handled at once. */
-    private static final int MAINTAINED_GROUPS_PER_TICK = 1024;
-
-    private static final int MAX_TICKS_PER_MAINTENANCE = 4;
+    private static final int CURSOR_RECORDS_PER_TICK = 256;
 
     private final ShardContext context;
     private final ViewStorage storage;
@@ -38,8 +34,6 @@ public final class ViewHost {
     private final TargetSegments targetSegments;
     private final FeedRegistry registry = new FeedRegistry();
     private @Nullable Assignment reconciledAssignment;
-    private long tickCount;
-    private int remainingTicksUntilMaintenance;
 
     /** The part of the metadata that determines this shard's segments. Most changes in a large cluster leave it equal. */
     private record Assignment(
@@ -57,13 +51,19 @@ public final class ViewHost {
         }
     }
 
-    public ViewHost(ShardContext context, ViewStorage storage, ViewGate gate, long maxQueuedBytes) {
+    public ViewHost(
+            ShardContext context, ViewStorage storage, ViewGate gate, LongPredicate isSlow, long maxQueuedBytes) {
         this.context = context;
         this.storage = storage;
-        this.writer = new ViewWriter(context.getRuntime(), storage, gate, registry::computeGateState);
+        this.writer = new ViewWriter(context.getRuntime(), storage, gate, registry);
         this.checkpointer = new BuildCheckpointer(context.getRuntime(), storage.getStore(), writer);
-        this.segments =
-                new SegmentLifecycle(context, storage.getStore(), registry, writer, checkpointer, maxQueuedBytes);
+        this.segments = new SegmentLifecycle(
+                context.getRuntime().random(),
+                context.getCounters(),
+                registry,
+                writer,
+                checkpointer,
+                consumer -> createSubscriptions(consumer, isSlow, maxQueuedBytes));
         this.subscriptions = segments.getSubscriptions();
         this.targetSegments = new TargetSegments(context, storage, registry, segments, writer, checkpointer);
         List<IncomingFeed> storedFeeds = storage.claimFeeds(context.getRuntime().shardIndex());
@@ -76,6 +76,7 @@ public final class ViewHost {
         registry.addStoredFeeds(storedFeeds);
         segments.resumeClearing();
         context.getRuntime().loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
+        context.getRuntime().loop().scheduleRepeatedly(StreamTiming.CURSOR_INTERVAL_NANOS, this::mergeIdleGroups);
     }
 
     public void handleMetadataChange() {
@@ -109,15 +110,15 @@ public final class ViewHost {
                 registry.removeView(view.getViewId());
             }
         }
-        subscriptions.maintainSubscriptions(registry.listGroups());
+        subscriptions.reconcileSubscriptions(registry.listGroups());
     }
 
     public TargetSegments getTargetSegments() {
         return targetSegments;
     }
 
-    public void requestProofs(int viewId) {
-        subscriptions.requestProofs(viewId);
+    public void requestProofs() {
+        subscriptions.requestProofs();
     }
 
     /** Rebuilds the segments of {@code viewRange} from those of {@code baseRanges} that this shard owns. */
@@ -166,6 +167,7 @@ public final class ViewHost {
         checkpointer.flushStore(callback);
     }
 
+    /** Returns for how long live view rows have waited to be stored by this shard, at their source and here. */
     public long getBacklogNanos() {
         return writer.getBacklogNanos();
     }
@@ -213,21 +215,44 @@ public final class ViewHost {
         }
     }
 
+    private SubscriptionManager createSubscriptions(FeedConsumer consumer, LongPredicate isSlow, long maxQueuedBytes) {
+        var selector = new SourceSelector(
+                context.getNodeId(),
+                context::getMetadata,
+                context.getTransport()::isReachable,
+                isSlow,
+                context::hasBacklog);
+        var frameWriter = new FrameWriter(
+                context.getNodeId(),
+                storage.getStore(),
+                writer,
+                checkpointer,
+                context.getMaintenanceBudget(),
+                context.getMetadataService(),
+                context.getCounters(),
+                context.getStatistics());
+        return new SubscriptionManager(
+                context.getRuntime(),
+                context.getTransport(),
+                context.getCounters(),
+                () -> context.getMetadata().schema().version(),
+                selector,
+                writer,
+                frameWriter,
+                consumer,
+                maxQueuedBytes);
+    }
+
     private void handleTick() {
-        if (tickCount++ % TICKS_PER_PROBE == 0) {
-            subscriptions.sendPeriodicProbes();
-        }
         writer.storeAdvancedFeeds(CURSOR_RECORDS_PER_TICK);
-        if (--remainingTicksUntilMaintenance > 0) {
-            return;
+        if (!registry.listViews().isEmpty()) {
+            checkpointer.flushIfDue(registry::listGroups);
         }
-        List<SegmentGroup> groups = registry.listGroups();
-        remainingTicksUntilMaintenance =
-                Math.min(MAX_TICKS_PER_MAINTENANCE, Math.ceilDiv(groups.size(), MAINTAINED_GROUPS_PER_TICK));
-        if (!groups.isEmpty()) {
-            subscriptions.maintainSubscriptions(groups);
-            checkpointer.flushIfDue(groups);
-        }
+    }
+
+    /** The groups of an idle base range get no new cursor, which is what merges the others. */
+    private void mergeIdleGroups() {
+        registry.listViews().forEach(view -> view.getFeeds().forEach(segments::mergeGroups));
     }
 
     /** A move needs its target's views in service, so only a view that has never been built is paused there. */

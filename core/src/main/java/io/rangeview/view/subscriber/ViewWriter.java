@@ -16,40 +16,34 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.IntFunction;
 
 /**
  * Writes one shard's view rows and feed records on a worker, one batch at a time, and keeps the gate in step with the
  * store. What arrives during a write forms the next batch.
  */
 final class ViewWriter {
-    /** Computing a gate state visits every group of the view. This wait limits that to about 1% of a core. */
-    private static final long GATE_DELAY_NANOS_PER_GROUP = 50_000;
-
-    private static final long MAX_GATE_DELAY_NANOS = 250_000_000;
+    private static final long NO_LIVE_ROWS = -1;
 
     private final ShardRuntime runtime;
     private final ViewStorage storage;
     private final ViewGate gate;
-    private final IntFunction<GateState> gateStateSupplier;
+    private final GatePublisher gatePublisher;
     private final CoalescedTask dispatcher;
     private final Set<IncomingFeed> changedFeeds = new LinkedHashSet<>();
-    private final Set<Integer> changedGateViewIds = new TreeSet<>();
     private final Set<IncomingFeed> advancedFeeds = new LinkedHashSet<>();
-    private final Set<Integer> improvedGateViewIds = new TreeSet<>();
     private final Set<IncomingFeed> changedGenerationFeeds = new LinkedHashSet<>();
     private WriteSet writes = new WriteSet();
     private List<Runnable> callbacks = new ArrayList<>();
     private boolean isWriting;
     private long writeStartNanos;
+    private long queuedSourceDelayNanos = NO_LIVE_ROWS;
+    private long writtenSourceDelayNanos = NO_LIVE_ROWS;
 
-    ViewWriter(ShardRuntime runtime, ViewStorage storage, ViewGate gate, IntFunction<GateState> gateStateSupplier) {
+    ViewWriter(ShardRuntime runtime, ViewStorage storage, ViewGate gate, FeedRegistry registry) {
         this.runtime = runtime;
         this.storage = storage;
         this.gate = gate;
-        this.gateStateSupplier = gateStateSupplier;
+        this.gatePublisher = new GatePublisher(gate, runtime.shardIndex(), registry);
         this.dispatcher = new CoalescedTask(runtime.loop(), this::startWrite);
     }
 
@@ -82,7 +76,8 @@ final class ViewWriter {
 
     /** Publishes the view's gate state with the next batch. */
     void markGateChanged(int viewId) {
-        changedGateViewIds.add(viewId);
+        gatePublisher.invalidateSummary(viewId);
+        gatePublisher.markDue(viewId);
         dispatcher.requestRun();
     }
 
@@ -104,14 +99,15 @@ final class ViewWriter {
         }
     }
 
-    /** Publishes the view's gate state soon. The change must close no range. */
-    void markGateImproved(int viewId, int groupCount) {
-        if (improvedGateViewIds.add(viewId)) {
-            runtime.loop().schedule(Math.min(MAX_GATE_DELAY_NANOS, groupCount * GATE_DELAY_NANOS_PER_GROUP), () -> {
-                improvedGateViewIds.remove(viewId);
-                markGateChanged(viewId);
-            });
-        }
+    /** Notes a change of one of the view's groups that closes no range. The next proof publishes it. */
+    void markGateOutdated(int viewId) {
+        gatePublisher.invalidateSummary(viewId);
+    }
+
+    /** Publishes the gate states of all views with the next batch, because a stream has a new proof. */
+    void markProofsChanged() {
+        gatePublisher.markAllDue();
+        dispatcher.requestRun();
     }
 
     /** Runs {@code callback} once the store holds everything that was added before this call. */
@@ -120,20 +116,28 @@ final class ViewWriter {
         dispatcher.requestRun();
     }
 
-    long getQueuedBytes() {
-        return writes.getByteCount();
+    /** Notes that the next batch has live rows, which have waited {@code sourceDelayNanos} at their source. */
+    void recordLiveRows(long sourceDelayNanos) {
+        queuedSourceDelayNanos = Math.max(queuedSourceDelayNanos, sourceDelayNanos);
     }
 
-    /** Returns for how long the running write has delayed the next batch. */
+    /**
+     * Returns for how long the running write has delayed live rows, plus their wait for credit at the source. It is 0 while
+     * only copied rows are being written and no live row waits.
+     */
     long getBacklogNanos() {
-        return isWriting ? runtime.getNowNanos() - writeStartNanos : 0;
+        long sourceDelayNanos = Math.max(queuedSourceDelayNanos, writtenSourceDelayNanos);
+        if (!isWriting || sourceDelayNanos == NO_LIVE_ROWS) {
+            return 0;
+        }
+        return sourceDelayNanos + runtime.getNowNanos() - writeStartNanos;
     }
 
     private void startWrite() {
         if (isWriting
                 || (writes.isEmpty()
                         && changedFeeds.isEmpty()
-                        && changedGateViewIds.isEmpty()
+                        && !gatePublisher.hasDueStates()
                         && callbacks.isEmpty())) {
             return;
         }
@@ -144,9 +148,11 @@ final class ViewWriter {
         changedFeeds.forEach(feed -> feed.writeRecord(batch));
         changedFeeds.clear();
         batchCallbacks.addAll(0, writeGenerations(batch));
-        Map<Integer, GateState> gateStates = prepareGateStates();
+        Map<Integer, GateState> gateStates = gatePublisher.prepareStates();
         isWriting = true;
         writeStartNanos = runtime.getNowNanos();
+        writtenSourceDelayNanos = queuedSourceDelayNanos;
+        queuedSourceDelayNanos = NO_LIVE_ROWS;
         if (batch.isEmpty()) {
             finishWrite(gateStates, batchCallbacks);
         } else {
@@ -169,20 +175,9 @@ final class ViewWriter {
         return publications;
     }
 
-    private Map<Integer, GateState> prepareGateStates() {
-        Map<Integer, GateState> gateStates = new TreeMap<>();
-        for (int viewId : changedGateViewIds) {
-            GateState state = gateStateSupplier.apply(viewId);
-            gate.prepareState(viewId, runtime.shardIndex(), state);
-            gateStates.put(viewId, state);
-        }
-        changedGateViewIds.clear();
-        return gateStates;
-    }
-
     private void finishWrite(Map<Integer, GateState> gateStates, List<Runnable> batchCallbacks) {
         isWriting = false;
-        gateStates.forEach((viewId, state) -> gate.publishState(viewId, runtime.shardIndex(), state));
+        gatePublisher.publishStates(gateStates);
         batchCallbacks.forEach(Runnable::run);
         dispatcher.requestRun();
     }

@@ -12,6 +12,7 @@ import io.rangeview.simulation.SimulatedNetwork;
 import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.simulation.Simulator;
 import io.rangeview.storage.CorruptionException;
+import io.rangeview.view.gate.ViewGate;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ final class Machine {
         this.cluster = cluster;
         this.simulator = cluster.getSimulator();
         this.index = index;
-        this.disk = disk;
+        installDisk(disk);
     }
 
     /** Starts the node unless it is alive or retired. */
@@ -71,6 +72,9 @@ final class Machine {
         Node.start(environment).thenAccept(startedNode -> {
             node = startedNode;
             node.getFaultInjector().setChunkDivisor(shape.chunkDivisor());
+            ViewGate gate = node.getViewGate();
+            gate.addListener(() -> cluster.getProofChecker()
+                    .checkGate(this, gate, process.getShard(0).clock()));
             isNodeStarted = true;
             cluster.getOutageTracker().observe(this);
             process.getShard(0).loop().scheduleRepeatedly(POLL_INTERVAL_NANOS, this::pollNode);
@@ -113,7 +117,7 @@ final class Machine {
         crash();
         isDiskOld = newDisk.getNodeId() == disk.getNodeId();
         isOldDiskDetectionRequired = isDiskOld;
-        disk = newDisk;
+        installDisk(newDisk);
     }
 
     boolean isAlive() {
@@ -178,6 +182,11 @@ final class Machine {
     @Override
     public String toString() {
         return getAddress().getAddress().getHostAddress();
+    }
+
+    private void installDisk(SimulatedDisk newDisk) {
+        disk = newDisk;
+        disk.getBaseStore().setWriteListener(writes -> cluster.getProofChecker().recordBaseWrites(this, writes));
     }
 
     private MetadataOptions createMetadataOptions(ClusterShape shape) {

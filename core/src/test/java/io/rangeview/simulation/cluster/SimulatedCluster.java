@@ -34,6 +34,7 @@ final class SimulatedCluster {
     private final Map<Integer, Long> dropNanosByTableId = new TreeMap<>();
     private final Map<String, Long> eventCounts = new TreeMap<>();
     private final OutageTracker outageTracker = new OutageTracker(this);
+    private final ProofChecker proofChecker;
     private CatchUpListener catchUpListener = (_, _, _) -> {};
     private double costFactor;
     private long loggedEventCount;
@@ -55,6 +56,8 @@ final class SimulatedCluster {
         this.network = new SimulatedNetwork(simulator);
         this.shape = shape;
         this.logOptions = logOptions;
+        this.proofChecker =
+                new ProofChecker(this, new RangeLayout(shape.identity().rangeCount()));
         for (int index = 0; index < shape.identity().initialNodeCount(); index++) {
             addMachine();
         }
@@ -136,6 +139,10 @@ final class SimulatedCluster {
 
     Map<String, Long> getEventCounts() {
         return eventCounts;
+    }
+
+    ProofChecker getProofChecker() {
+        return proofChecker;
     }
 
     OutageTracker getOutageTracker() {

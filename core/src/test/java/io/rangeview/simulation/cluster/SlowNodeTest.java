@@ -35,11 +35,15 @@ final class SlowNodeTest {
         setSlow(cluster, slowMachine, cause, true);
         assertThat(measureWriteP99Nanos(cluster, coordinators, 5)).isGreaterThan(10 * normalP99Nanos);
         assertThat(measureWriteP99Nanos(cluster, coordinators, 5)).isLessThan(2 * normalP99Nanos);
+        assertThat(countFramesOfNewWrites(cluster, slowMachine, 200)).isZero();
 
         setSlow(cluster, slowMachine, cause, false);
         assertThat(countLedRanges(cluster, slowMachine)).isZero();
         cluster.runFor(Duration.ofSeconds(20));
         assertThat(countLedRanges(cluster, slowMachine)).isEqualTo(normalLeaderCount);
+        // Feeds wait for their pairing delay after the node counts as healthy.
+        cluster.runFor(Duration.ofSeconds(6));
+        assertThat(countFramesOfNewWrites(cluster, slowMachine, 300)).isPositive();
     }
 
     @Test
@@ -73,6 +77,16 @@ final class SlowNodeTest {
                                 Duration.ofMillis(isSlow ? 200 : 0).toNanos(),
                                 isSlow ? 0.05 : 0);
         }
+    }
+
+    /** Moves rows to drivers from {@code firstDriver} on, and counts the frames that {@code source} sends to other nodes. */
+    private static long countFramesOfNewWrites(ShipmentCluster cluster, Machine source, int firstDriver) {
+        FeedTraffic traffic = new FeedTraffic(cluster);
+        for (int driver = firstDriver; driver < firstDriver + 10; driver++) {
+            cluster.writeRows(cluster.getMachine(1), RANGE_COUNT, driver, 10);
+        }
+        cluster.runFor(Duration.ofSeconds(1));
+        return traffic.countFramesFrom(source);
     }
 
     /** Writes in an open loop, and requires every write to succeed. */

@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.view.gate.GateStatus;
 import io.rangeview.view.stream.FeedPosition;
+import io.rangeview.view.stream.FrameKind;
 import io.rangeview.view.stream.ProbeStamp;
 import io.rangeview.view.stream.SegmentState;
-import io.rangeview.view.stream.SubscriberMessage;
+import io.rangeview.view.stream.StreamEvent;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,8 +18,7 @@ class SegmentGroupTest {
 
     @Test
     void acceptsLiveFrameOnlyAtCursorAndHighWaterMark() {
-        SubscriberMessage.Frame frame =
-                createFrame(SubscriberMessage.FrameKind.LIVE, 10, FeedPosition.createExact(30, 0), null);
+        StreamEvent.Frame frame = createFrame(FrameKind.LIVE, 10, FeedPosition.createExact(30, 0));
         assertThat(createGroup(FeedPosition.createExact(10, 0)).canApply(frame)).isTrue();
         assertThat(createGroup(FeedPosition.createExact(9, 0)).canApply(frame)).isFalse();
         assertThat(createGroup(CATCHING_UP).canApply(frame)).isFalse();
@@ -27,11 +27,9 @@ class SegmentGroupTest {
     @Test
     void refusesRowsReadBelowTheHighWaterMark() {
         SegmentGroup group = createGroup(FeedPosition.createUnbuilt(SegmentState.COPYING, 20));
-        assertThat(group.canApply(
-                        createFrame(SubscriberMessage.FrameKind.COPY, 0, FeedPosition.createExact(19, 0), null)))
+        assertThat(group.canApply(createFrame(FrameKind.COPY, 0, FeedPosition.createExact(19, 0))))
                 .isFalse();
-        assertThat(group.canApply(
-                        createFrame(SubscriberMessage.FrameKind.COPY, 0, FeedPosition.createExact(20, 0), null)))
+        assertThat(group.canApply(createFrame(FrameKind.COPY, 0, FeedPosition.createExact(20, 0))))
                 .isTrue();
     }
 
@@ -39,10 +37,13 @@ class SegmentGroupTest {
     void isReadyOnlyWhileExactAndProven() {
         SegmentGroup group = createGroup(FeedPosition.createExact(10, 0));
         assertThat(group.getGateStatus().condition()).isEqualTo(GateStatus.Condition.UNPROVEN);
-        group.applyFrame(createFrame(
-                SubscriberMessage.FrameKind.LIVE, 10, FeedPosition.createExact(10, 0), new ProbeStamp(1, 1)));
+        ProbeStamp stamp = new ProbeStamp(1, 1);
+        group.getSubscription().start(1, 1, 0);
+        group.getSubscription().markLive(0);
+        group.getSubscription().addProof(stamp, new StreamProof(stamp));
+        group.getSubscription().stop();
         assertThat(group.getGateStatus().condition()).isEqualTo(GateStatus.Condition.READY);
-        group.applyFrame(createFrame(SubscriberMessage.FrameKind.CATCH_UP, 10, CATCHING_UP, null));
+        group.setPosition(CATCHING_UP);
         assertThat(group.getGateStatus().condition()).isEqualTo(GateStatus.Condition.CATCHING_UP);
     }
 
@@ -50,8 +51,7 @@ class SegmentGroupTest {
         return new SegmentGroup(new IncomingFeed(1, 0, new RangeLayout(1)), BitSet.valueOf(new long[] {1}), position);
     }
 
-    private static SubscriberMessage.Frame createFrame(
-            SubscriberMessage.FrameKind kind, long fromCursor, FeedPosition position, ProbeStamp proof) {
-        return new SubscriberMessage.Frame(1, 0, kind, fromCursor, position, List.of(), proof);
+    private static StreamEvent.Frame createFrame(FrameKind kind, long fromCursor, FeedPosition position) {
+        return new StreamEvent.Frame(1, kind, fromCursor, position, List.of());
     }
 }

@@ -2,40 +2,69 @@ package io.rangeview.view.subscriber;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
-import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.ProbeStamp;
-import io.rangeview.view.stream.SubscriberMessage;
-import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class SubscriptionTest {
+    private final Subscription subscription = new Subscription();
+
+    @BeforeEach
+    void startSubscription() {
+        subscription.start(1, 2, 0);
+    }
+
     @Test
     void timesOutWhileOnlyLateProofsArrive() {
-        var frame = new SubscriberMessage.Frame(
-                1,
-                0,
-                SubscriberMessage.FrameKind.LIVE,
-                5,
-                FeedPosition.createExact(5, 0),
-                List.of(),
-                new ProbeStamp(0, 0));
-        Subscription subscription = new Subscription();
-        subscription.start(1, 2, 0);
-        subscription.recordFrame(frame, true, SECONDS.toNanos(1));
-        subscription.recordFrame(frame, false, SECONDS.toNanos(2));
+        subscription.markLive(0);
+        subscription.addProof(createStamp(1), new StreamProof(createStamp(2)));
+        assertThat(subscription.getProof()).isEqualTo(createStamp(1));
         assertThat(subscription.hasTimedOut(SECONDS.toNanos(2), false)).isFalse();
         assertThat(subscription.hasTimedOut(SECONDS.toNanos(3), false)).isTrue();
     }
 
     @Test
+    void leavesLiveSourceThatStarvesItsCatchUp() {
+        subscription.recordBulkFrame(SECONDS.toNanos(1));
+        subscription.markQueued();
+        assertThat(subscription.hasTimedOut(SECONDS.toNanos(10), false)).isFalse();
+        assertThat(subscription.hasTimedOut(SECONDS.toNanos(11), false)).isTrue();
+        assertThat(subscription.hasTimedOut(SECONDS.toNanos(1_000), true))
+                .as("a copy waits")
+                .isFalse();
+    }
+
+    @Test
+    void followsTheStreamOnlyWhileCovered() {
+        StreamProof streamProof = new StreamProof(createStamp(1));
+        subscription.markLive(0);
+        subscription.addProof(createStamp(1), streamProof);
+        streamProof.setStamp(createStamp(2));
+        assertThat(subscription.getProof()).isEqualTo(createStamp(2));
+        subscription.stop();
+        streamProof.setStamp(createStamp(3));
+        assertThat(subscription.getProof()).isEqualTo(createStamp(2));
+    }
+
+    @Test
+    void refusesProofBeforeTheFeedIsLive() {
+        assertThatIllegalStateException()
+                .isThrownBy(() -> subscription.addProof(createStamp(1), new StreamProof(createStamp(1))))
+                .withMessage("feed 2 cannot go from JOINING to COVERED");
+    }
+
+    @Test
     void returnsToThePairedSourceOnlyAfterItHasBeenReadyForTheWholeDelay() {
-        Subscription subscription = new Subscription();
-        subscription.start(1, 2, 0);
         assertThat(subscription.startPairingIfDue(false, SECONDS.toNanos(60))).isFalse();
-        assertThat(subscription.startPairingIfDue(true, SECONDS.toNanos(61))).isFalse();
-        assertThat(subscription.startPairingIfDue(false, SECONDS.toNanos(62))).isFalse();
-        assertThat(subscription.startPairingIfDue(true, SECONDS.toNanos(63))).isFalse();
-        assertThat(subscription.startPairingIfDue(true, SECONDS.toNanos(64))).isTrue();
+        assertThat(subscription.startPairingIfDue(true, SECONDS.toNanos(65))).isFalse();
+        assertThat(subscription.startPairingIfDue(false, SECONDS.toNanos(66))).isFalse();
+        assertThat(subscription.startPairingIfDue(true, SECONDS.toNanos(71))).isFalse();
+        assertThat(subscription.startPairingIfDue(true, SECONDS.toNanos(72))).isTrue();
+    }
+
+    private static ProbeStamp createStamp(long seconds) {
+        return new ProbeStamp(SECONDS.toNanos(seconds), SECONDS.toMicros(seconds));
     }
 }

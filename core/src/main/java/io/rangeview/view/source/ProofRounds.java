@@ -1,0 +1,143 @@
+package io.rangeview.view.source;
+
+import io.rangeview.runtime.CoalescedTask;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import io.rangeview.view.stream.ProbeStamp;
+import io.rangeview.view.stream.StreamEvent;
+import io.rangeview.view.stream.StreamRequest;
+import io.rangeview.view.stream.StreamTiming;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Answers the probes of one shard's streams. A round takes the stamps that have arrived so far, and then asks each replica with
+ * live feeds for one read index. When all have answered, or after {@link StreamTiming#CONFIRMATION_TIMEOUT_NANOS}, each of those
+ * streams gets a proof, and gets it again as late ranges answer.
+ *
+ * <p>A replica answers once it has released the deltas up to its read index, so the proof follows them in the stream. A proof
+ * excepts every range that has live feeds when it is sent and has not answered this round or a later one (invariant I13).
+ */
+final class ProofRounds {
+    /** A round costs a read index for each range, so periodic rounds are further apart on a shard with many. */
+    private static final long ROUND_INTERVAL_NANOS_PER_RANGE = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private final ShardRuntime runtime;
+    private final Collection<RangeSource> ranges;
+    private final CoalescedTask urgentRound;
+    private Map<StreamSender, ProbeStamp> unansweredStamps = new LinkedHashMap<>();
+    private long roundCount;
+    private long lastRoundNanos;
+    private boolean isRoundScheduled;
+
+    private static final class Round {
+        final long number;
+        final Map<StreamSender, ProbeStamp> stamps;
+        int pendingCount = 1;
+        boolean hasUnsentResult = true;
+
+        Round(long number, Map<StreamSender, ProbeStamp> stamps) {
+            this.number = number;
+            this.stamps = stamps;
+        }
+    }
+
+    /** Creates the rounds of {@code ranges}, a live view of the shard's sources. */
+    ProofRounds(ShardRuntime runtime, Collection<RangeSource> ranges) {
+        this.runtime = runtime;
+        this.ranges = ranges;
+        this.urgentRound = new CoalescedTask(runtime.loop(), this::startRound);
+        this.lastRoundNanos = runtime.getNowNanos();
+    }
+
+    void addProbe(StreamSender sender, StreamRequest.Probe probe) {
+        unansweredStamps.put(sender, probe.stamp());
+        if (probe.isUrgent()) {
+            urgentRound.requestRun();
+        } else if (!isRoundScheduled) {
+            isRoundScheduled = true;
+            long intervalNanos = Math.clamp(
+                    ranges.size() * ROUND_INTERVAL_NANOS_PER_RANGE,
+                    StreamTiming.CONFIRMATION_TIMEOUT_NANOS,
+                    StreamTiming.PROBE_INTERVAL_NANOS);
+            runtime.loop().schedule(Math.max(1, lastRoundNanos + intervalNanos - runtime.getNowNanos()), () -> {
+                isRoundScheduled = false;
+                startRound();
+            });
+        }
+    }
+
+    private void startRound() {
+        if (unansweredStamps.isEmpty()) {
+            return;
+        }
+        Round round = new Round(++roundCount, unansweredStamps);
+        unansweredStamps = new LinkedHashMap<>();
+        lastRoundNanos = runtime.getNowNanos();
+        for (RangeSource range : ranges) {
+            if (range.hasLiveFeeds()) {
+                round.pendingCount++;
+                range.getReplica().confirmFreshness(isConfirmed -> {
+                    if (isConfirmed) {
+                        range.recordConfirmation(round.number);
+                        round.hasUnsentResult = true;
+                    }
+                    finishConfirmation(round);
+                });
+            }
+        }
+        finishConfirmation(round);
+        scheduleTimeout(round);
+    }
+
+    private void finishConfirmation(Round round) {
+        if (--round.pendingCount == 0) {
+            sendProofs(round);
+        }
+    }
+
+    private void scheduleTimeout(Round round) {
+        if (round.pendingCount > 0) {
+            runtime.loop().schedule(StreamTiming.CONFIRMATION_TIMEOUT_NANOS, () -> {
+                sendProofs(round);
+                scheduleTimeout(round);
+            });
+        }
+    }
+
+    private void sendProofs(Round round) {
+        if (!round.hasUnsentResult) {
+            return;
+        }
+        round.hasUnsentResult = false;
+        BitSet exceptedRanges = new BitSet();
+        Schema newestSchema = Schema.EMPTY;
+        for (RangeSource range : ranges) {
+            if (range.hasLiveFeeds() && range.getConfirmedRound() < round.number) {
+                exceptedRanges.set(range.getReplica().getRange());
+            }
+            Schema schema = range.getReplica().getSchema().getSchema();
+            newestSchema = schema.version() > newestSchema.version() ? schema : newestSchema;
+        }
+        for (Map.Entry<StreamSender, ProbeStamp> probe : round.stamps.entrySet()) {
+            List<Integer> alteredViewIds =
+                    listAlteredViews(newestSchema, probe.getValue().schemaVersion());
+            probe.getKey().sendNow(new StreamEvent.Proof(probe.getValue(), exceptedRanges, alteredViewIds));
+        }
+    }
+
+    private static List<Integer> listAlteredViews(Schema schema, long knownVersion) {
+        if (knownVersion >= schema.version()) {
+            return List.of();
+        }
+        return schema.getViews().stream()
+                .map(Table::id)
+                .filter(viewId -> schema.isPlanStale(viewId, knownVersion))
+                .toList();
+    }
+}

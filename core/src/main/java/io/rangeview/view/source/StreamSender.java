@@ -1,0 +1,195 @@
+package io.rangeview.view.source;
+
+import io.rangeview.runtime.CoalescedTask;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.transport.Channel;
+import io.rangeview.transport.Transport;
+import io.rangeview.view.stream.Lane;
+import io.rangeview.view.stream.StreamEvent;
+import io.rangeview.view.stream.StreamRequest;
+import io.rangeview.view.stream.SubscriberMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Sends one stream's events, each lane in order and as far as the subscriber's credit allows. The events of one turn of the loop
+ * share a message.
+ */
+final class StreamSender {
+    /** A message ends with the event that reaches this size. */
+    private static final long MAX_MESSAGE_BYTES = 256 << 10;
+
+    private final ShardRuntime runtime;
+    private final Transport transport;
+    private final long subscriberId;
+    private final long streamId;
+    private final long incarnation;
+    private final QueuePool livePool;
+    private final Runnable bulkListener;
+    private final LaneState live = new LaneState();
+    private final LaneState bulk = new LaneState();
+    private final CoalescedTask flusher;
+    private boolean isFlushUrgent;
+    private boolean isWaitingForTransport;
+    private boolean isClosed;
+
+    /** The memory that the live lanes of one shard share for events that wait for credit. */
+    static final class QueuePool {
+        private long freeBytes;
+
+        QueuePool(long byteCount) {
+            this.freeBytes = byteCount;
+        }
+    }
+
+    private record QueuedEvent(StreamEvent event, long byteCount, long queuedNanos) {}
+
+    private static final class LaneState {
+        final ArrayDeque<QueuedEvent> queue = new ArrayDeque<>();
+        long queuedBytes;
+        long sentBytes;
+        long storedBytes;
+        long windowBytes;
+        long sequence;
+
+        boolean canSend() {
+            return !queue.isEmpty() && sentBytes - storedBytes < windowBytes;
+        }
+    }
+
+    /** Creates a sender that runs {@code bulkListener} whenever bulk frames have left its queue. */
+    StreamSender(
+            ShardRuntime runtime,
+            Transport transport,
+            long subscriberId,
+            long streamId,
+            QueuePool livePool,
+            Runnable bulkListener) {
+        this.runtime = runtime;
+        this.transport = transport;
+        this.subscriberId = subscriberId;
+        this.streamId = streamId;
+        this.incarnation = runtime.random().nextLong();
+        this.livePool = livePool;
+        this.bulkListener = bulkListener;
+        this.flusher = new CoalescedTask(runtime.loop(), this::flushLanes);
+    }
+
+    long getSubscriberId() {
+        return subscriberId;
+    }
+
+    long getStreamId() {
+        return streamId;
+    }
+
+    /** Queues an event that may wait in the transport for other messages to the same node. */
+    void sendDeferrable(StreamEvent event) {
+        long byteCount = addEvent(live, event);
+        livePool.freeBytes -= byteCount;
+    }
+
+    void sendNow(StreamEvent event) {
+        isFlushUrgent = true;
+        sendDeferrable(event);
+    }
+
+    void sendBulk(StreamEvent.Frame frame) {
+        addEvent(bulk, frame);
+    }
+
+    /**
+     * Returns whether the live lane must take no more frames. A lane may hold as much as is still free in the pool, so one
+     * slow subscriber gets half of it, and however many there are, the others have room.
+     */
+    boolean isLiveQueueFull() {
+        return live.queuedBytes > Math.max(0, livePool.freeBytes);
+    }
+
+    boolean isBulkQueueFull() {
+        return bulk.queuedBytes >= MAX_MESSAGE_BYTES;
+    }
+
+    void addCredit(StreamRequest.Credit credit) {
+        LaneState lane = credit.lane() == Lane.LIVE ? live : bulk;
+        lane.storedBytes = credit.storedBytes();
+        lane.windowBytes = credit.windowBytes();
+        if (lane.canSend()) {
+            flusher.requestRun();
+        }
+    }
+
+    /** Sends an empty bulk message if the last one may have been lost, because only a later one shows the gap. */
+    void checkBulkLane() {
+        if (bulk.sentBytes > bulk.storedBytes && !isWaitingForTransport) {
+            requestBulkSend();
+        }
+    }
+
+    /** Drops the queued events. */
+    void close() {
+        isClosed = true;
+        livePool.freeBytes += live.queuedBytes;
+        live.queue.clear();
+        bulk.queue.clear();
+    }
+
+    /** Returns the size by which the lane's queue has grown. */
+    private long addEvent(LaneState lane, StreamEvent event) {
+        if (isClosed) {
+            return 0;
+        }
+        long byteCount = event.getByteCount();
+        lane.queue.addLast(new QueuedEvent(event, byteCount, runtime.getNowNanos()));
+        lane.queuedBytes += byteCount;
+        flusher.requestRun();
+        return byteCount;
+    }
+
+    private void flushLanes() {
+        while (live.canSend()) {
+            long queuedBytes = live.queuedBytes;
+            SubscriberMessage message = takeMessage(Lane.LIVE, live);
+            livePool.freeBytes += queuedBytes - live.queuedBytes;
+            if (isFlushUrgent) {
+                transport.send(subscriberId, Channel.FEED_SUBSCRIBER, message);
+            } else {
+                transport.sendDeferrable(subscriberId, Channel.FEED_SUBSCRIBER, message);
+            }
+        }
+        // A lane that is out of credit must not wait for the transport too.
+        isFlushUrgent = !live.queue.isEmpty();
+        if (bulk.canSend() && !isWaitingForTransport) {
+            requestBulkSend();
+        }
+    }
+
+    private void requestBulkSend() {
+        isWaitingForTransport = true;
+        transport.runWhenBulkWritable(subscriberId, () -> {
+            isWaitingForTransport = false;
+            if (!isClosed) {
+                transport.sendBulk(subscriberId, Channel.FEED_SUBSCRIBER, takeMessage(Lane.BULK, bulk));
+                flusher.requestRun();
+                bulkListener.run();
+            }
+        });
+    }
+
+    private SubscriberMessage takeMessage(Lane name, LaneState lane) {
+        long queuedNanos =
+                lane.canSend() ? runtime.getNowNanos() - lane.queue.getFirst().queuedNanos() : 0;
+        List<StreamEvent> events = new ArrayList<>();
+        long endBytes = lane.sentBytes + MAX_MESSAGE_BYTES;
+        while (lane.canSend() && lane.sentBytes < endBytes) {
+            QueuedEvent queued = lane.queue.removeFirst();
+            lane.queuedBytes -= queued.byteCount();
+            lane.sentBytes += queued.byteCount();
+            events.add(queued.event());
+        }
+        int queuedMillis = Math.clamp(TimeUnit.NANOSECONDS.toMillis(queuedNanos), 0, Integer.MAX_VALUE);
+        return new SubscriberMessage(streamId, incarnation, name, ++lane.sequence, queuedMillis, events);
+    }
+}

@@ -1,0 +1,150 @@
+package io.rangeview.view.stream;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.DecodingException;
+import io.rangeview.codec.Encodable;
+import io.rangeview.table.row.RowMutation;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * One element of a {@link SubscriberMessage}. A feed is live from its {@link Live} event until its {@link Rejection}, in the
+ * order of the live lane, and {@link Proof} and {@link Cursors} speak of the feeds that are live at their position in that lane.
+ */
+public sealed interface StreamEvent extends Encodable {
+    int FRAME_TAG = 0;
+    int QUEUED_TAG = 1;
+    int LIVE_TAG = 2;
+    int REJECTION_TAG = 3;
+    int CURSORS_TAG = 4;
+    int PROOF_TAG = 5;
+
+    /** The estimated memory of an event or mutation, without its keys and values. */
+    int OVERHEAD_BYTES = 96;
+
+    /** Returns the credit that the event uses. */
+    default long getByteCount() {
+        return OVERHEAD_BYTES;
+    }
+
+    /** Moves a feed's segments from {@code fromCursor} to {@code position}. */
+    record Frame(int feedNumber, FrameKind kind, long fromCursor, FeedPosition position, List<RowMutation> mutations)
+            implements StreamEvent {
+        private static final FrameKind[] KINDS = FrameKind.values();
+
+        /** Returns the size of the keys and values. */
+        public long countRowBytes() {
+            long byteCount = 0;
+            for (RowMutation mutation : mutations) {
+                byteCount += mutation.getByteCount();
+            }
+            return byteCount;
+        }
+
+        @Override
+        public long getByteCount() {
+            return countRowBytes() + OVERHEAD_BYTES * (mutations.size() + 1L);
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            position.writeTo(writer.writeByte(FRAME_TAG)
+                    .writeVarLong(feedNumber)
+                    .writeEnum(kind)
+                    .writeVarLong(fromCursor));
+            writer.writeList(mutations, RowMutation::writeTo);
+        }
+    }
+
+    /** The source has accepted the feed, which waits for a copy or a catch-up. */
+    record Queued(int feedNumber) implements StreamEvent {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(QUEUED_TAG).writeVarLong(feedNumber);
+        }
+    }
+
+    /** The feed has had every delta that the source has released, and gets each later one. */
+    record Live(int feedNumber) implements StreamEvent {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(LIVE_TAG).writeVarLong(feedNumber);
+        }
+    }
+
+    /** The source has ended the feed. */
+    record Rejection(int feedNumber, RejectionCause cause) implements StreamEvent {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(REJECTION_TAG).writeVarLong(feedNumber).writeEnum(cause);
+        }
+    }
+
+    /** Advances the live feeds of some base ranges over indexes that change none of their rows. */
+    record Cursors(List<RangeCursor> cursors) implements StreamEvent {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(CURSORS_TAG).writeList(cursors, RangeCursor::writeTo);
+        }
+    }
+
+    /** An index of a base range's log, and the delta chain there. */
+    record RangeCursor(int baseRange, long index, long chain) implements Encodable {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarLong(baseRange).writeVarLong(index).writeLong(chain);
+        }
+
+        static RangeCursor readFrom(ByteReader reader) {
+            return new RangeCursor(reader.readVarInt(), reader.readVarLong(), reader.readLong());
+        }
+    }
+
+    /**
+     * Every live feed that is not excepted has had all writes that were acknowledged before {@code stamp} (invariant I13). The
+     * same stamp comes again when more ranges have been confirmed, possibly after a later stamp.
+     *
+     * @param exceptedBaseRanges have not confirmed their freshness
+     * @param exceptedViewIds were altered after the stamp's schema version, so the subscriber may pass reads with outdated plans
+     */
+    record Proof(ProbeStamp stamp, BitSet exceptedBaseRanges, List<Integer> exceptedViewIds) implements StreamEvent {
+        public boolean hasExceptions() {
+            return !exceptedBaseRanges.isEmpty() || !exceptedViewIds.isEmpty();
+        }
+
+        public boolean isExcepted(int viewId, int baseRange) {
+            return exceptedBaseRanges.get(baseRange) || exceptedViewIds.contains(viewId);
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            stamp.writeTo(writer.writeByte(PROOF_TAG));
+            writer.writeBytes(exceptedBaseRanges.toByteArray());
+            writer.writeList(exceptedViewIds, (viewId, output) -> output.writeVarLong(viewId));
+        }
+    }
+
+    static StreamEvent readFrom(ByteReader reader) {
+        int tag = reader.readByte();
+        return switch (tag) {
+            case FRAME_TAG ->
+                new Frame(
+                        reader.readVarInt(),
+                        reader.readEnum(Frame.KINDS),
+                        reader.readVarLong(),
+                        FeedPosition.readFrom(reader),
+                        reader.readList(RowMutation::readFrom));
+            case QUEUED_TAG -> new Queued(reader.readVarInt());
+            case LIVE_TAG -> new Live(reader.readVarInt());
+            case REJECTION_TAG -> new Rejection(reader.readVarInt(), reader.readEnum(RejectionCause.values()));
+            case CURSORS_TAG -> new Cursors(reader.readList(RangeCursor::readFrom));
+            case PROOF_TAG ->
+                new Proof(
+                        ProbeStamp.readFrom(reader),
+                        BitSet.valueOf(reader.readBytes()),
+                        reader.readList(ByteReader::readVarInt));
+            default -> throw new DecodingException("unknown stream event tag " + tag);
+        };
+    }
+}

@@ -1,0 +1,208 @@
+package io.rangeview.view.subscriber;
+
+import io.rangeview.runtime.Clock;
+import io.rangeview.view.stream.FeedPosition;
+import io.rangeview.view.stream.FrameKind;
+import io.rangeview.view.stream.Lane;
+import io.rangeview.view.stream.ProbeStamp;
+import io.rangeview.view.stream.RejectionCause;
+import io.rangeview.view.stream.StreamEvent;
+import io.rangeview.view.stream.StreamRequest;
+import io.rangeview.view.stream.SubscriberMessage;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Applies the events of one shard's streams to their groups, and returns their credit once they are stored. Credit bounds
+ * what arrives, so nothing is discarded for lack of memory.
+ *
+ * <p>Live events join the writer's next batch at once. Bulk messages wait in a queue, and each batch takes only a few, so
+ * that a live row waits for little of a copy. A waiting frame has not changed its group's position (invariant I7).
+ */
+final class EventApplier {
+    private static final long BULK_BYTES_PER_BATCH = 256 << 10;
+
+    private final Clock clock;
+    private final ViewWriter writer;
+    private final FrameWriter frameWriter;
+    private final FeedConsumer consumer;
+    private final Listener listener;
+    private final ArrayDeque<BulkMessage> bulkQueue = new ArrayDeque<>();
+    private boolean isStoringBulk;
+
+    /** The events that may change a group's source. */
+    interface Listener {
+        void handleLiveFeed(SegmentGroup group);
+
+        void handleRejection(SegmentGroup group, RejectionCause cause);
+
+        /** Reports an event that contradicts the state of {@code stream}, of which no later event may be applied. */
+        void handleInvalidEvent(IncomingStream stream);
+    }
+
+    private record BulkMessage(IncomingStream stream, SubscriberMessage message) {}
+
+    EventApplier(Clock clock, ViewWriter writer, FrameWriter frameWriter, FeedConsumer consumer, Listener listener) {
+        this.clock = clock;
+        this.writer = writer;
+        this.frameWriter = frameWriter;
+        this.consumer = consumer;
+        this.listener = listener;
+    }
+
+    /** Takes the next message of its lane. */
+    void addMessage(IncomingStream stream, SubscriberMessage message) {
+        if (message.lane() == Lane.BULK) {
+            bulkQueue.addLast(new BulkMessage(stream, message));
+            applyBulkMessages();
+            return;
+        }
+        long queuedNanos = TimeUnit.MILLISECONDS.toNanos(message.queuedMillis());
+        for (StreamEvent event : message.events()) {
+            if (!applyLiveEvent(stream, event, queuedNanos)) {
+                listener.handleInvalidEvent(stream);
+                return;
+            }
+        }
+        returnCreditAfterWrite(stream, message);
+    }
+
+    /** Returns whether the event was valid. One for a feed that this node has left is ignored. */
+    private boolean applyLiveEvent(IncomingStream stream, StreamEvent event, long queuedNanos) {
+        return switch (event) {
+            case StreamEvent.Frame frame -> applyLiveFrame(stream, frame, queuedNanos);
+            case StreamEvent.Queued(int feedNumber) -> markQueued(stream, feedNumber);
+            case StreamEvent.Live(int feedNumber) -> markLive(stream, feedNumber);
+            case StreamEvent.Rejection(int feedNumber, RejectionCause cause) -> {
+                SegmentGroup group = stream.findGroup(feedNumber);
+                if (group != null) {
+                    listener.handleRejection(group, cause);
+                }
+                yield true;
+            }
+            case StreamEvent.Cursors cursors -> {
+                advanceCursors(stream, cursors);
+                yield true;
+            }
+            case StreamEvent.Proof proof -> applyProof(stream, proof);
+        };
+    }
+
+    private boolean applyLiveFrame(IncomingStream stream, StreamEvent.Frame frame, long queuedNanos) {
+        SegmentGroup group = stream.findGroup(frame.feedNumber());
+        if (group == null) {
+            return true;
+        }
+        boolean isValid =
+                frame.kind() == FrameKind.LIVE && group.getSubscription().isLive() && group.canApply(frame);
+        if (isValid) {
+            frameWriter.writeLiveFrame(group, frame, queuedNanos);
+        }
+        return isValid;
+    }
+
+    private static boolean markQueued(IncomingStream stream, int feedNumber) {
+        SegmentGroup group = stream.findGroup(feedNumber);
+        if (group == null) {
+            return true;
+        }
+        boolean isValid = !group.getSubscription().isLive();
+        if (isValid) {
+            group.getSubscription().markQueued();
+        }
+        return isValid;
+    }
+
+    private boolean markLive(IncomingStream stream, int feedNumber) {
+        SegmentGroup group = stream.findGroup(feedNumber);
+        if (group == null) {
+            return true;
+        }
+        boolean isValid =
+                !group.getSubscription().isLive() && group.getPosition().isExact();
+        if (isValid) {
+            stream.markLive(group);
+            listener.handleLiveFeed(group);
+        }
+        return isValid;
+    }
+
+    private void advanceCursors(IncomingStream stream, StreamEvent.Cursors event) {
+        Map<Integer, FeedPosition> positionsByBaseRange = new HashMap<>();
+        for (StreamEvent.RangeCursor cursor : event.cursors()) {
+            positionsByBaseRange.put(cursor.baseRange(), FeedPosition.createExact(cursor.index(), cursor.chain()));
+        }
+        Set<IncomingFeed> advancedFeeds = new LinkedHashSet<>();
+        for (SegmentGroup group : stream.listGroups()) {
+            FeedPosition position = positionsByBaseRange.get(group.getFeed().getBaseRange());
+            if (position != null
+                    && group.getSubscription().isLive()
+                    && group.getPosition().cursor() < position.cursor()) {
+                group.setPosition(position);
+                advancedFeeds.add(group.getFeed());
+            }
+        }
+        for (IncomingFeed feed : advancedFeeds) {
+            writer.markCursorAdvanced(feed);
+            consumer.mergeGroups(feed);
+        }
+    }
+
+    private boolean applyProof(IncomingStream stream, StreamEvent.Proof proof) {
+        // A stamp from the future would pass the gate, and outrank every later proof.
+        boolean isValid = !proof.stamp().isAfter(ProbeStamp.readClock(clock));
+        if (isValid) {
+            stream.addProof(proof);
+            writer.markProofsChanged();
+        }
+        return isValid;
+    }
+
+    private void applyBulkMessages() {
+        if (isStoringBulk || bulkQueue.isEmpty()) {
+            return;
+        }
+        isStoringBulk = true;
+        long byteCount = 0;
+        while (byteCount < BULK_BYTES_PER_BATCH && !bulkQueue.isEmpty()) {
+            BulkMessage next = bulkQueue.removeFirst();
+            byteCount += next.message().getByteCount();
+            if (next.message().events().stream().allMatch(event -> applyBulkEvent(next.stream(), event))) {
+                returnCreditAfterWrite(next.stream(), next.message());
+            } else {
+                listener.handleInvalidEvent(next.stream());
+            }
+        }
+        writer.runAfterWrite(() -> {
+            isStoringBulk = false;
+            applyBulkMessages();
+        });
+    }
+
+    private boolean applyBulkEvent(IncomingStream stream, StreamEvent event) {
+        if (!(event instanceof StreamEvent.Frame frame) || frame.kind() == FrameKind.LIVE) {
+            return false;
+        }
+        SegmentGroup group = stream.findGroup(frame.feedNumber());
+        if (group == null) {
+            return true;
+        }
+        if (group.getSubscription().isLive() || !group.canApply(frame)) {
+            return false;
+        }
+        group.getSubscription().recordBulkFrame(clock.getMonotonicNanos());
+        StreamRequest acknowledgement = new StreamRequest.Acknowledgement(frame.feedNumber());
+        frameWriter.writeBulkFrame(group, frame, () -> stream.sendRequest(acknowledgement));
+        return true;
+    }
+
+    private void returnCreditAfterWrite(IncomingStream stream, SubscriberMessage message) {
+        Lane lane = message.lane();
+        long byteCount = message.getByteCount();
+        writer.runAfterWrite(() -> stream.returnCredit(lane, byteCount));
+    }
+}

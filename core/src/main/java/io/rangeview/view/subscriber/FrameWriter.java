@@ -1,0 +1,94 @@
+package io.rangeview.view.subscriber;
+
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.MetadataService;
+import io.rangeview.flow.MaintenanceBudget;
+import io.rangeview.flow.MaintenancePriority;
+import io.rangeview.metrics.Counters;
+import io.rangeview.metrics.ShardStatistics;
+import io.rangeview.storage.Store;
+import io.rangeview.table.row.RowMutation;
+import io.rangeview.view.stream.FrameKind;
+import io.rangeview.view.stream.SegmentState;
+import io.rangeview.view.stream.StreamEvent;
+
+/** Gives a frame's rows and its group's new position to the same batch of the {@link ViewWriter}, and counts them. */
+final class FrameWriter {
+    private final long nodeId;
+    private final Store store;
+    private final ViewWriter writer;
+    private final BuildCheckpointer checkpointer;
+    private final MaintenanceBudget budget;
+    private final MetadataService metadataService;
+    private final Counters counters;
+    private final ShardStatistics statistics;
+
+    FrameWriter(
+            long nodeId,
+            Store store,
+            ViewWriter writer,
+            BuildCheckpointer checkpointer,
+            MaintenanceBudget budget,
+            MetadataService metadataService,
+            Counters counters,
+            ShardStatistics statistics) {
+        this.nodeId = nodeId;
+        this.store = store;
+        this.writer = writer;
+        this.checkpointer = checkpointer;
+        this.budget = budget;
+        this.metadataService = metadataService;
+        this.counters = counters;
+        this.statistics = statistics;
+    }
+
+    /** Writes a live frame that {@link SegmentGroup#canApply} allows, and that has waited {@code queuedNanos} at its source. */
+    void writeLiveFrame(SegmentGroup group, StreamEvent.Frame frame, long queuedNanos) {
+        writeFrame(group, frame);
+        writer.recordLiveRows(queuedNanos);
+        statistics.recordViewWrites(frame.mutations(), RowMutation::key);
+    }
+
+    /** Writes a copy or catch-up frame, and runs {@code acknowledgement} once the shard is ready for its successor. */
+    void writeBulkFrame(SegmentGroup group, StreamEvent.Frame frame, Runnable acknowledgement) {
+        int viewId = group.getFeed().getViewId();
+        if (group.getPosition().isExact() && !frame.position().isExact()) {
+            writer.markGateChanged(viewId);
+        } else if (group.getState() != frame.position().state()
+                || frame.position().isExact()) {
+            writer.markGateOutdated(viewId);
+        }
+        writeFrame(group, frame);
+        int rowCount = frame.mutations().size();
+        if (frame.kind() == FrameKind.CATCH_UP) {
+            counters.add(Counters.Counter.CATCH_UP_ROWS, rowCount);
+            writer.runAfterWrite(acknowledgement);
+            return;
+        }
+        long byteCount = frame.countRowBytes();
+        recordCopyProgress(group, rowCount, byteCount);
+        writer.runAfterWrite(
+                () -> budget.paceWrite(MaintenancePriority.REBUILD, store, byteCount, rowCount, acknowledgement));
+    }
+
+    private void writeFrame(SegmentGroup group, StreamEvent.Frame frame) {
+        group.setPosition(frame.position());
+        writer.markFeedChanged(group.getFeed());
+        writer.addMutations(group.getFeed(), frame.mutations());
+    }
+
+    private void recordCopyProgress(SegmentGroup group, int rowCount, long byteCount) {
+        group.addCopiedRows(rowCount);
+        checkpointer.recordProgress();
+        counters.increment(Counters.Counter.RECOVERY_CHUNKS);
+        counters.add(Counters.Counter.COPIED_VIEW_ROWS, rowCount);
+        counters.add(Counters.Counter.COPIED_VIEW_BYTES, byteCount);
+        if (group.getState() == SegmentState.COMPLETE) {
+            counters.increment(Counters.Counter.COMPLETED_TASKS);
+            if (group.hasUnreportedDrift()) {
+                metadataService.submit(new MetadataCommand.ReportSegmentDrift(
+                        nodeId, group.getViewRanges().cardinality(), group.getCopiedRowCount()));
+            }
+        }
+    }
+}

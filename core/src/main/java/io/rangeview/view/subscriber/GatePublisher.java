@@ -1,0 +1,62 @@
+package io.rangeview.view.subscriber;
+
+import io.rangeview.view.gate.GateState;
+import io.rangeview.view.gate.ViewGate;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Computes one shard's gate states for the {@link ViewWriter}'s batches. It visits a view's groups only if one has changed. */
+final class GatePublisher {
+    private final ViewGate gate;
+    private final int shardIndex;
+    private final FeedRegistry registry;
+    private final Map<Integer, GateSummary> summariesByViewId = new HashMap<>();
+    private final Set<Integer> dueViewIds = new TreeSet<>();
+
+    GatePublisher(ViewGate gate, int shardIndex, FeedRegistry registry) {
+        this.gate = gate;
+        this.shardIndex = shardIndex;
+        this.registry = registry;
+    }
+
+    /** Notes that the status of one of the view's groups has changed. */
+    void invalidateSummary(int viewId) {
+        summariesByViewId.remove(viewId);
+    }
+
+    void markDue(int viewId) {
+        dueViewIds.add(viewId);
+    }
+
+    void markAllDue() {
+        registry.listViews().forEach(view -> dueViewIds.add(view.getViewId()));
+    }
+
+    boolean hasDueStates() {
+        return !dueViewIds.isEmpty();
+    }
+
+    /** Closes what the next batch closes, and returns the states to publish once the store holds that batch. */
+    Map<Integer, GateState> prepareStates() {
+        Map<Integer, GateState> states = new TreeMap<>();
+        for (int viewId : dueViewIds) {
+            ViewFeeds view = registry.findView(viewId);
+            GateState state = view == null
+                    ? GateState.EMPTY
+                    : summariesByViewId
+                            .computeIfAbsent(viewId, _ -> new GateSummary(view.getHeldRanges(), view.getFeeds()))
+                            .computeState();
+            gate.prepareState(viewId, shardIndex, state);
+            states.put(viewId, state);
+        }
+        dueViewIds.clear();
+        return states;
+    }
+
+    void publishStates(Map<Integer, GateState> states) {
+        states.forEach((viewId, state) -> gate.publishState(viewId, shardIndex, state));
+    }
+}

@@ -1,0 +1,97 @@
+package io.rangeview.view.subscriber;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.runtime.ShardRuntime;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+
+/**
+ * Chooses a group's source among the replicas of its base range. It prefers the paired one, takes the next slot after each
+ * failure, and passes over a slow node while a healthy one remains to be tried (invariant I18).
+ */
+final class SourceSelector {
+    private final long nodeId;
+    private final Supplier<ClusterMetadata> metadata;
+    private final LongPredicate isReachable;
+    private final LongPredicate isSlow;
+    private final LongPredicate hasBacklog;
+
+    SourceSelector(
+            long nodeId,
+            Supplier<ClusterMetadata> metadata,
+            LongPredicate isReachable,
+            LongPredicate isSlow,
+            LongPredicate hasBacklog) {
+        this.nodeId = nodeId;
+        this.metadata = metadata;
+        this.isReachable = isReachable;
+        this.isSlow = isSlow;
+        this.hasBacklog = hasBacklog;
+    }
+
+    /** Returns {@link ShardRuntime#NO_NODE} if no replica is reachable. */
+    long selectSource(SegmentGroup group) {
+        Subscription subscription = group.getSubscription();
+        if (metadata.get().ranges().isEmpty()) {
+            return ShardRuntime.NO_NODE;
+        }
+        int firstSlot = findPairedSlot(group) + subscription.getSlotOffset();
+        long healthyId = subscription.getFailureCount() < RangePlacement.REPLICA_COUNT
+                ? findReplica(group, firstSlot, this::isHealthy)
+                : ShardRuntime.NO_NODE;
+        return healthyId == ShardRuntime.NO_NODE ? findReplica(group, firstSlot, isReachable) : healthyId;
+    }
+
+    /** Returns whether a healthy replica comes before the group's source, counted from the paired one, and could take it now. */
+    boolean canReturnToPair(SegmentGroup group) {
+        long preferredId = findReplica(group, findPairedSlot(group), this::isHealthy);
+        return preferredId != ShardRuntime.NO_NODE
+                && preferredId != group.getSubscription().getSourceId()
+                && !hasBacklog.test(preferredId)
+                && group.getPosition().isExact();
+    }
+
+    boolean isPairedSource(SegmentGroup group, long sourceId) {
+        return findReplica(group, findPairedSlot(group), _ -> true) == sourceId;
+    }
+
+    boolean isSlow(long sourceId) {
+        return isSlow.test(sourceId);
+    }
+
+    List<Long> listReachableSources(SegmentGroup group) {
+        return getReplicas(group).stream().filter(isReachable::test).toList();
+    }
+
+    private boolean isHealthy(long sourceId) {
+        return isReachable.test(sourceId) && !isSlow.test(sourceId);
+    }
+
+    private long findReplica(SegmentGroup group, int firstSlot, LongPredicate isSuitable) {
+        List<Long> replicas = getReplicas(group);
+        for (int offset = 0; offset < replicas.size(); offset++) {
+            long sourceId = replicas.get(Math.floorMod(firstSlot + offset, replicas.size()));
+            if (isSuitable.test(sourceId)) {
+                return sourceId;
+            }
+        }
+        return ShardRuntime.NO_NODE;
+    }
+
+    /** Returns this node's own slot in the base range if it has one, and otherwise its slot in the view ranges. */
+    private int findPairedSlot(SegmentGroup group) {
+        int localSlot = getReplicas(group).indexOf(nodeId);
+        return localSlot >= 0
+                ? localSlot
+                : metadata.get()
+                        .ranges()
+                        .get(group.getViewRanges().nextSetBit(0))
+                        .getSlot(nodeId);
+    }
+
+    private List<Long> getReplicas(SegmentGroup group) {
+        return metadata.get().ranges().get(group.getFeed().getBaseRange()).replicas();
+    }
+}

@@ -1,0 +1,83 @@
+package io.rangeview.simulation.cluster;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.transport.Channel;
+import io.rangeview.view.stream.FrameKind;
+import io.rangeview.view.stream.SourceMessage;
+import io.rangeview.view.stream.StreamEvent;
+import io.rangeview.view.stream.StreamRequest;
+import io.rangeview.view.stream.SubscriberMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Records the messages of all streams between different nodes, from its creation on. It replaces the network's filter. */
+final class FeedTraffic {
+    private final List<Sent<SourceMessage>> sourceMessages = new ArrayList<>();
+    private final List<Sent<SubscriberMessage>> subscriberMessages = new ArrayList<>();
+    private long byteCount;
+
+    private record Sent<T>(long senderId, T message) {}
+
+    FeedTraffic(ShipmentCluster cluster) {
+        cluster.getCluster().getNetwork().setFilter((senderId, _, channel, bytes) -> {
+            if (channel == Channel.FEED_SOURCE) {
+                sourceMessages.add(new Sent<>(senderId, SourceMessage.readFrom(new ByteReader(bytes))));
+                byteCount += bytes.length;
+            } else if (channel == Channel.FEED_SUBSCRIBER) {
+                subscriberMessages.add(new Sent<>(senderId, SubscriberMessage.readFrom(new ByteReader(bytes))));
+                byteCount += bytes.length;
+            }
+            return false;
+        });
+    }
+
+    int getMessageCount() {
+        return sourceMessages.size() + subscriberMessages.size();
+    }
+
+    long getByteCount() {
+        return byteCount;
+    }
+
+    /** Returns the longest that an event has waited for credit. */
+    int getMaxQueuedMillis() {
+        return subscriberMessages.stream()
+                .mapToInt(sent -> sent.message().queuedMillis())
+                .max()
+                .orElse(0);
+    }
+
+    long countMessagesWithJoins() {
+        return sourceMessages.stream()
+                .filter(sent -> sent.message().requests().stream().anyMatch(StreamRequest.Join.class::isInstance))
+                .count();
+    }
+
+    long countJoinedFeeds() {
+        return sourceMessages.stream()
+                .flatMap(sent -> sent.message().requests().stream())
+                .mapToLong(request -> request instanceof StreamRequest.Join join
+                        ? join.feeds().size()
+                        : 0)
+                .sum();
+    }
+
+    List<StreamEvent.Frame> listFrames(FrameKind kind) {
+        return selectFrames(subscriberMessages.stream())
+                .filter(frame -> frame.kind() == kind)
+                .toList();
+    }
+
+    long countFramesFrom(Machine source) {
+        long sourceId = source.getDisk().getNodeId();
+        return selectFrames(subscriberMessages.stream().filter(sent -> sent.senderId() == sourceId))
+                .count();
+    }
+
+    private static Stream<StreamEvent.Frame> selectFrames(Stream<Sent<SubscriberMessage>> messages) {
+        return messages.flatMap(sent -> sent.message().events().stream())
+                .filter(StreamEvent.Frame.class::isInstance)
+                .map(StreamEvent.Frame.class::cast);
+    }
+}
