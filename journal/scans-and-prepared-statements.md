@@ -32,3 +32,29 @@ If `DROP` and `CREATE` change a column from `int` to `float`, a client's prepare
 hash the types into the id. It was dropped, because drivers expect a second `PREPARE` to return the same id. So the id
 hashes only text and keyspace, a change of variable types answers `Unprepared` as Cassandra does, and every result carries
 its column metadata, even when the client asks to skip it.
+
+## That was not enough
+
+`Unprepared` came only until any client had prepared the text again on that node. After that, an old Python statement stored
+the int 1000 as the float 1.4e-42. And gocql 1.3.2 asks to skip the metadata and ignores it when it arrives, so after
+`ALTER TABLE ADD` it read a neighbouring column. The node has to know what each client remembers.
+
+| Driver | Reads a result's metadata | After `Unprepared`, if the id has changed |
+| --- | --- | --- |
+| Java | Yes | Fails that statement for good |
+| Python 3.25 | Yes | Fails that statement for good |
+| Node | Yes | Sends the old id again, without a limit |
+| gocql 1.3.2 | No | Uses the new id |
+
+| Option | Outcome |
+| --- | --- |
+| One id that covers all metadata | Rejected: every `ALTER TABLE ADD` would break the running Java, Node and Python applications that select `*` |
+| Remember what each connection has prepared | Rejected: goroutines share connections, so one can execute with old metadata just after another has prepared again |
+| An id that covers marker types for the three drivers above, by `DRIVER_NAME`, and all metadata for any other client | Chosen. An unknown client gets the safe one |
+
+The id starts with the hash of the text, so a node can tell an outdated id from an unknown one. It answers the first with
+`Invalid`, which ends the Node driver's loop. A user type counts by the schema version that created it: its fields cannot
+tell an added field, which leaves old values valid, from a new type of the same name.
+
+A paging state now names its table by id. A hash of the key columns would have let it outlast `TRUNCATE`, but it would have
+to cover names, order and nested types to be exact, and nobody needs to page on through an emptied table.

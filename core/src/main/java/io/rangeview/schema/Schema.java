@@ -26,6 +26,8 @@ public final class Schema {
     private final int nextTableId;
     /** By table id. A table that was never altered has no entry. */
     private final Map<Integer, Long> planVersions;
+    /** The version that created each user type, by its qualified name. A type of release 0.1.0 has no entry. */
+    private final Map<String, Long> typeVersions;
 
     private final transient List<Table> views;
     private final transient Map<String, Keyspace> keyspacesByName = new HashMap<>();
@@ -35,22 +37,24 @@ public final class Schema {
 
     /** Creates a schema whose tables were never altered. */
     public Schema(long version, List<Keyspace> keyspaces, List<Table> tables, int nextTableId) {
-        this(version, keyspaces, tables, nextTableId, Map.of());
+        this(version, keyspaces, tables, nextTableId, Map.of(), Map.of());
     }
 
-    /** {@code planVersions} is null in the JSON of release 0.1.0. */
+    /** {@code planVersions} and {@code typeVersions} are null in the JSON of release 0.1.0. */
     @JsonCreator
     private Schema(
             @JsonProperty("version") long version,
             @JsonProperty("keyspaces") List<Keyspace> keyspaces,
             @JsonProperty("tables") List<Table> tables,
             @JsonProperty("next_table_id") int nextTableId,
-            @JsonProperty("plan_versions") @Nullable Map<Integer, Long> planVersions) {
+            @JsonProperty("plan_versions") @Nullable Map<Integer, Long> planVersions,
+            @JsonProperty("type_versions") @Nullable Map<String, Long> typeVersions) {
         this.version = version;
         this.keyspaces = List.copyOf(keyspaces);
         this.tables = List.copyOf(tables);
         this.nextTableId = nextTableId;
         this.planVersions = planVersions == null ? Map.of() : Map.copyOf(planVersions);
+        this.typeVersions = typeVersions == null ? Map.of() : Map.copyOf(typeVersions);
         this.views = tables.stream().filter(Table::isView).toList();
         for (Keyspace keyspace : keyspaces) {
             keyspacesByName.put(keyspace.name(), keyspace);
@@ -98,6 +102,11 @@ public final class Schema {
     /** Returns whether the table was dropped, or was altered after {@code plannedVersion}. */
     public boolean isPlanStale(int tableId, long plannedVersion) {
         return (tableId < nextTableId && findTable(tableId) == null) || plannedVersion < getPlanVersion(tableId);
+    }
+
+    /** Returns a number that tells {@code type} from every dropped type of its name, and that no alteration changes. */
+    public long getCreationVersion(UserType type) {
+        return typeVersions.getOrDefault(type.getQualifiedName(), 0L);
     }
 
     public List<Table> getViews() {
@@ -154,12 +163,19 @@ public final class Schema {
                 newPlanVersions.put(table.id(), getPlanVersion(table.id()));
             }
         }
-        return new Schema(version + 1, newKeyspaces, newTables, newNextTableId, newPlanVersions);
+        return new Schema(
+                version + 1,
+                newKeyspaces,
+                newTables,
+                newNextTableId,
+                newPlanVersions,
+                computeTypeVersions(newKeyspaces));
     }
 
     /** Returns the same content with a higher version and a higher next table id. */
     public Schema withGaps(long versionGap, int tableIdGap) {
-        return new Schema(version + versionGap, keyspaces, tables, nextTableId + tableIdGap, planVersions);
+        return new Schema(
+                version + versionGap, keyspaces, tables, nextTableId + tableIdGap, planVersions, typeVersions);
     }
 
     @Override
@@ -168,6 +184,7 @@ public final class Schema {
                 && version == schema.version
                 && nextTableId == schema.nextTableId
                 && planVersions.equals(schema.planVersions)
+                && typeVersions.equals(schema.typeVersions)
                 && keyspaces.equals(schema.keyspaces)
                 && tables.equals(schema.tables);
     }
@@ -180,6 +197,18 @@ public final class Schema {
     @Override
     public String toString() {
         return "Schema[version=" + version + ", keyspaces=" + keyspaces + ", tables=" + tables + "]";
+    }
+
+    private Map<String, Long> computeTypeVersions(List<Keyspace> newKeyspaces) {
+        Map<String, Long> newTypeVersions = new HashMap<>();
+        for (Keyspace keyspace : newKeyspaces) {
+            Keyspace oldKeyspace = findKeyspace(keyspace.name());
+            for (UserType type : keyspace.userTypes()) {
+                boolean isNew = oldKeyspace == null || oldKeyspace.findUserType(type.name()) == null;
+                newTypeVersions.put(type.getQualifiedName(), isNew ? version + 1 : getCreationVersion(type));
+            }
+        }
+        return newTypeVersions;
     }
 
     private void indexTable(Table table) {

@@ -38,6 +38,10 @@ public record UserType(
         return new UserType(keyspace, name, fieldNames, fieldTypes, true);
     }
 
+    public String getQualifiedName() {
+        return keyspace + "." + name;
+    }
+
     /** Returns whether {@code type} is a version of this user type, frozen or not. */
     public boolean hasSameName(CqlType type) {
         return type instanceof UserType other && name.equals(other.name) && keyspace.equals(other.keyspace);

@@ -190,6 +190,7 @@ final class ClientSession {
             client = client.withResendingHost(toWriterId(
                     Hashing.komihash5_0().hashBytesToLong(address.getAddress().getAddress())));
         }
+        client = client.withDriverName(options.getOrDefault("DRIVER_NAME", ""));
         state = server.options().isLoginRequired() ? State.AWAITING_LOGIN : State.READY;
         return isReady() ? new Ready() : new Authenticate(Authenticator.CLASS_NAME);
     }

@@ -24,8 +24,8 @@ import java.util.Map;
  * Encodes response frames. VOID and ROWS, the hot path, go straight into the connection's buffer; the rest use the
  * library's codecs. Thread-safe.
  *
- * <p>ROWS always has its column metadata, even if the request says to skip it. A table that is created again keeps its
- * prepared ids, and version 4 cannot tell a client that the columns it remembers are obsolete.
+ * <p>ROWS always has its column metadata, even if the request says to skip it. A prepared id can outlast a change of
+ * the result columns, and version 4 cannot tell a client that the columns it remembers are obsolete.
  */
 final class ResponseEncoder {
     /** Covers the frame header, the counts and a usual paging state. */

@@ -16,6 +16,7 @@ import io.rangeview.query.write.BatchPlan;
 import io.rangeview.query.write.WritePlan;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Finds, authorizes, plans and binds the statements of a {@code BATCH} message. Thread-safe. */
 record BatchBinder(StatementCache cache, Planner planner, Authorizer authorizer, ValueGenerator generator) {
@@ -31,7 +32,7 @@ record BatchBinder(StatementCache cache, Planner planner, Authorizer authorizer,
             }
             WritePlan plan = switch (entry) {
                 case BatchRequest.TextEntry(String text, var values) ->
-                    planWrite(cache.getUnprepared(text, client.keyspace(), !values.isEmpty()), client, metadata);
+                    planWrite(cache.getUnprepared(text, client.keyspace(), !values.isEmpty()), null, client, metadata);
                 case BatchRequest.PreparedEntry prepared -> planPrepared(prepared.id(), client, metadata);
             };
             Scope scope =
@@ -47,7 +48,7 @@ record BatchBinder(StatementCache cache, Planner planner, Authorizer authorizer,
             throw new QueryException.UnpreparedBatchEntry(id);
         }
         try {
-            return planWrite(statement, client, metadata);
+            return planWrite(statement, id, client, metadata);
         } catch (QueryException exception) {
             throw exception.getKind() == QueryException.Kind.UNPREPARED
                     ? new QueryException.UnpreparedBatchEntry(id)
@@ -55,11 +56,12 @@ record BatchBinder(StatementCache cache, Planner planner, Authorizer authorizer,
         }
     }
 
-    private WritePlan planWrite(CachedStatement statement, ClientState client, ClusterMetadata metadata) {
+    private WritePlan planWrite(
+            CachedStatement statement, byte @Nullable [] preparedId, ClientState client, ClusterMetadata metadata) {
         if (!(statement.getParsedStatement().statement() instanceof WriteStatement write)) {
             throw createInvalid("a batch can hold only INSERT, UPDATE and DELETE");
         }
         authorizer.checkAccess(write, client, metadata);
-        return (WritePlan) statement.getPlan(metadata.schema(), planner);
+        return (WritePlan) statement.getPlan(metadata.schema(), planner, preparedId);
     }
 }

@@ -1,45 +1,59 @@
 package io.rangeview.query;
 
-import io.rangeview.query.api.QueryException;
+import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.parse.ParsedStatement;
 import io.rangeview.query.plan.Plan;
 import io.rangeview.schema.Schema;
+import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed statement and its plan for the schema version that it last ran on. Thread-safe. */
 final class CachedStatement {
-    private record VersionedPlan(long schemaVersion, Plan plan) {}
+    /** {@code ids} is null unless the statement is prepared. */
+    private record VersionedPlan(
+            long schemaVersion, Plan plan, @Nullable PreparedIds ids) {}
 
     private final ParsedStatement parsedStatement;
-
-    /** The plan whose markers and result columns a client was told of, or null if the statement is not prepared. */
-    private final @Nullable Plan preparedPlan;
+    /** Null unless the statement is prepared. */
+    private final @Nullable UUID textHash;
 
     private volatile @Nullable VersionedPlan latestPlan;
 
-    CachedStatement(ParsedStatement parsedStatement, @Nullable Plan preparedPlan) {
+    CachedStatement(ParsedStatement parsedStatement, @Nullable UUID textHash) {
         this.parsedStatement = parsedStatement;
-        this.preparedPlan = preparedPlan;
+        this.textHash = textHash;
     }
 
     ParsedStatement getParsedStatement() {
         return parsedStatement;
     }
 
-    Plan getPlan(Schema schema, Planner planner) {
+    /** Refuses a {@code preparedId} whose client would encode values or decode rows wrongly under {@code schema}. */
+    Plan getPlan(Schema schema, Planner planner, byte @Nullable [] preparedId) {
+        VersionedPlan versionedPlan = getVersionedPlan(schema, planner);
+        if (preparedId != null) {
+            Objects.requireNonNull(versionedPlan.ids()).checkId(preparedId);
+        }
+        return versionedPlan.plan();
+    }
+
+    /** Returns the answer to {@code PREPARE}. */
+    PreparedStatement describeStatement(Schema schema, Planner planner, boolean readsResultMetadata) {
+        VersionedPlan versionedPlan = getVersionedPlan(schema, planner);
+        Plan plan = versionedPlan.plan();
+        byte[] id = Objects.requireNonNull(versionedPlan.ids()).getId(readsResultMetadata);
+        return new PreparedStatement(id, plan.getVariables(), plan.getPartitionKeyIndexes(), plan.getResultColumns());
+    }
+
+    private VersionedPlan getVersionedPlan(Schema schema, Planner planner) {
         VersionedPlan versionedPlan = latestPlan;
-        if (versionedPlan != null && versionedPlan.schemaVersion() == schema.version()) {
-            return versionedPlan.plan();
+        if (versionedPlan == null || versionedPlan.schemaVersion() != schema.version()) {
+            Plan plan = planner.planStatement(parsedStatement.statement(), schema);
+            PreparedIds ids = textHash == null ? null : new PreparedIds(textHash, plan, schema);
+            versionedPlan = new VersionedPlan(schema.version(), plan, ids);
+            latestPlan = versionedPlan;
         }
-        Plan plan = planner.planStatement(parsedStatement.statement(), schema);
-        if (preparedPlan != null
-                && !(preparedPlan.getVariables().equals(plan.getVariables())
-                        && preparedPlan.getResultColumns().equals(plan.getResultColumns()))) {
-            throw new QueryException(
-                    QueryException.Kind.UNPREPARED,
-                    "the bind markers or result columns changed; prepare the statement again");
-        }
-        latestPlan = new VersionedPlan(schema.version(), plan);
-        return plan;
+        return versionedPlan;
     }
 }

@@ -28,9 +28,11 @@ import io.rangeview.runtime.Clock;
 import io.rangeview.runtime.netty.SystemClock;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Prepares and executes CQL statements on a {@link Database}. Thread-safe and non-blocking.
@@ -94,18 +96,18 @@ public final class QueryProcessor {
     public CompletableFuture<QueryResult> executeQuery(String text, QueryOptions options, ClientState client) {
         return captureFailure(() -> {
             boolean hasValues = !options.values().isEmpty();
-            return executeStatement(cache.getUnprepared(text, client.keyspace(), hasValues), options, client);
+            return executeStatement(cache.getUnprepared(text, client.keyspace(), hasValues), null, options, client);
         });
     }
 
-    /** Fails with {@link Kind#UNPREPARED} if this node does not hold {@code id}. */
+    /** Fails with {@link Kind#UNPREPARED} if this node does not hold {@code id}, and as {@link PreparedIds} describes if it is out of date. */
     public CompletableFuture<QueryResult> executePrepared(byte[] id, QueryOptions options, ClientState client) {
         CachedStatement statement = cache.findPrepared(id);
         if (statement == null) {
             return CompletableFuture.failedFuture(
                     new QueryException(Kind.UNPREPARED, "the statement is not prepared on this node"));
         }
-        return executeStatement(statement, options, client);
+        return executeStatement(statement, id, options, client);
     }
 
     /** Takes only the timestamp from {@code options}. */
@@ -117,26 +119,28 @@ public final class QueryProcessor {
             String text, ParsedStatement parsedStatement, ClientState client) {
         ClusterMetadata metadata = database.getMetadata();
         authorizer.checkAccess(parsedStatement.statement(), client, metadata);
-        Plan plan = planner.planStatement(parsedStatement.statement(), metadata.schema());
-        byte[] id = cache.addPrepared(text, client.keyspace(), parsedStatement, plan);
-        return CompletableFuture.completedFuture(
-                new PreparedStatement(id, plan.getVariables(), plan.getPartitionKeyIndexes(), plan.getResultColumns()));
+        UUID textHash = PreparedIds.hashText(text, parsedStatement.usesClientKeyspace() ? client.keyspace() : null);
+        CachedStatement statement = new CachedStatement(parsedStatement, textHash);
+        PreparedStatement description =
+                statement.describeStatement(metadata.schema(), planner, client.readsResultMetadata());
+        cache.addPrepared(textHash, text, statement, description.resultColumns().size());
+        return CompletableFuture.completedFuture(description);
     }
 
     private CompletableFuture<QueryResult> executeStatement(
-            CachedStatement statement, QueryOptions options, ClientState client) {
+            CachedStatement statement, byte @Nullable [] preparedId, QueryOptions options, ClientState client) {
         Statement syntax = statement.getParsedStatement().statement();
         boolean isRead = syntax instanceof Statement.Select
                 || syntax instanceof Statement.Describe
                 || syntax instanceof RoleStatement.ListRoles;
-        return runWithRefresh(() -> executeOnce(statement, options, client), isRead, 0);
+        return runWithRefresh(() -> executeOnce(statement, preparedId, options, client), isRead, 0);
     }
 
     private CompletableFuture<QueryResult> executeOnce(
-            CachedStatement statement, QueryOptions options, ClientState client) {
+            CachedStatement statement, byte @Nullable [] preparedId, QueryOptions options, ClientState client) {
         ClusterMetadata metadata = database.getMetadata();
         authorizer.checkAccess(statement.getParsedStatement().statement(), client, metadata);
-        Plan plan = statement.getPlan(metadata.schema(), planner);
+        Plan plan = statement.getPlan(metadata.schema(), planner, preparedId);
         Scope scope = Scope.bindValues(plan.getVariables(), options, generator);
         long schemaVersion = metadata.schema().version();
         return plan.executeStatement(

@@ -4,22 +4,16 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.rangeview.query.parse.ParsedStatement;
 import io.rangeview.query.parse.StatementParser;
-import io.rangeview.query.plan.Plan;
-import io.rangeview.schema.Values;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.Arrays;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds prepared statements by id, and unprepared statements that have bind markers by text. Each cache is bounded by
+ * Holds prepared statements by the hash of their text, and unprepared statements that have bind markers by text. Each cache is bounded by
  * the estimated heap of its entries. No statement with a password is stored. Thread-safe.
  */
 final class StatementCache {
     private static final long MAX_PREPARED_BYTES = 32 << 20;
     private static final long MAX_UNPREPARED_BYTES = 4 << 20;
-    private static final int ID_BYTES = 16;
 
     // Estimates of the heap that a syntax tree and its plan take.
     private static final int ENTRY_BYTES = 1024;
@@ -55,19 +49,15 @@ final class StatementCache {
         return statement;
     }
 
-    /** Stores a statement without a password, and returns its id. */
-    byte[] addPrepared(String text, @Nullable String clientKeyspace, ParsedStatement parsedStatement, Plan plan) {
-        byte[] id = computeId(text, parsedStatement.usesClientKeyspace() ? clientKeyspace : null);
-        CachedStatement statement = new CachedStatement(parsedStatement, plan);
-        preparedStatements.put(
-                Values.decodeUuid(id),
-                createEntry(text, statement, plan.getResultColumns().size()));
-        return id;
+    /** Stores a statement without a password. */
+    void addPrepared(UUID textHash, String text, CachedStatement statement, int resultColumnCount) {
+        preparedStatements.put(textHash, createEntry(text, statement, resultColumnCount));
     }
 
     @Nullable
     CachedStatement findPrepared(byte[] id) {
-        Entry entry = id.length == ID_BYTES ? preparedStatements.getIfPresent(Values.decodeUuid(id)) : null;
+        UUID textHash = PreparedIds.findTextHash(id);
+        Entry entry = textHash == null ? null : preparedStatements.getIfPresent(textHash);
         return entry == null ? null : entry.statement();
     }
 
@@ -77,17 +67,6 @@ final class StatementCache {
                 + BYTES_PER_TOKEN * statement.getParsedStatement().tokenCount()
                 + BYTES_PER_RESULT_COLUMN * resultColumnCount;
         return new Entry(statement, byteCount);
-    }
-
-    /** The hash is cryptographic so that no client can replace another's statement by a collision. */
-    private static byte[] computeId(String text, @Nullable String keyspace) {
-        try {
-            MessageDigest digest = MessageDigest.getInstance("SHA-256");
-            digest.update(Values.encodeText((keyspace == null ? "" : keyspace) + '\0'));
-            return Arrays.copyOf(digest.digest(Values.encodeText(text)), ID_BYTES);
-        } catch (NoSuchAlgorithmException exception) {
-            throw new IllegalStateException("the JDK does not provide SHA-256", exception);
-        }
     }
 
     private static <K> Cache<K, Entry> createCache(long maxBytes) {

@@ -78,7 +78,7 @@ class DriverSchemaChangeTest {
         session.execute("ALTER TABLE shop.counts DROP c");
         session.execute("ALTER TABLE shop.counts ADD a int");
 
-        // Each node first asks for a new preparation, after which the driver still remembers the old columns.
+        // The driver still remembers the old columns, on whichever node it executes the statement.
         for (int attempt = 0; attempt < 10; attempt++) {
             assertThat(session.execute(select.bind()).one().getFormattedContents())
                     .isEqualTo("[id:0, a:3, b:1]");

@@ -108,8 +108,10 @@ class AlterTest {
 
         fixture.executePrepared(named);
         assertRefused(() -> fixture.executePrepared(all), Kind.UNPREPARED, "result columns changed");
-        assertThat(fixture.prepareStatement("SELECT * FROM readers").id()).isEqualTo(all.id());
-        assertThat(((QueryResult.Rows) fixture.executePrepared(all)).columns()).hasSize(2);
+        PreparedStatement newAll = fixture.prepareStatement("SELECT * FROM readers");
+        assertThat(((QueryResult.Rows) fixture.executePrepared(newAll)).columns())
+                .hasSize(2);
+        assertRefused(() -> fixture.executePrepared(all), Kind.UNPREPARED, "result columns changed");
     }
 
     @Test

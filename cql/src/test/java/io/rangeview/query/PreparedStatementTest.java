@@ -8,6 +8,7 @@ import static io.rangeview.schema.Values.encodeText;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.query.api.BatchRequest;
 import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryException.Kind;
 import io.rangeview.query.api.QueryOptions;
@@ -102,6 +103,42 @@ class PreparedStatementTest {
         fixture.executeQuery(CREATE_TABLE.replace("copy int", "copy float"));
         assertRefused(() -> fixture.executePrepared(insert, encodeInt(1)), Kind.UNPREPARED, "changed");
         fixture.executePrepared(fixture.prepareStatement(INSERT), encodeInt(1));
+    }
+
+    @Test
+    void refusesAnOldStatementOfAKnownDriverAfterAnotherClientPreparedItForOtherTypes() {
+        fixture.client = fixture.client.withDriverName("DataStax Python Driver");
+        PreparedStatement insert = fixture.prepareStatement(INSERT);
+        fixture.executeQuery("DROP TABLE copies");
+        fixture.executeQuery(CREATE_TABLE.replace("copy int", "copy float"));
+        fixture.prepareStatement(INSERT);
+        BatchRequest batch =
+                new BatchRequest(true, List.of(new BatchRequest.PreparedEntry(insert.id(), List.of(encodeInt(1000)))));
+
+        assertRefused(() -> fixture.executePrepared(insert, encodeInt(1000)), Kind.INVALID, "other types");
+        assertRefused(
+                () -> fixture.waitForResult(
+                        fixture.processor.executeBatch(batch, QueryOptions.DEFAULT, fixture.client)),
+                Kind.INVALID,
+                "other types");
+        assertThat(fixture.database.writes).isEmpty();
+    }
+
+    @Test
+    void keepsTheIdOfAKnownDriverAcrossAddedColumnsAndFieldsButNotAcrossANewType() {
+        String select = "SELECT * FROM sized WHERE size = ? ALLOW FILTERING";
+        String createTable = "CREATE TABLE sized (id int PRIMARY KEY, size frozen<size>)";
+        fixture.client = fixture.client.withDriverName("Apache Cassandra Java Driver");
+        List.of("CREATE TYPE size (width int)", createTable).forEach(fixture::executeQuery);
+        byte[] id = fixture.prepareStatement(select).id();
+
+        List.of("ALTER TYPE size ADD height int", "ALTER TABLE sized ADD added int", "TRUNCATE sized")
+                .forEach(fixture::executeQuery);
+        assertThat(fixture.prepareStatement(select).id()).isEqualTo(id);
+
+        List.of("DROP TABLE sized", "DROP TYPE size", "CREATE TYPE size (width float)", createTable)
+                .forEach(fixture::executeQuery);
+        assertThat(fixture.prepareStatement(select).id()).isNotEqualTo(id);
     }
 
     @Test

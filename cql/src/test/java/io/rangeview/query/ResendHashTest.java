@@ -44,7 +44,7 @@ class ResendHashTest {
 
     /** Returns the hash of the write. */
     private long sendWrite(String statement, long hostHash, long timestampMicros) {
-        fixture.client = new ClientState("library", ++connectionCount, "admin", true, hostHash);
+        fixture.client = new ClientState("library", ++connectionCount, "admin", true, hostHash, false);
         fixture.executeQuery(statement, new QueryOptions(List.of(), null, false, 0, null, timestampMicros));
         return fixture.database.writes.getLast().resendHash();
     }

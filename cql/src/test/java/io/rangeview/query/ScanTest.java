@@ -122,6 +122,32 @@ class ScanTest {
         }
     }
 
+    @Test
+    void continuesPagingAfterAnAlterationAndRefusesItInAViewThatWasCreatedAgain() {
+        String createView = "CREATE MATERIALIZED VIEW sorted AS SELECT * FROM pages PRIMARY KEY (page, book)";
+        String select = "SELECT book FROM sorted WHERE page = 0";
+        insertBooks(10);
+        fixture.executeQuery(createView);
+        List<List<Object>> rows = fixture.selectRows(select);
+        byte[] state = fixture.selectPage(select, 2, null).pagingState();
+
+        fixture.executeQuery("ALTER TABLE pages ADD added int");
+        assertThat(decodeRows(fixture.selectPage(select, 100, state))).isEqualTo(rows.subList(2, rows.size()));
+
+        fixture.executeQuery("DROP MATERIALIZED VIEW sorted");
+        fixture.executeQuery(createView + " WITH CLUSTERING ORDER BY (book DESC)");
+        assertRefused(() -> fixture.selectPage(select, 100, state), Kind.INVALID, "created again");
+    }
+
+    @Test
+    void refusesTheOffsetOfASystemTableWhoseEarlierRowsDiffer() {
+        String select = "SELECT number FROM system.numbers WHERE number > ";
+        byte[] state = fixture.selectPage(select + 0, 2, null).pagingState();
+
+        assertThat(fixture.selectPage(select + 0, 100, state).rowCount()).isEqualTo(7);
+        assertRefused(() -> fixture.selectPage(select + 1, 100, state), Kind.INVALID, "has changed");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"ASC", "DESC"})
     void staysWithinTheStatementsKeysForForgedPagingState(String direction) {
@@ -157,8 +183,11 @@ class ScanTest {
         return futures;
     }
 
-    private static byte[] forgePagingState(int rangeIndex, byte[] resumeKey) {
-        ByteWriter writer = new ByteWriter().writeByte(1).writeVarLong(0);
+    private byte[] forgePagingState(int rangeIndex, byte[] resumeKey) {
+        ByteWriter writer = new ByteWriter()
+                .writeByte(2)
+                .writeVarLong(fixture.getTable("pages").id())
+                .writeVarLong(0);
         writer.writeVarLong(rangeIndex)
                 .writeBytes(resumeKey)
                 .writeBytes(new byte[0])

@@ -1,5 +1,7 @@
 package io.rangeview.query.api;
 
+import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,30 +12,40 @@ import org.jspecify.annotations.Nullable;
  * @param roleName the role that logged in, or null if none did
  * @param isSuperuser whether the client logged in with the cluster's generated credentials, which allow everything
  * @param resendingHostHash a hash of the client's address if its driver resends writes after a broken connection, else 0
+ * @param readsResultMetadata whether the driver is known to decode rows by the columns that each result states
  */
 public record ClientState(
         @Nullable String keyspace,
         long writerId,
         @Nullable String roleName,
         boolean isSuperuser,
-        long resendingHostHash) {
+        long resendingHostHash,
+        boolean readsResultMetadata) {
     public ClientState(@Nullable String keyspace, long writerId, @Nullable String roleName) {
-        this(keyspace, writerId, roleName, false, 0);
+        this(keyspace, writerId, roleName, false, 0, false);
     }
 
     public ClientState withKeyspace(String newKeyspace) {
-        return new ClientState(newKeyspace, writerId, roleName, isSuperuser, resendingHostHash);
+        return new ClientState(newKeyspace, writerId, roleName, isSuperuser, resendingHostHash, readsResultMetadata);
     }
 
     public ClientState withRoleName(String newRoleName) {
-        return new ClientState(keyspace, writerId, newRoleName, false, resendingHostHash);
+        return new ClientState(keyspace, writerId, newRoleName, false, resendingHostHash, readsResultMetadata);
     }
 
     public ClientState withSuperuser(String superuserName) {
-        return new ClientState(keyspace, writerId, superuserName, true, resendingHostHash);
+        return new ClientState(keyspace, writerId, superuserName, true, resendingHostHash, readsResultMetadata);
     }
 
     public ClientState withResendingHost(long hostHash) {
-        return new ClientState(keyspace, writerId, roleName, isSuperuser, hostHash);
+        return new ClientState(keyspace, writerId, roleName, isSuperuser, hostHash, readsResultMetadata);
+    }
+
+    /** Returns this state for the {@code DRIVER_NAME} of a connection, which may be empty. */
+    public ClientState withDriverName(String driverName) {
+        String name = driverName.toLowerCase(Locale.ROOT);
+        boolean isKnownDriver =
+                Stream.of("java driver", "node.js driver", "python driver").anyMatch(name::contains);
+        return new ClientState(keyspace, writerId, roleName, isSuperuser, resendingHostHash, isKnownDriver);
     }
 }

@@ -5,6 +5,8 @@ import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Table;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -13,19 +15,20 @@ import java.util.zip.CRC32C;
  * Where the next page starts. Any node can continue from it.
  *
  * <pre>
- * version (1 byte), returned row count (varint), range index (varint), resume key (bytes),
+ * version (1 byte), table id (varint), returned row count (varint), range index (varint), resume key (bytes),
  * partition key (bytes), its row count (varint), CRC-32C of all before (4)
  * </pre>
  *
  * <p>It comes from the client, and the checksum detects only accidents. It is safe to forge because it can only narrow
- * one of the key ranges that the statement itself selects. The resume key has no table id, so paging also continues
- * after a {@code TRUNCATE}.
+ * one of the key ranges that the statement itself selects. It names its table by id, because a key means
+ * nothing in a table or view that was created again, perhaps with another key or order.
  *
  * @param returnedRowCount the rows of all earlier pages, which count towards {@code LIMIT}
- * @param resumeKey the start of the unread keys of range {@code rangeIndex}, or their end in a reversed scan
+ * @param resumeKey the start of the unread keys of range {@code rangeIndex}, or their end in a reversed scan, without
+ *     the table id; for a table that is paged by offset, a hash of the returned rows
  */
-record PagingState(long returnedRowCount, int rangeIndex, byte[] resumeKey, PartitionProgress partition) {
-    private static final int VERSION = 1;
+record PagingState(int tableId, long returnedRowCount, int rangeIndex, byte[] resumeKey, PartitionProgress partition) {
+    private static final int VERSION = 2;
     private static final int TABLE_ID_BYTES = Integer.BYTES;
 
     static PagingState createAt(
@@ -33,19 +36,21 @@ record PagingState(long returnedRowCount, int rangeIndex, byte[] resumeKey, Part
         KeyRange keys = position.remainingKeys();
         byte[] key = isReversed ? keys.end() : keys.start();
         byte[] resumeKey = Arrays.copyOfRange(key, TABLE_ID_BYTES, key.length);
-        return new PagingState(returnedRowCount, position.rangeIndex(), resumeKey, partition);
+        return new PagingState(
+                RowKeys.getTableId(keys.start()), returnedRowCount, position.rangeIndex(), resumeKey, partition);
     }
 
     /** Returns the state of a table that is paged by offset. */
-    static PagingState createAtOffset(long returnedRowCount) {
-        return new PagingState(returnedRowCount, 0, new byte[0], PartitionProgress.NONE);
+    static PagingState createAtOffset(Table table, long returnedRowCount, byte[] rowsHash) {
+        return new PagingState(table.id(), returnedRowCount, 0, rowsHash, PartitionProgress.NONE);
     }
 
-    static PagingState decodeState(byte[] bytes) {
+    static PagingState decodeState(byte[] bytes, Table table) {
         try {
             ByteReader reader = new ByteReader(bytes);
             int version = reader.readByte();
             PagingState state = new PagingState(
+                    reader.readVarInt(),
                     reader.readVarLong(),
                     reader.readVarInt(),
                     reader.readBytes(),
@@ -55,6 +60,10 @@ record PagingState(long returnedRowCount, int rangeIndex, byte[] resumeKey, Part
             if (!isIntact || version != VERSION || state.returnedRowCount < 0 || state.partition.rowCount() < 0) {
                 throw createError();
             }
+            if (state.tableId != table.id()) {
+                throw QueryException.createUndefined("the paging state belongs to another table, or "
+                        + table.getQualifiedName() + " was truncated or created again; start from the first page");
+            }
             return state;
         } catch (DecodingException exception) {
             throw createError();
@@ -62,7 +71,8 @@ record PagingState(long returnedRowCount, int rangeIndex, byte[] resumeKey, Part
     }
 
     byte[] encodeState() {
-        ByteWriter writer = new ByteWriter().writeByte(VERSION).writeVarLong(returnedRowCount);
+        ByteWriter writer =
+                new ByteWriter().writeByte(VERSION).writeVarLong(tableId).writeVarLong(returnedRowCount);
         writer.writeVarLong(rangeIndex).writeBytes(resumeKey);
         writer.writeBytes(partition.partitionKey()).writeVarLong(partition.rowCount());
         return writer.writeInt(computeChecksum(writer.getArray(), writer.getLength()))

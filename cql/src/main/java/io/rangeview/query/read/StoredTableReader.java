@@ -11,14 +11,17 @@ import io.rangeview.schema.RowKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a base table or view as a list of key ranges, one page at a time. */
 record StoredTableReader(CompiledSelect select) {
     CompletableFuture<QueryResult> readPage(Execution execution) {
+        byte[] encodedState = execution.options().pagingState();
+        PagingState state = encodedState == null ? null : PagingState.decodeState(encodedState, select.table);
         KeyRestrictions keys = select.restrictions.keys();
         Scope scope = execution.scope();
         if (!keys.hasPartitionKey()) {
-            return scanRanges(execution, evaluateScanRanges(execution));
+            return scanRanges(execution, state, evaluateScanRanges(execution));
         }
         List<List<KeyRange>> partitions = keys.evaluateRowRanges(scope, keys.evaluatePartitionKeys(scope));
         if (keys.hasTokenBounds()) {
@@ -32,12 +35,13 @@ record StoredTableReader(CompiledSelect select) {
             partitions = partitions.stream().map(List::reversed).toList();
         }
         if (partitions.size() == 1) {
-            return scanRanges(execution, partitions.getFirst());
+            return scanRanges(execution, state, partitions.getFirst());
         }
         if (select.sortIndexes.length > 0) {
             return new SortingReader(select, execution).readPartitions(partitions);
         }
-        return scanRanges(execution, partitions.stream().flatMap(List::stream).toList());
+        return scanRanges(
+                execution, state, partitions.stream().flatMap(List::stream).toList());
     }
 
     /** Splits the selected tokens at the boundaries of token ranges, so that the parts can be read concurrently. */
@@ -56,13 +60,13 @@ record StoredTableReader(CompiledSelect select) {
         return ranges;
     }
 
-    private CompletableFuture<QueryResult> scanRanges(Execution execution, List<KeyRange> ranges) {
+    private CompletableFuture<QueryResult> scanRanges(
+            Execution execution, @Nullable PagingState clientState, List<KeyRange> ranges) {
         // An aggregate of all rows has one result row, so it is never paged.
-        QueryOptions options =
-                select.grouping.kind() == Grouping.Kind.ALL_ROWS ? QueryOptions.DEFAULT : execution.options();
+        boolean isAggregate = select.grouping.kind() == Grouping.Kind.ALL_ROWS;
+        QueryOptions options = isAggregate ? QueryOptions.DEFAULT : execution.options();
+        PagingState state = isAggregate || ranges.isEmpty() ? null : clientState;
         long rowLimit = select.limit.evaluateLimit(execution.scope());
-        byte[] encodedState = options.pagingState();
-        PagingState state = encodedState == null || ranges.isEmpty() ? null : PagingState.decodeState(encodedState);
         long remainingRowCount = state == null ? rowLimit : state.getRemainingRowCount(rowLimit);
         boolean isPaged = options.pageSize() > 0;
         long pageRowLimit = isPaged ? Math.min(remainingRowCount, options.pageSize()) : remainingRowCount;

@@ -2,13 +2,17 @@ package io.rangeview.query.read;
 
 import static io.rangeview.query.api.QueryException.createUnsupported;
 
+import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.api.VirtualTable;
 import io.rangeview.query.plan.Execution;
 import io.rangeview.query.term.Scope;
 import io.rangeview.schema.Column;
+import io.rangeview.schema.Values;
+import io.rangeview.table.row.Hashes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,19 +35,38 @@ record VirtualTableReader(CompiledSelect select, VirtualTable table) {
         List<List<byte @Nullable []>> rows = selectRows(execution.scope());
         QueryOptions options = execution.options();
         byte[] state = options.pagingState();
-        int offset = state == null
-                ? 0
-                : (int) Math.min(PagingState.decodeState(state).returnedRowCount(), rows.size());
+        int offset = state == null ? 0 : getOffset(PagingState.decodeState(state, select.table), rows);
         boolean isPaged = options.pageSize() > 0;
         PageBuilder page = new PageBuilder(select, execution, isPaged ? options.pageSize() : RowLimit.NONE, isPaged);
         try {
             while (offset < rows.size() && !page.isFull()) {
                 page.addRow(rows.get(offset++));
             }
-            return page.buildResult(offset < rows.size() ? PagingState.createAtOffset(offset) : null);
+            return page.buildResult(
+                    offset < rows.size()
+                            ? PagingState.createAtOffset(select.table, offset, hashRows(rows.subList(0, offset)))
+                            : null);
         } finally {
             page.releaseMemory();
         }
+    }
+
+    /** An offset would skip or repeat rows if the rows before it have changed, as after a schema change. */
+    private int getOffset(PagingState state, List<List<byte @Nullable []>> rows) {
+        int offset = (int) Math.min(state.returnedRowCount(), rows.size());
+        if (!Arrays.equals(state.resumeKey(), hashRows(rows.subList(0, offset)))) {
+            throw QueryException.createInvalid("the paging state is out of date, because "
+                    + select.table.getQualifiedName() + " has changed; start from the first page");
+        }
+        return offset;
+    }
+
+    private static byte[] hashRows(List<List<byte @Nullable []>> rows) {
+        long hash = 0;
+        for (List<byte @Nullable []> row : rows) {
+            hash = Hashes.combine(hash, Hashes.hashBytes(Values.encodeFields(row)));
+        }
+        return Values.encodeBigint(hash);
     }
 
     /** Returns the rows of all pages. */
