@@ -3,7 +3,6 @@ package io.rangeview.restore;
 import io.rangeview.repair.DigestMessage;
 import io.rangeview.repair.JobEnvironment;
 import io.rangeview.repair.ScrubOptions;
-import io.rangeview.restore.PeerCopyMessage.HashedSegment;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.subscriber.CopiedSegment;
 import io.rangeview.view.subscriber.ViewRangeId;

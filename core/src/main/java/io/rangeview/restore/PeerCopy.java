@@ -14,13 +14,14 @@ import io.rangeview.storage.WriteSet;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.table.replica.WriteBarrier;
 import io.rangeview.table.row.RowMutation;
+import io.rangeview.table.row.ViewRow;
+import io.rangeview.transport.transfer.TransferEndpoint;
 import io.rangeview.view.subscriber.CopiedSegment;
 import io.rangeview.view.subscriber.TargetSegments;
 import io.rangeview.view.subscriber.TargetSegments.Access;
 import io.rangeview.view.subscriber.ViewRangeId;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The checkpoint is deleted before any segment gets a feed, so a stored checkpoint always describes the stored rows.
  */
-final class PeerCopy {
+final class PeerCopy implements PeerTransfer.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerCopy.class);
     /** The delay doubles after each failure, so the attempts span about a minute. */
     private static final long FIRST_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -92,9 +93,8 @@ final class PeerCopy {
         return stage == Stage.ENDED;
     }
 
-    @Nullable
-    PeerTransfer getTransfer() {
-        return transfer;
+    boolean isTransferring() {
+        return transfer != null;
     }
 
     void handleTick() {
@@ -109,12 +109,10 @@ final class PeerCopy {
             environment.<Access>callAllShards(
                     (shard, done) -> shard.getViews().getTargetSegments().checkAccess(id, done),
                     accesses -> handleAccess(Collections.max(accesses)));
-        } else if (transfer != null) {
-            transfer.handleTick();
         }
     }
 
-    void startTransferIfDue() {
+    void startTransferIfDue(TransferEndpoint endpoint) {
         if (stage != Stage.COPYING || transfer != null || context.getNowNanos() - retryNanos < 0) {
             return;
         }
@@ -125,12 +123,27 @@ final class PeerCopy {
             handleFailure(false);
         } else {
             Collections.rotate(peerIds, nextSlot++);
-            transfer = new PeerTransfer(environment, this, peerIds.get(0), peerIds.get(1));
+            transfer = new PeerTransfer(
+                    endpoint,
+                    peerIds,
+                    id,
+                    checkpoint.nextKey(),
+                    context.getLayout().rangeCount(),
+                    this);
         }
     }
 
-    void handleComparison(PeerComparison.Result result) {
+    @Override
+    public void handleSummaries(List<HashedSegment> sourceSegments, List<HashedSegment> confirmingSegments) {
         PeerTransfer current = requireNonNull(transfer);
+        new PeerComparison(environment, id, result -> handleComparison(current, result))
+                .compareSummaries(sourceSegments, confirmingSegments);
+    }
+
+    private void handleComparison(PeerTransfer current, PeerComparison.Result result) {
+        if (current.isClosed()) {
+            return;
+        }
         int toleratedCount = context.getLayout().rangeCount() / SEGMENTS_PER_TOLERATED_REJECTION;
         if (result.countUnavailableSegments() > toleratedCount && failureCount < MAX_FAILURE_COUNT) {
             handleFailure(false);
@@ -150,39 +163,40 @@ final class PeerCopy {
         }
         checkpoint = checkpoint.addSnapshot(result.segments());
         areSegmentsStored = false;
-        BitSet baseRanges = checkpoint.findCompleteSegments();
-        if (baseRanges.isEmpty()) {
+        if (checkpoint.segments().stream().noneMatch(CopiedSegment::isComplete)) {
             rebuildFromBase();
         } else {
-            current.requestRows(checkpoint.nextKey(), baseRanges);
+            current.releaseRows();
         }
     }
 
-    void handleChunk(PeerCopyMessage.Chunk chunk) {
-        PeerTransfer current = requireNonNull(transfer);
+    @Override
+    public void handleRows(PeerCopyChunk.Rows chunk, Runnable acknowledgement) {
         failureCount = 0;
-        long byteCount =
-                chunk.rows().stream().mapToLong(RowMutation::getByteCount).sum();
+        long byteCount = chunk.countBytes();
         context.getCounters().add(Counters.Counter.COPIED_VIEW_BYTES, byteCount);
+        List<RowMutation> rows =
+                chunk.mutations().stream().filter(this::isConfirmed).toList();
         checkpoint = new PeerCopyCheckpoint(checkpoint.segments(), chunk.nextKey());
         PeerCopyCheckpoint reached = checkpoint;
         boolean storesSegments = !areSegmentsStored;
-        areSegmentsStored |= !chunk.rows().isEmpty();
-        runOnWorker(() -> storeRows(chunk.rows(), reached, storesSegments), () -> {
+        areSegmentsStored |= !rows.isEmpty();
+        runOnWorker(() -> storeRows(rows, reached, storesSegments), () -> {
             targetSegments.recordProgress();
             context.getMaintenanceBudget()
                     .paceWrite(
                             MaintenancePriority.RESTORE,
                             environment.viewStore(),
                             byteCount,
-                            chunk.rows().size(),
-                            current::acknowledgeChunk);
+                            rows.size(),
+                            acknowledgement);
         });
         finishIfComplete();
     }
 
     /** Ends the current attempt. One that a busy peer refused does not count toward the fallback. */
-    void handleFailure(boolean isPeerBusy) {
+    @Override
+    public void handleFailure(boolean isPeerBusy) {
         closeTransfer();
         retryNanos = context.getNowNanos() + (FIRST_RETRY_DELAY_NANOS << failureCount);
         if (!isPeerBusy && ++failureCount > MAX_FAILURE_COUNT) {
@@ -192,6 +206,15 @@ final class PeerCopy {
                     id.range());
             rebuildFromBase();
         }
+    }
+
+    private boolean isConfirmed(RowMutation row) {
+        byte[] record = row.record();
+        return record != null
+                && checkpoint
+                        .segments()
+                        .get(context.getLayout().getRange(ViewRow.getBaseToken(record)))
+                        .isComplete();
     }
 
     private void handleAccess(Access access) {

@@ -11,7 +11,6 @@ import io.rangeview.table.row.LargeCells;
 import io.rangeview.table.row.RowStorage;
 import io.rangeview.view.subscriber.CopiedSegment;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -67,15 +66,6 @@ record PeerCopyCheckpoint(List<CopiedSegment> segments, byte[] nextKey) {
             combined.set(baseRange, combined.get(baseRange).combine(segments.get(baseRange)));
         }
         return new PeerCopyCheckpoint(combined, nextKey);
-    }
-
-    /** Returns the base ranges whose rows are copied. */
-    BitSet findCompleteSegments() {
-        BitSet baseRanges = new BitSet();
-        for (int baseRange = 0; baseRange < segments.size(); baseRange++) {
-            baseRanges.set(baseRange, segments.get(baseRange).isComplete());
-        }
-        return baseRanges;
     }
 
     void writeSegments(KeyRange keys, WriteSet writes) {

@@ -4,15 +4,17 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.repair.JobEnvironment;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.transport.Channel;
+import io.rangeview.transport.transfer.ChunkSource;
+import io.rangeview.transport.transfer.TransferEndpoint;
 import io.rangeview.view.subscriber.TargetSegments;
 import io.rangeview.view.subscriber.ViewRangeId;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's peer copies in both directions. The shard that owns base range r copies view range r of every view. It
@@ -21,7 +23,7 @@ import java.util.function.Consumer;
 final class PeerCopyHost {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int MAX_INCOMING_TRANSFERS = 4;
-    private static final int MAX_SESSIONS = 16;
+    private static final int MAX_SOURCES = 16;
 
     private final JobEnvironment environment;
     private final ShardContext context;
@@ -31,7 +33,7 @@ final class PeerCopyHost {
     private final Map<ViewRangeId, PeerCopy> copies =
             new TreeMap<>(Comparator.comparingInt(ViewRangeId::range).thenComparingInt(ViewRangeId::viewId));
 
-    private final Map<Long, PeerSession> sessions = new TreeMap<>();
+    private final TransferEndpoint endpoint;
     private boolean isTickScheduled;
 
     /** @param copyRequester calls {@link #requestCopy} of the shard that owns the range; it runs on that shard's loop */
@@ -40,7 +42,12 @@ final class PeerCopyHost {
         this.environment = environment;
         this.context = environment.context();
         this.targetSegments = targetSegments;
-        context.getTransport().setHandler(Channel.PEER_COPY, this::handleMessage);
+        this.endpoint = new TransferEndpoint(
+                context.getRuntime(),
+                context.getTransport(),
+                Channel.PEER_COPY,
+                MAX_SOURCES,
+                (_, request) -> createSource(request));
     }
 
     void scheduleTick() {
@@ -65,60 +72,34 @@ final class PeerCopyHost {
         for (ViewRangeId id : awaitingRanges) {
             environment.<Boolean>callShard(id.range(), (_, _) -> copyRequester.accept(id), _ -> {});
         }
-        sessions.values().removeIf(PeerSession::closeIfAbandoned);
         copies.values().removeIf(PeerCopy::hasEnded);
         copies.values().forEach(PeerCopy::handleTick);
         startTransfers();
-        if (!awaitingRanges.isEmpty() || !copies.isEmpty() || !sessions.isEmpty()) {
+        if (!awaitingRanges.isEmpty() || !copies.isEmpty()) {
             scheduleTick();
         }
     }
 
     private void startTransfers() {
         for (PeerCopy copy : copies.values()) {
-            if (listTransfers().size() >= MAX_INCOMING_TRANSFERS) {
+            if (copies.values().stream().filter(PeerCopy::isTransferring).count() >= MAX_INCOMING_TRANSFERS) {
                 return;
             }
-            copy.startTransferIfDue();
+            copy.startTransferIfDue(endpoint);
         }
     }
 
-    private List<PeerTransfer> listTransfers() {
-        return copies.values().stream()
-                .map(PeerCopy::getTransfer)
-                .filter(Objects::nonNull)
-                .toList();
-    }
-
-    private void handleMessage(long senderId, ByteReader reader) {
-        switch (PeerCopyMessage.readFrom(reader)) {
-            case PeerCopyMessage.Response response -> {
-                listTransfers().forEach(transfer -> transfer.handleResponse(response));
-                startTransfers();
-            }
-            case PeerCopyMessage.Request request -> {
-                PeerSession session = sessions.get(request.sessionId());
-                if (session != null) {
-                    session.handleRequest(request);
-                } else if (request instanceof PeerCopyMessage.Open open) {
-                    openSession(senderId, open);
-                }
-            }
+    private @Nullable ChunkSource createSource(ByteReader content) {
+        PeerCopyRequest request = PeerCopyRequest.readFrom(content);
+        if (request.id().range() >= context.getMetadata().ranges().size() || !PeerCopy.isHeld(context, request.id())) {
+            return null;
         }
-    }
-
-    private void openSession(long receiverId, PeerCopyMessage.Open request) {
-        sessions.values().removeIf(PeerSession::closeIfAbandoned);
-        boolean isHeld = request.viewRange() < context.getMetadata().ranges().size()
-                && PeerCopy.isHeld(context, new ViewRangeId(request.viewId(), request.viewRange()));
-        if (!isHeld || sessions.size() >= MAX_SESSIONS) {
-            context.getTransport()
-                    .send(receiverId, Channel.PEER_COPY, new PeerCopyMessage.Refusal(request.sessionId(), isHeld));
-            return;
-        }
-        PeerSession session = new PeerSession(context, receiverId, request);
-        sessions.put(request.sessionId(), session);
-        session.openSnapshot(environment.viewStore());
-        scheduleTick();
+        var sourceEnvironment = new PeerCopySource.Environment(
+                context.getRuntime(),
+                context.getMaintenanceBudget(),
+                context.getFaults(),
+                environment.viewStore(),
+                context.getLayout());
+        return new PeerCopySource(sourceEnvironment, request);
     }
 }

@@ -3,7 +3,6 @@ package io.rangeview.restore;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.repair.ViewRangeScan;
-import io.rangeview.restore.PeerCopyMessage.HashedSegment;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.storage.Family;
@@ -31,9 +30,6 @@ final class PeerSnapshot implements AutoCloseable {
     private final List<IncomingFeed> feeds;
     private final ViewRangeScan hashingScan;
     private @Nullable RowScanner scanner;
-
-    /** Rows in key order, and the key at which the next chunk starts. */
-    record Rows(List<RowMutation> mutations, byte[] nextKey) {}
 
     PeerSnapshot(Store store, RangeLayout layout, ViewRangeId id) {
         this.snapshot = store.openSnapshot();
@@ -77,7 +73,7 @@ final class PeerSnapshot implements AutoCloseable {
      *
      * @throws DriftException if a large cell does not match its hash
      */
-    Rows readRows(BitSet baseRanges, int maxBytes) {
+    PeerCopyChunk.Rows readRows(BitSet baseRanges, int maxBytes) {
         RowScanner rows = requireNonNull(scanner);
         List<RowMutation> mutations = new ArrayList<>();
         long byteCount = 0;
@@ -89,10 +85,10 @@ final class PeerSnapshot implements AutoCloseable {
                 byteCount += rows.getKey().length + rows.getRecord().length;
             }
             if (byteCount >= maxBytes) {
-                return new Rows(mutations, KeyRange.getSuccessor(rows.getKey()));
+                return new PeerCopyChunk.Rows(mutations, KeyRange.getSuccessor(rows.getKey()));
             }
         }
-        return new Rows(mutations, id.getKeys(layout).end());
+        return new PeerCopyChunk.Rows(mutations, id.getKeys(layout).end());
     }
 
     @Override

@@ -1,144 +1,116 @@
 package io.rangeview.restore;
 
-import io.rangeview.repair.JobEnvironment;
-import io.rangeview.table.replica.ShardContext;
-import io.rangeview.transport.Channel;
-import java.util.BitSet;
+import io.rangeview.codec.ByteReader;
+import io.rangeview.transport.transfer.ChunkSink;
+import io.rangeview.transport.transfer.IncomingTransfer;
+import io.rangeview.transport.transfer.TransferEndpoint;
+import io.rangeview.view.subscriber.ViewRangeId;
+import java.util.ArrayDeque;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt of a {@link PeerCopy}: a session at the source, and one at the witness that lasts until its summary. It
- * calls its copy for the comparison, for each chunk in order, and for a failure, and never after it is closed.
+ * One attempt of a peer copy: a transfer of the summary and the rows from the source, and one of only the summary from a
+ * second peer. Rows that arrive before {@link #releaseRows} wait unacknowledged, so the source's window bounds them.
  */
 final class PeerTransfer {
-    private static final long PEER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
-    private static final long KEEP_ALIVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    private final JobEnvironment environment;
-    private final ShardContext context;
-    private final PeerCopy copy;
-    private final Session source;
-    private final Session witness;
-    private int receivedChunkCount;
-    private long lastKeepAliveNanos;
-    private boolean hasRequestedRows;
+    private final Listener listener;
+    private final int baseRangeCount;
+    private final Peer source;
+    private final Peer confirmingPeer;
+    private final ArrayDeque<Runnable> waitingRows = new ArrayDeque<>();
+    private boolean areRowsReleased;
     private boolean isClosed;
 
-    private static final class Session {
-        final long id;
-        final long peerId;
-        PeerCopyMessage.@Nullable Summary summary;
-        int storedChunkCount;
-        long lastProgressNanos;
+    /** It gets no call after the attempt is closed. */
+    interface Listener {
+        void handleSummaries(List<HashedSegment> sourceSegments, List<HashedSegment> confirmingSegments);
 
-        Session(ShardContext context, long peerId) {
-            this.id = context.getRuntime().random().nextLong();
-            this.peerId = peerId;
-            this.lastProgressNanos = context.getNowNanos();
-        }
+        void handleRows(PeerCopyChunk.Rows rows, Runnable acknowledgement);
+
+        void handleFailure(boolean isPeerBusy);
     }
 
-    PeerTransfer(JobEnvironment environment, PeerCopy copy, long sourceId, long witnessId) {
-        this.environment = environment;
-        this.context = environment.context();
-        this.copy = copy;
-        this.source = new Session(context, sourceId);
-        this.witness = new Session(context, witnessId);
-        this.lastKeepAliveNanos = context.getNowNanos();
-        for (Session session : List.of(source, witness)) {
-            send(
-                    session,
-                    new PeerCopyMessage.Open(
-                            session.id, copy.getId().viewId(), copy.getId().range()));
-        }
+    /** {@code peerIds} starts with the source and the confirming peer. */
+    PeerTransfer(
+            TransferEndpoint endpoint,
+            List<Long> peerIds,
+            ViewRangeId id,
+            byte[] startKey,
+            int baseRangeCount,
+            Listener listener) {
+        this.listener = listener;
+        this.baseRangeCount = baseRangeCount;
+        this.source = new Peer(endpoint, peerIds.get(0), new PeerCopyRequest(id, startKey));
+        this.confirmingPeer = new Peer(endpoint, peerIds.get(1), new PeerCopyRequest(id, null));
     }
 
     List<Long> getPeerIds() {
-        return List.of(source.peerId, witness.peerId);
+        return List.of(source.nodeId, confirmingPeer.nodeId);
     }
 
-    void requestRows(byte[] startKey, BitSet baseRanges) {
-        hasRequestedRows = true;
-        source.lastProgressNanos = context.getNowNanos();
-        send(source, new PeerCopyMessage.Start(source.id, startKey, baseRanges));
-    }
-
-    void acknowledgeChunk() {
-        source.lastProgressNanos = context.getNowNanos();
-        send(source, new PeerCopyMessage.Acknowledgement(source.id, ++source.storedChunkCount));
-    }
-
-    /** Ignores the responses of other transfers. */
-    void handleResponse(PeerCopyMessage.Response response) {
-        Session session = response.sessionId() == source.id ? source : witness;
-        if (response.sessionId() != session.id) {
-            return;
-        }
-        session.lastProgressNanos = context.getNowNanos();
-        switch (response) {
-            case PeerCopyMessage.KeepAlive _ -> {}
-            case PeerCopyMessage.Summary summary -> handleSummary(session, summary);
-            case PeerCopyMessage.Refusal(long _, boolean isBusy) -> copy.handleFailure(isBusy);
-            case PeerCopyMessage.Chunk chunk -> {
-                if (chunk.sequence() > receivedChunkCount || !hasRequestedRows) {
-                    copy.handleFailure(false);
-                } else if (chunk.sequence() == receivedChunkCount) {
-                    receivedChunkCount++;
-                    copy.handleChunk(chunk);
-                }
-            }
+    /** Passes the waiting rows and all later ones to the listener. */
+    void releaseRows() {
+        areRowsReleased = true;
+        while (!isClosed && !waitingRows.isEmpty()) {
+            waitingRows.removeFirst().run();
         }
     }
 
-    void handleTick() {
-        boolean awaitsSource =
-                source.summary == null || (hasRequestedRows && source.storedChunkCount == receivedChunkCount);
-        if ((awaitsSource && hasTimedOut(source)) || (witness.summary == null && hasTimedOut(witness))) {
-            copy.handleFailure(false);
-        } else if (context.getNowNanos() - lastKeepAliveNanos >= KEEP_ALIVE_INTERVAL_NANOS) {
-            lastKeepAliveNanos = context.getNowNanos();
-            send(source, new PeerCopyMessage.Acknowledgement(source.id, source.storedChunkCount));
-            if (witness.summary == null) {
-                send(witness, new PeerCopyMessage.Acknowledgement(witness.id, 0));
-            }
-        }
+    boolean isClosed() {
+        return isClosed;
     }
 
     void close() {
         isClosed = true;
-        send(source, new PeerCopyMessage.Close(source.id));
-        send(witness, new PeerCopyMessage.Close(witness.id));
+        source.transfer.close();
+        confirmingPeer.transfer.close();
     }
 
-    private void handleSummary(Session session, PeerCopyMessage.Summary summary) {
-        if (session.summary != null
-                || summary.segments().size() != context.getLayout().rangeCount()) {
-            return;
-        }
-        session.summary = summary;
-        if (session.equals(witness)) {
-            send(witness, new PeerCopyMessage.Close(witness.id));
-        }
-        if (source.summary != null && witness.summary != null) {
-            new PeerComparison(environment, copy.getId(), this::handleComparison)
-                    .compareSummaries(source.summary.segments(), witness.summary.segments());
-        }
-    }
+    private final class Peer implements ChunkSink {
+        private final long nodeId;
+        private final IncomingTransfer transfer;
+        private @Nullable List<HashedSegment> segments;
 
-    private void handleComparison(PeerComparison.Result result) {
-        if (!isClosed) {
-            copy.handleComparison(result);
+        Peer(TransferEndpoint endpoint, long nodeId, PeerCopyRequest request) {
+            this.nodeId = nodeId;
+            this.transfer = endpoint.startTransfer(nodeId, request, this);
         }
-    }
 
-    private boolean hasTimedOut(Session session) {
-        return context.getNowNanos() - session.lastProgressNanos >= PEER_TIMEOUT_NANOS
-                || !context.getTransport().isReachable(session.peerId);
-    }
+        @Override
+        public void handleChunk(ByteReader content, Runnable acknowledgement) {
+            switch (PeerCopyChunk.readFrom(content)) {
+                case PeerCopyChunk.Hashing _ -> acknowledgement.run();
+                case PeerCopyChunk.Summary summary -> {
+                    acknowledgement.run();
+                    handleSummary(summary.segments());
+                }
+                case PeerCopyChunk.Rows rows -> {
+                    waitingRows.addLast(() -> listener.handleRows(rows, acknowledgement));
+                    if (areRowsReleased) {
+                        releaseRows();
+                    }
+                }
+            }
+        }
 
-    private void send(Session session, PeerCopyMessage.Request request) {
-        context.getTransport().send(session.peerId, Channel.PEER_COPY, request);
+        @Override
+        public void handleFailure(boolean isSourceBusy) {
+            listener.handleFailure(isSourceBusy);
+        }
+
+        private void handleSummary(List<HashedSegment> summarySegments) {
+            if (segments != null || summarySegments.size() != baseRangeCount) {
+                listener.handleFailure(false);
+                return;
+            }
+            segments = summarySegments;
+            if (equals(confirmingPeer)) {
+                transfer.close();
+            }
+            if (source.segments != null && confirmingPeer.segments != null) {
+                listener.handleSummaries(source.segments, confirmingPeer.segments);
+            }
+        }
     }
 }

@@ -26,7 +26,9 @@ public record RangeKeyspace(RangeLayout layout, int range) {
         CHECKPOINT,
         SCHEMA,
         /** Present while the range's rows have drifted, or instead of the others while they are a partial snapshot. */
-        RESTORE_MARKER
+        RESTORE_MARKER,
+        /** Beside the marker of a partial snapshot: its epoch, and the rows that it holds. */
+        SNAPSHOT_PROGRESS
     }
 
     public KeyRange getRowKeys(int tableId) {

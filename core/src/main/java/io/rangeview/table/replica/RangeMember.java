@@ -9,7 +9,7 @@ import io.rangeview.replication.RaftGroup;
 import io.rangeview.replication.StateMachine;
 import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.changelog.RangeKeyspace;
-import io.rangeview.table.snapshot.SnapshotMessage;
+import io.rangeview.table.snapshot.SnapshotBase;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,7 +91,7 @@ public final class RangeMember implements StateMachine {
                     replica.getAppliedIndex());
             startRestoring(
                     replica.getPosition(),
-                    new SnapshotMessage.Base(replica.getAppliedIndex(), replica.getAppliedChain()),
+                    SnapshotBase.ofIntactReplica(replica.getAppliedIndex(), replica.getAppliedChain()),
                     false);
             // A worker may still be applying a batch, and the snapshot must cover the rows that it changes.
             requireNonNull(receiver).requireIndex(group.getCommitIndex());
@@ -146,7 +146,10 @@ public final class RangeMember implements StateMachine {
 
     void close() {
         isClosed = true;
-        receiver = null;
+        if (receiver != null) {
+            receiver.close();
+            receiver = null;
+        }
         closeReplica();
     }
 
@@ -157,7 +160,7 @@ public final class RangeMember implements StateMachine {
         handleCommit();
     }
 
-    private void startRestoring(AppliedPosition position, SnapshotMessage.@Nullable Base base, boolean isDrifted) {
+    private void startRestoring(AppliedPosition position, @Nullable SnapshotBase base, boolean isDrifted) {
         closeReplica();
         receiver = new SnapshotReceiver(context, host.getStore(), this, position, base, isDrifted);
         group.setEligibleForLeadership(false);

@@ -5,15 +5,14 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.replication.RaftHost;
 import io.rangeview.storage.Store;
 import io.rangeview.table.changelog.RangeKeyspace;
-import io.rangeview.table.snapshot.SnapshotMessage;
 import io.rangeview.transport.Channel;
+import io.rangeview.transport.transfer.TransferEndpoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +27,7 @@ public final class ReplicaHost {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
     private static final int MAX_INCOMING_SNAPSHOTS = 4;
+    private static final int MAX_OUTGOING_SNAPSHOTS = 4;
 
     private final ShardContext context;
     private final Store store;
@@ -36,6 +36,7 @@ public final class ReplicaHost {
     private final StoreFlusher flusher;
     private final ApplyScheduler applyScheduler;
     private final SnapshotSender snapshotSender;
+    private final TransferEndpoint snapshotTransfers;
     private final Int2ObjectHashMap<RangeMember> members = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<WriteBarrier> barriers = new Int2ObjectHashMap<>();
     /** Ranges that the store or the log may hold, and that have no member. */
@@ -53,12 +54,13 @@ public final class ReplicaHost {
         this.observer = observer;
         this.flusher = new StoreFlusher(context.getRuntime(), store);
         this.applyScheduler = new ApplyScheduler(context.getRuntime(), store, context.getQueueBytes());
-        this.snapshotSender = new SnapshotSender(context);
+        this.snapshotSender = new SnapshotSender(context, this::findReplica);
+        this.snapshotTransfers = new TransferEndpoint(
+                context.getRuntime(), context.getTransport(), Channel.SNAPSHOT, MAX_OUTGOING_SNAPSHOTS, snapshotSender);
         unopenedRanges.addAll(RangeKeyspace.listStoredRanges(store, context.getLayout()));
         unopenedRanges.addAll(raftHost.getStoredGroupIds());
         unopenedRanges.removeIf(range -> range < 0 || !context.getRuntime().ownsRange(range));
         context.getTransport().setHandler(Channel.CHAIN, this::handleChainReport);
-        context.getTransport().setHandler(Channel.SNAPSHOT, this::handleSnapshotMessage);
         context.getRuntime().loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
         context.getRuntime().loop().scheduleRepeatedly(FLUSH_INTERVAL_NANOS, this::flushReplicas);
     }
@@ -154,7 +156,7 @@ public final class ReplicaHost {
         Collections.shuffle(idleReceivers, context.getRuntime().random());
         idleReceivers.stream()
                 .limit(Math.max(0, MAX_INCOMING_SNAPSHOTS - transferCount))
-                .forEach(SnapshotReceiver::startTransfer);
+                .forEach(receiver -> receiver.startTransfer(snapshotTransfers));
     }
 
     private void reconcileRange(int range) {
@@ -217,8 +219,6 @@ public final class ReplicaHost {
         for (RangeMember member : listMembers()) {
             if (member.getReplica() != null) {
                 member.getReplica().handleTick();
-            } else if (member.getReceiver() != null) {
-                member.getReceiver().handleTick();
             }
         }
         snapshotSender.handleTick();
@@ -236,22 +236,5 @@ public final class ReplicaHost {
         } else {
             replica.getVerifier().handleReport(senderId, report);
         }
-    }
-
-    private void handleSnapshotMessage(long senderId, ByteReader reader) {
-        switch (SnapshotMessage.readFrom(reader)) {
-            case SnapshotMessage.Request request ->
-                snapshotSender.handleRequest(senderId, request, findReplica(request.range()));
-            case SnapshotMessage.Acknowledgement acknowledgement ->
-                snapshotSender.handleAcknowledgement(acknowledgement);
-            case SnapshotMessage.Chunk chunk ->
-                findReceiver(chunk.range()).ifPresent(receiver -> receiver.handleChunk(chunk));
-            case SnapshotMessage.Refusal(long transferId, int range) ->
-                findReceiver(range).ifPresent(receiver -> receiver.handleRefusal(transferId));
-        }
-    }
-
-    private Optional<SnapshotReceiver> findReceiver(int range) {
-        return Optional.ofNullable(members.get(range)).map(RangeMember::getReceiver);
     }
 }

@@ -1,66 +1,70 @@
 package io.rangeview.table.replica;
 
 import io.rangeview.cluster.RangePlacement;
+import io.rangeview.codec.ByteReader;
 import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.metrics.Counters;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.Store;
 import io.rangeview.table.apply.RangeState;
-import io.rangeview.table.snapshot.SnapshotMessage;
-import io.rangeview.transport.Channel;
-import java.util.concurrent.TimeUnit;
+import io.rangeview.table.snapshot.SnapshotBase;
+import io.rangeview.table.snapshot.SnapshotChunk;
+import io.rangeview.table.snapshot.SnapshotRequest;
+import io.rangeview.transport.transfer.ChunkSink;
+import io.rangeview.transport.transfer.IncomingTransfer;
+import io.rangeview.transport.transfer.TransferEndpoint;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Replaces one base range's rows, change log and state with a snapshot from another replica, and tries the replicas in
- * turn until one transfer completes. The Raft log is untouched.
+ * turn until one transfer completes. Each continues from the rows that earlier ones have installed. The Raft log is
+ * untouched.
+ *
+ * <pre>
+ * IDLE         -> TRANSFERRING  the host starts an attempt
+ * TRANSFERRING -> IDLE          the transfer fails, or the rows of a resumed one do not match their digests
+ * TRANSFERRING -> ENDED         the snapshot is installed
+ * any          -> ENDED         the member closes
+ * </pre>
  */
 final class SnapshotReceiver {
-    private static final long PROGRESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotReceiver.class);
 
     private final ShardContext context;
     private final Store store;
     private final RangeMember member;
     private final StoredRange marker;
     private final boolean isDrifted;
-    private final SnapshotMessage.@Nullable Base base;
-
+    private final @Nullable SnapshotBase intactBase;
+    private Stage stage = Stage.IDLE;
     private long minIndex;
     private int nextSlot;
-    private @Nullable Transfer transfer;
-    private boolean isStored;
+    private @Nullable IncomingTransfer transfer;
 
-    private static final class Transfer {
-        final long id;
-        final long sourceId;
-        final SnapshotWriter writer;
-        int receivedChunkCount;
-        int acknowledgedChunkCount;
-        boolean isComplete;
-        long lastProgressNanos;
-
-        Transfer(long id, long sourceId, SnapshotWriter writer, long nowNanos) {
-            this.writer = writer;
-            this.id = id;
-            this.sourceId = sourceId;
-            this.lastProgressNanos = nowNanos;
-        }
+    private enum Stage {
+        IDLE,
+        TRANSFERRING,
+        ENDED
     }
 
-    /** Creates a receiver for a replica that had reached {@code position}, and whose rows are intact if it has a {@code base}. */
+    /** Creates a receiver for a replica that had reached {@code position}, with an {@code intactBase} if its rows are right. */
     SnapshotReceiver(
             ShardContext context,
             Store store,
             RangeMember member,
             AppliedPosition position,
-            SnapshotMessage.@Nullable Base base,
+            @Nullable SnapshotBase intactBase,
             boolean isDrifted) {
         this.context = context;
         this.store = store;
         this.member = member;
         this.marker = new StoredRange(member.getEpoch(), position, null);
-        this.base = base;
+        this.intactBase = intactBase;
         this.isDrifted = isDrifted;
         this.minIndex = Math.max(1, position.index());
         this.nextSlot = context.getRuntime().random().nextInt(RangePlacement.REPLICA_COUNT);
@@ -71,109 +75,108 @@ final class SnapshotReceiver {
     }
 
     boolean isTransferring() {
-        return transfer != null && !isStored;
+        return stage == Stage.TRANSFERRING;
     }
 
     boolean needsTransfer() {
-        return transfer == null;
+        return stage == Stage.IDLE;
     }
 
-    void startTransfer() {
+    void startTransfer(TransferEndpoint endpoint) {
+        long sourceId = findNextSource();
+        if (sourceId == ShardRuntime.NO_NODE || sourceId == context.getNodeId()) {
+            return;
+        }
+        stage = Stage.TRANSFERRING;
+        SnapshotWriter writer = new SnapshotWriter(store, member.getKeyspace(), marker, isDrifted);
+        runOnWorker(writer::loadProgress, progress -> {
+            SnapshotBase base = progress.orElse(intactBase);
+            requireIndex(base == null ? 0 : base.highWaterMark());
+            var request = new SnapshotRequest(member.getKeyspace().range(), marker.epoch(), minIndex, isDrifted, base);
+            transfer = endpoint.startTransfer(sourceId, request, new Sink(writer));
+        });
+    }
+
+    /** The next owner of the range's keys then completes or deletes what was stored. */
+    void close() {
+        stage = Stage.ENDED;
+        closeTransfer();
+    }
+
+    private long findNextSource() {
         int range = member.getKeyspace().range();
         long sourceId = context.findReachableReplica(range, nextSlot++);
-        if (sourceId == context.getNodeId()) {
-            sourceId = context.findReachableReplica(range, nextSlot++);
-        }
-        if (sourceId != ShardRuntime.NO_NODE && sourceId != context.getNodeId()) {
-            SnapshotWriter writer = new SnapshotWriter(store, member.getKeyspace(), marker, isDrifted);
-            transfer = new Transfer(context.getRuntime().random().nextLong(), sourceId, writer, context.getNowNanos());
-            send(transfer, new SnapshotMessage.Request(transfer.id, range, marker.epoch(), minIndex, isDrifted, base));
-        }
+        return sourceId == context.getNodeId() ? context.findReachableReplica(range, nextSlot++) : sourceId;
     }
 
-    void handleTick() {
-        if (transfer == null || transfer.isComplete) {
-            return;
-        }
-        boolean isStalled = context.getNowNanos() - transfer.lastProgressNanos >= PROGRESS_TIMEOUT_NANOS;
-        if (transfer.acknowledgedChunkCount < transfer.receivedChunkCount) {
-            send(transfer, new SnapshotMessage.Acknowledgement(transfer.id, transfer.acknowledgedChunkCount));
-        } else if (isStalled || !context.getTransport().isReachable(transfer.sourceId)) {
+    private void closeTransfer() {
+        if (transfer != null) {
+            transfer.close();
             transfer = null;
         }
     }
 
-    void handleRefusal(long transferId) {
-        if (transfer != null && transfer.id == transferId && !transfer.isComplete) {
-            transfer = null;
-        }
+    private void installSnapshot(SnapshotWriter writer, RangeState state) {
+        runOnWorker(() -> CheckedRead.run(writer::installNextPart), result -> {
+            SnapshotWriter.Step step = result.value();
+            if (step == null) {
+                LOGGER.warn(
+                        "Range {}: copying all rows again: {}",
+                        member.getKeyspace().range(),
+                        result.driftCause());
+                stage = Stage.IDLE;
+            } else if (step.isLast()) {
+                stage = Stage.ENDED;
+                member.handleSnapshotStored(state);
+            } else {
+                paceWrite(step.byteCount(), step.rowCount(), () -> installSnapshot(writer, state));
+            }
+        });
     }
 
-    void handleChunk(SnapshotMessage.Chunk chunk) {
-        Transfer current = transfer;
-        if (current == null || current.id != chunk.transferId() || chunk.sequence() < current.receivedChunkCount) {
-            return;
-        }
-        if (chunk.sequence() > current.receivedChunkCount) {
-            transfer = null;
-            return;
-        }
-        RangeState state = chunk.decodeState(member.getKeyspace());
-        current.receivedChunkCount++;
-        current.isComplete = state != null;
-        member.getBarrier()
-                .runExclusively(
-                        context.getRuntime().backgroundWorkers(),
-                        () -> current.writer.storeChunk(chunk),
-                        () -> finishChunk(current, chunk, state));
-    }
-
-    private void finishChunk(Transfer current, SnapshotMessage.Chunk chunk, @Nullable RangeState state) {
-        long byteCount = chunk.countBytes();
+    private void paceWrite(long byteCount, int rowCount, Runnable next) {
         context.getCounters().increment(Counters.Counter.RECOVERY_CHUNKS);
-        context.getCounters().add(Counters.Counter.RESTORED_BYTES, byteCount);
-        if (state != null) {
-            installSnapshot(current.writer, state);
-            return;
+        context.getMaintenanceBudget().paceWrite(MaintenancePriority.RESTORE, store, byteCount, rowCount, next);
+    }
+
+    /** Runs the tasks one at a time, in the order of the calls. Once the receiver has ended, it starts none. */
+    private <T> void runOnWorker(Supplier<T> task, Consumer<T> callback) {
+        if (stage != Stage.ENDED) {
+            member.getBarrier().submitExclusively(context.getRuntime().backgroundWorkers(), task, result -> {
+                if (stage != Stage.ENDED) {
+                    callback.accept(result);
+                }
+            });
         }
-        context.getMaintenanceBudget()
-                .paceWrite(
-                        MaintenancePriority.RESTORE,
-                        store,
+    }
+
+    private final class Sink implements ChunkSink {
+        private final SnapshotWriter writer;
+
+        Sink(SnapshotWriter writer) {
+            this.writer = writer;
+        }
+
+        @Override
+        public void handleChunk(ByteReader content, Runnable acknowledgement) {
+            SnapshotChunk chunk = SnapshotChunk.readFrom(content);
+            RangeState state = chunk.decodeState(member.getKeyspace());
+            if (state != null) {
+                closeTransfer();
+            }
+            runOnWorker(() -> writer.storeChunk(chunk), byteCount -> {
+                context.getCounters().add(Counters.Counter.RESTORED_BYTES, byteCount);
+                paceWrite(
                         byteCount,
                         chunk.rows().size(),
-                        () -> {
-                            current.lastProgressNanos = context.getNowNanos();
-                            send(
-                                    current,
-                                    new SnapshotMessage.Acknowledgement(current.id, ++current.acknowledgedChunkCount));
-                        });
-    }
-
-    /** Stops if the member has closed. The next owner of the range's keys then completes or deletes the staged chunks. */
-    private void installSnapshot(SnapshotWriter writer, RangeState state) {
-        if (!equals(member.getReceiver())) {
-            return;
+                        state == null ? acknowledgement : () -> installSnapshot(writer, state));
+            });
         }
-        member.getBarrier()
-                .submitExclusively(context.getRuntime().backgroundWorkers(), writer::installStagedChunk, chunk -> {
-                    if (chunk.isEmpty()) {
-                        isStored = true;
-                        member.handleSnapshotStored(state);
-                    } else {
-                        context.getCounters().increment(Counters.Counter.RECOVERY_CHUNKS);
-                        context.getMaintenanceBudget()
-                                .paceWrite(
-                                        MaintenancePriority.RESTORE,
-                                        store,
-                                        chunk.get().countBytes(),
-                                        chunk.get().rows().size(),
-                                        () -> installSnapshot(writer, state));
-                    }
-                });
-    }
 
-    private void send(Transfer current, SnapshotMessage message) {
-        context.getTransport().send(current.sourceId, Channel.SNAPSHOT, message);
+        @Override
+        public void handleFailure(boolean isSourceBusy) {
+            transfer = null;
+            stage = Stage.IDLE;
+        }
     }
 }

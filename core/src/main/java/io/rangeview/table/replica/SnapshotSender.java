@@ -1,213 +1,158 @@
 package io.rangeview.table.replica;
 
 import io.rangeview.cluster.Member;
+import io.rangeview.codec.ByteReader;
 import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.raft.Membership;
 import io.rangeview.table.snapshot.RangeScan;
+import io.rangeview.table.snapshot.SnapshotChunk;
 import io.rangeview.table.snapshot.SnapshotChunker;
-import io.rangeview.table.snapshot.SnapshotMessage;
-import io.rangeview.transport.Channel;
+import io.rangeview.table.snapshot.SnapshotRequest;
+import io.rangeview.transport.transfer.ChunkSource;
+import io.rangeview.transport.transfer.TransferEndpoint;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the snapshot transfers that other nodes pull from one shard. */
-final class SnapshotSender {
-    private static final int MAX_TRANSFERS = 4;
-    private static final int MAX_UNACKNOWLEDGED_CHUNKS = 4;
+/** Serves the snapshots that other nodes pull from one shard. */
+final class SnapshotSender implements TransferEndpoint.SourceFactory {
     private static final long REQUESTER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
-    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final ShardContext context;
-    private final Map<Long, Transfer> transfers = new LinkedHashMap<>();
+    private final IntFunction<@Nullable BaseReplica> replicaFinder;
 
     /** The replicas that have recently asked for a snapshot. */
     private final Map<Requester, Long> requestNanosByRequester = new HashMap<>();
 
     private record Requester(long nodeId, int range) {}
 
-    private static final class Transfer {
-        final long receiverId;
-        final SnapshotMessage.Request request;
-        final BaseReplica replica;
-
-        @Nullable
-        RangeScan scan;
-
-        @Nullable
-        SnapshotChunker chunker;
-
-        boolean isBusy = true;
-        int sentChunkCount;
-        int acknowledgedChunkCount;
-        long lastProgressNanos;
-
-        Transfer(long receiverId, SnapshotMessage.Request request, BaseReplica replica) {
-            this.receiverId = receiverId;
-            this.request = request;
-            this.replica = replica;
-        }
-    }
-
-    SnapshotSender(ShardContext context) {
+    SnapshotSender(ShardContext context, IntFunction<@Nullable BaseReplica> replicaFinder) {
         this.context = context;
+        this.replicaFinder = replicaFinder;
     }
 
-    void handleRequest(long receiverId, SnapshotMessage.Request request, @Nullable BaseReplica replica) {
+    @Override
+    public @Nullable ChunkSource createSource(long receiverId, ByteReader content) {
+        SnapshotRequest request = SnapshotRequest.readFrom(content);
         requestNanosByRequester.put(new Requester(receiverId, request.range()), context.getNowNanos());
-        if (transfers.containsKey(request.transferId())) {
-            return;
-        }
-        endTransfers(transfer -> transfer.receiverId == receiverId && transfer.request.range() == request.range());
+        BaseReplica replica = replicaFinder.apply(request.range());
         if (replica == null
                 || replica.getEpoch() != request.epoch()
-                || replica.getAppliedIndex() < request.minIndex()
-                || transfers.size() >= MAX_TRANSFERS) {
-            sendRefusal(receiverId, request);
-            return;
+                || replica.getAppliedIndex() < request.minIndex()) {
+            return null;
         }
-        Transfer transfer = new Transfer(receiverId, request, replica);
-        transfers.put(request.transferId(), transfer);
-        context.getRuntime()
-                .backgroundWorkers()
-                .submit(
-                        () -> RangeScan.open(replica.getStore(), replica.getKeyspace()),
-                        scan -> verifyChain(transfer, scan.orElse(null)));
-    }
-
-    void handleAcknowledgement(SnapshotMessage.Acknowledgement acknowledgement) {
-        Transfer transfer = transfers.get(acknowledgement.transferId());
-        if (transfer != null) {
-            transfer.acknowledgedChunkCount = Math.max(transfer.acknowledgedChunkCount, acknowledgement.chunkCount());
-            readNextChunk(transfer);
-        }
+        return new Source(receiverId, request, replica);
     }
 
     void handleTick() {
         requestNanosByRequester
                 .values()
                 .removeIf(requestNanos -> context.getNowNanos() - requestNanos >= REQUESTER_TIMEOUT_NANOS);
-        endTransfers(transfer -> context.getNowNanos() - transfer.lastProgressNanos >= IDLE_TIMEOUT_NANOS
-                || !context.getTransport().isReachable(transfer.receiverId));
     }
 
-    /**
-     * A copy of a drifted replica would confirm its source's chain and outvote the right replica. So a source that no
-     * voter confirms now goes ahead only if there is no third voter to ask, or if one has confirmed it since it opened
-     * and none has contradicted it since.
-     */
-    private void verifyChain(Transfer transfer, @Nullable RangeScan scan) {
-        transfer.scan = scan;
-        if (scan == null) {
-            refuseTransfer(transfer);
-            return;
+    /** Its first read opens a store snapshot, and waits until that can be trusted. */
+    private final class Source implements ChunkSource {
+        private final long receiverId;
+        private final SnapshotRequest request;
+        private final BaseReplica replica;
+        private @Nullable RangeScan scan;
+        private @Nullable SnapshotChunker chunker;
+
+        Source(long receiverId, SnapshotRequest request, BaseReplica replica) {
+            this.receiverId = receiverId;
+            this.request = request;
+            this.replica = replica;
         }
-        ChainVerifier verifier = transfer.replica.getVerifier();
-        verifier.awaitVerified(scan.getState().getPosition().index(), isVerified -> {
-            boolean isTrusted = isVerified
-                    || (!verifier.hasUnresolvedMismatch()
-                            && (verifier.wasVerifiedSinceOpening() || !hasThirdVoter(transfer)));
-            if (transfer.replica.isClosed() || !isTrusted) {
-                refuseTransfer(transfer);
+
+        @Override
+        public void readChunk(Consumer<@Nullable Chunk> callback) {
+            if (scan != null) {
+                startRead(scan, callback);
                 return;
             }
-            int chunkBytes = context.getFaults().getChunkSize(SnapshotChunker.CHUNK_BYTES);
-            transfer.chunker = new SnapshotChunker(scan, transfer.request, chunkBytes);
-            transfer.isBusy = false;
-            readNextChunk(transfer);
-        });
-    }
+            context.getRuntime()
+                    .backgroundWorkers()
+                    .submit(
+                            () -> RangeScan.open(replica.getStore(), replica.getKeyspace()),
+                            opened -> opened.ifPresentOrElse(
+                                    openedScan -> verifyChain(openedScan, callback), () -> callback.accept(null)));
+        }
 
-    /** A voter that has left the cluster, is being replaced, or needs a snapshot itself cannot answer, and does not count. */
-    private boolean hasThirdVoter(Transfer transfer) {
-        Membership membership = transfer.replica.getRaftGroup().getMembership();
-        for (long nodeId : membership.listMembers()) {
-            Member member = context.getMetadata().findMember(nodeId);
-            boolean canAnswer = member != null
-                    && (member.isActive() || context.getTransport().isReachable(nodeId))
-                    && !requestNanosByRequester.containsKey(new Requester(nodeId, transfer.request.range()));
-            if (canAnswer
-                    && membership.isVoter(nodeId)
-                    && nodeId != context.getNodeId()
-                    && nodeId != transfer.receiverId) {
-                return true;
+        @Override
+        public void close() {
+            if (scan != null) {
+                scan.close();
             }
         }
-        return false;
-    }
 
-    private void readNextChunk(Transfer transfer) {
-        SnapshotChunker chunker = transfer.chunker;
-        transfer.lastProgressNanos = context.getNowNanos();
-        if (chunker == null
-                || transfer.isBusy
-                || transfer.sentChunkCount - transfer.acknowledgedChunkCount >= MAX_UNACKNOWLEDGED_CHUNKS) {
-            return;
+        /**
+         * A copy of a drifted replica would confirm its source's chain and outvote the right replica. So a source that no
+         * voter confirms now goes ahead only if there is no third voter to ask, or if one has confirmed it since it opened
+         * and none has contradicted it since.
+         */
+        private void verifyChain(RangeScan openedScan, Consumer<@Nullable Chunk> callback) {
+            scan = openedScan;
+            ChainVerifier verifier = replica.getVerifier();
+            verifier.awaitVerified(openedScan.getState().getPosition().index(), isVerified -> {
+                boolean isTrusted = isVerified
+                        || (!verifier.hasUnresolvedMismatch()
+                                && (verifier.wasVerifiedSinceOpening() || !hasThirdVoter()));
+                if (isTrusted && !replica.isClosed()) {
+                    startRead(openedScan, callback);
+                } else {
+                    callback.accept(null);
+                }
+            });
         }
-        transfer.isBusy = true;
-        context.getRuntime()
-                .backgroundWorkers()
-                .submit(() -> CheckedRead.run(chunker::readChunk), read -> sendChunk(transfer, read));
-    }
 
-    private void sendChunk(Transfer transfer, CheckedRead<SnapshotMessage.Chunk> read) {
-        if (read.driftCause() != null) {
-            transfer.replica.reportDrift(read.driftCause());
+        /** A voter that has left the cluster, is being replaced, or needs a snapshot itself cannot answer, and does not count. */
+        private boolean hasThirdVoter() {
+            Membership membership = replica.getRaftGroup().getMembership();
+            for (long nodeId : membership.listMembers()) {
+                Member member = context.getMetadata().findMember(nodeId);
+                boolean canAnswer = member != null
+                        && (member.isActive() || context.getTransport().isReachable(nodeId))
+                        && !requestNanosByRequester.containsKey(new Requester(nodeId, request.range()));
+                if (canAnswer && membership.isVoter(nodeId) && nodeId != context.getNodeId() && nodeId != receiverId) {
+                    return true;
+                }
+            }
+            return false;
         }
-        SnapshotMessage.Chunk chunk = read.value();
-        if (chunk == null || transfer.replica.isClosed()) {
-            refuseTransfer(transfer);
-            return;
+
+        private void startRead(RangeScan openedScan, Consumer<@Nullable Chunk> callback) {
+            context.getRuntime()
+                    .backgroundWorkers()
+                    .submit(() -> CheckedRead.run(() -> readNextChunk(openedScan)), read -> finishRead(read, callback));
         }
-        if (context.isSendQueueLong(transfer.receiverId)) {
-            // A chunk that the transport dropped would restart the whole transfer.
-            context.getRuntime().loop().schedule(ShardContext.SEND_RETRY_DELAY_NANOS, () -> sendChunk(transfer, read));
-            return;
+
+        private SnapshotChunk readNextChunk(RangeScan openedScan) {
+            if (chunker == null) {
+                chunker = new SnapshotChunker(
+                        openedScan, request, context.getFaults().getChunkSize(CHUNK_BYTES));
+            }
+            return chunker.readChunk();
         }
-        context.getTransport().send(transfer.receiverId, Channel.SNAPSHOT, chunk);
-        transfer.sentChunkCount++;
-        if (!chunk.isLast()) {
+
+        private void finishRead(CheckedRead<SnapshotChunk> read, Consumer<@Nullable Chunk> callback) {
+            if (read.driftCause() != null) {
+                replica.reportDrift(read.driftCause());
+            }
+            SnapshotChunk content = read.value();
+            if (content == null || replica.isClosed()) {
+                callback.accept(null);
+                return;
+            }
+            Chunk chunk = new Chunk(content, content.countBytes(), content.isLast());
             context.getMaintenanceBudget()
                     .paceRead(
                             MaintenancePriority.RESTORE,
-                            chunk.countBytes(),
-                            chunk.rows().size(),
-                            () -> {
-                                transfer.isBusy = false;
-                                readNextChunk(transfer);
-                            });
-        } else {
-            endTransfer(transfer);
-        }
-    }
-
-    private void refuseTransfer(Transfer transfer) {
-        sendRefusal(transfer.receiverId, transfer.request);
-        endTransfer(transfer);
-    }
-
-    private void sendRefusal(long receiverId, SnapshotMessage.Request request) {
-        context.getTransport()
-                .send(receiverId, Channel.SNAPSHOT, new SnapshotMessage.Refusal(request.transferId(), request.range()));
-    }
-
-    /** Ends the matching transfers that no worker is using. */
-    private void endTransfers(Predicate<Transfer> predicate) {
-        for (Transfer transfer : List.copyOf(transfers.values())) {
-            if (!transfer.isBusy && predicate.test(transfer)) {
-                endTransfer(transfer);
-            }
-        }
-    }
-
-    private void endTransfer(Transfer transfer) {
-        transfers.remove(transfer.request.transferId());
-        if (transfer.scan != null) {
-            transfer.scan.close();
+                            chunk.byteCount(),
+                            content.rows().size(),
+                            () -> callback.accept(chunk));
         }
     }
 }

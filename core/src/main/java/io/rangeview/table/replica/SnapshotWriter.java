@@ -13,16 +13,24 @@ import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.internal.InternalTables;
+import io.rangeview.table.row.DriftException;
 import io.rangeview.table.row.RowStorage;
-import io.rangeview.table.snapshot.SnapshotMessage;
+import io.rangeview.table.snapshot.RowDigestCheck;
+import io.rangeview.table.snapshot.SnapshotBase;
+import io.rangeview.table.snapshot.SnapshotChunk;
+import io.rangeview.transport.transfer.ChunkSource;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the chunks of one snapshot transfer. One worker uses it at a time.
  *
  * <p>A replica that has rows keeps them until the whole snapshot is on its disk, because they may be the range's last
  * copy. So it first stages the encoded chunks, and installs them after the last one. A restart completes an interrupted
- * installation, and discards any other staged chunks. A replica without rows installs each chunk at once.
+ * installation, and discards any other staged chunks.
+ *
+ * <p>A replica without rows installs each chunk at once, atomically with its progress, from which a later transfer
+ * resumes. The rows of such a transfer come from several sources, so they are checked before the state is stored.
  *
  * <pre>
  * key in LARGE_CELLS   0x80, which follows all table ids; the range's first token (8 bytes); chunk sequence (4)
@@ -37,7 +45,18 @@ final class SnapshotWriter {
     private final boolean isDrifted;
     private boolean hasStarted;
     private boolean isStaging;
-    private int nextStagedSequence;
+    private int stagedChunkCount;
+    private int nextInstalledSequence;
+
+    /** Set by the last chunk of a resumed transfer. */
+    private @Nullable PendingState pendingState;
+
+    private record PendingState(RangeState state, RowDigestCheck check) {}
+
+    /** The cost of one part of the installation. */
+    record Step(long byteCount, int rowCount, boolean isLast) {}
+
+    private record StagedChunk(int sequence, SnapshotChunk chunk) {}
 
     SnapshotWriter(Store store, RangeKeyspace keyspace, StoredRange marker, boolean isDrifted) {
         this.store = store;
@@ -46,10 +65,18 @@ final class SnapshotWriter {
         this.isDrifted = isDrifted;
     }
 
-    /** Stores the next chunk. After the last one, {@link #installStagedChunk} makes the snapshot the range. */
-    void storeChunk(SnapshotMessage.Chunk chunk) {
+    /** Returns what interrupted transfers of this epoch have installed. */
+    Optional<SnapshotBase> loadProgress() {
+        return Optional.ofNullable(store.get(Family.STATE, getProgressKey(keyspace)))
+                .map(ByteReader::new)
+                .filter(reader -> reader.readVarInt() == marker.epoch())
+                .map(SnapshotBase::readFrom);
+    }
+
+    /** Stores the next chunk, and returns its size. After the last one, {@link #installNextPart} makes the snapshot the range. */
+    long storeChunk(SnapshotChunk chunk) {
         if (chunk.isEmpty()) {
-            return;
+            return 0;
         }
         WriteSet writes = new WriteSet();
         if (!hasStarted) {
@@ -58,17 +85,27 @@ final class SnapshotWriter {
         if (isStaging) {
             stageChunk(chunk, writes);
         } else {
-            addChunk(store, keyspace, chunk, writes);
-            store.write(writes);
+            installChunk(chunk, writes);
         }
+        store.write(writes);
+        return chunk.countBytes();
     }
 
-    /** Installs the next staged chunk and returns it, or returns nothing if the snapshot is installed. */
-    Optional<SnapshotMessage.Chunk> installStagedChunk() {
-        Optional<SnapshotMessage.Chunk> chunk =
-                isStaging ? installChunkFrom(store, keyspace, nextStagedSequence) : Optional.empty();
-        chunk.ifPresent(installed -> nextStagedSequence = installed.sequence() + 1);
-        return chunk;
+    /**
+     * Installs the next staged chunk, or checks the next rows of a resumed transfer.
+     *
+     * @throws DriftException if those do not match their digests; the next transfer then starts from nothing
+     */
+    Step installNextPart() {
+        if (pendingState != null) {
+            return checkNextRows(pendingState);
+        }
+        StagedChunk staged = isStaging ? installChunkFrom(store, keyspace, nextInstalledSequence) : null;
+        if (staged == null) {
+            return new Step(0, 0, true);
+        }
+        nextInstalledSequence = staged.sequence() + 1;
+        return new Step(staged.chunk().countBytes(), staged.chunk().rows().size(), false);
     }
 
     /** Completes an installation that a crash interrupted, or else discards the staged chunks. */
@@ -82,9 +119,9 @@ final class SnapshotWriter {
             isComplete = decodeChunk(chunks.getValue()).isLast();
         }
         if (isComplete) {
-            Optional<SnapshotMessage.Chunk> chunk = installChunkFrom(store, keyspace, 0);
-            while (chunk.isPresent()) {
-                chunk = installChunkFrom(store, keyspace, chunk.get().sequence() + 1);
+            StagedChunk staged = installChunkFrom(store, keyspace, 0);
+            while (staged != null) {
+                staged = installChunkFrom(store, keyspace, staged.sequence() + 1);
             }
             store.flush();
         } else {
@@ -101,7 +138,7 @@ final class SnapshotWriter {
         }
     }
 
-    private void startTransfer(SnapshotMessage.Chunk chunk, WriteSet writes) {
+    private void startTransfer(SnapshotChunk chunk, WriteSet writes) {
         hasStarted = true;
         isStaging = store.get(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.CHECKPOINT)) != null;
         deleteStagedChunks(store, keyspace, writes);
@@ -112,61 +149,100 @@ final class SnapshotWriter {
         }
     }
 
-    private void stageChunk(SnapshotMessage.Chunk chunk, WriteSet writes) {
-        writes.put(Family.LARGE_CELLS, encodeStagingKey(keyspace, chunk.sequence()), chunk.toBytes());
+    private void stageChunk(SnapshotChunk chunk, WriteSet writes) {
+        writes.put(Family.LARGE_CELLS, encodeStagingKey(keyspace, stagedChunkCount++), chunk.toBytes());
         if (chunk.isLast()) {
             discardOldRange(chunk, writes);
         }
-        store.write(writes);
     }
 
-    private void discardOldRange(SnapshotMessage.Chunk chunk, WriteSet writes) {
-        if (!chunk.isIncremental()) {
+    private void installChunk(SnapshotChunk chunk, WriteSet writes) {
+        addRecords(keyspace, chunk, writes);
+        if (chunk.progress() != null) {
+            ByteWriter writer = new ByteWriter().writeVarLong(marker.epoch());
+            chunk.progress().writeTo(writer);
+            writes.put(Family.STATE, getProgressKey(keyspace), writer.toByteArray());
+        }
+        RangeState state = chunk.decodeState(keyspace);
+        if (state != null && chunk.mode() == SnapshotChunk.Mode.RESUMED) {
+            pendingState = new PendingState(state, new RowDigestCheck(store, state));
+        } else if (state != null) {
+            addState(store, state, writes);
+        }
+    }
+
+    private Step checkNextRows(PendingState pending) {
+        WriteSet writes = new WriteSet();
+        try {
+            if (pending.check().checkChunk(ChunkSource.CHUNK_BYTES)) {
+                return new Step(ChunkSource.CHUNK_BYTES, 0, false);
+            }
+        } catch (DriftException mismatch) {
+            writes.delete(Family.STATE, getProgressKey(keyspace));
+            store.write(writes);
+            throw mismatch;
+        }
+        addState(store, pending.state(), writes);
+        store.write(writes);
+        return new Step(0, 0, true);
+    }
+
+    private void discardOldRange(SnapshotChunk chunk, WriteSet writes) {
+        if (chunk.mode() == SnapshotChunk.Mode.FULL) {
             writes.addAll(StoredRange.planTableDeletion(store, keyspace, _ -> true));
         }
-        StoredRange.deleteState(
-                keyspace, chunk.isIncremental() ? marker.position().index() + 1 : 0, writes);
+        boolean keepsChangeLog = chunk.mode() == SnapshotChunk.Mode.INCREMENTAL;
+        StoredRange.deleteState(keyspace, keepsChangeLog ? marker.position().index() + 1 : 0, writes);
         marker.writeRestoreMarker(keyspace, writes);
     }
 
     /** Every write is blind, so this may be repeated. It reads with an iterator, because that verifies checksums. */
-    private static Optional<SnapshotMessage.Chunk> installChunkFrom(
-            Store store, RangeKeyspace keyspace, int minSequence) {
+    private static @Nullable StagedChunk installChunkFrom(Store store, RangeKeyspace keyspace, int minSequence) {
         KeyRange keys = getStagingKeys(keyspace).withStart(encodeStagingKey(keyspace, minSequence));
-        SnapshotMessage.Chunk chunk;
+        StagedChunk staged;
         try (StoreIterator chunks = store.openIterator(Family.LARGE_CELLS, keys.start(), keys.end(), false, false)) {
             if (!chunks.next()) {
-                return Optional.empty();
+                return null;
             }
-            chunk = decodeChunk(chunks.getValue());
+            byte[] key = chunks.getKey();
+            int sequence = new ByteReader(key, key.length - Integer.BYTES, Integer.BYTES).readInt();
+            staged = new StagedChunk(sequence, decodeChunk(chunks.getValue()));
         }
         WriteSet writes = new WriteSet();
-        addChunk(store, keyspace, chunk, writes);
+        addRecords(keyspace, staged.chunk(), writes);
+        RangeState state = staged.chunk().decodeState(keyspace);
+        if (state != null) {
+            addState(store, state, writes);
+        }
         store.write(writes);
-        return Optional.of(chunk);
+        return staged;
     }
 
-    private static void addChunk(Store store, RangeKeyspace keyspace, SnapshotMessage.Chunk chunk, WriteSet writes) {
+    private static void addRecords(RangeKeyspace keyspace, SnapshotChunk chunk, WriteSet writes) {
         chunk.rows().forEach(row -> row.addTo(writes));
         for (byte[] record : chunk.changeLogRecords()) {
-            writes.put(
-                    Family.CHANGE_LOG,
-                    keyspace.getChangeLogKey(ChangeLogRecord.decode(record).getLastIndex()),
-                    record);
-        }
-        RangeState state = chunk.decodeState(keyspace);
-        if (state != null) {
-            Schema schema = state.getSchema().getSchema();
-            writes.addAll(StoredRange.planTableDeletion(
-                    store, keyspace, tableId -> !InternalTables.isStored(tableId, schema)));
-            writes.delete(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.RESTORE_MARKER));
-            deleteStagedChunks(store, keyspace, writes);
-            state.writeCheckpointIfDue(writes);
+            long lastIndex = ChangeLogRecord.decode(record).getLastIndex();
+            writes.put(Family.CHANGE_LOG, keyspace.getChangeLogKey(lastIndex), record);
         }
     }
 
-    private static SnapshotMessage.Chunk decodeChunk(byte[] record) {
-        return (SnapshotMessage.Chunk) SnapshotMessage.readFrom(new ByteReader(record));
+    private static void addState(Store store, RangeState state, WriteSet writes) {
+        RangeKeyspace keyspace = state.getKeyspace();
+        Schema schema = state.getSchema().getSchema();
+        writes.addAll(
+                StoredRange.planTableDeletion(store, keyspace, tableId -> !InternalTables.isStored(tableId, schema)));
+        writes.delete(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.RESTORE_MARKER));
+        writes.delete(Family.STATE, getProgressKey(keyspace));
+        deleteStagedChunks(store, keyspace, writes);
+        state.writeCheckpointIfDue(writes);
+    }
+
+    private static byte[] getProgressKey(RangeKeyspace keyspace) {
+        return keyspace.getStateKey(RangeKeyspace.StateRecord.SNAPSHOT_PROGRESS);
+    }
+
+    private static SnapshotChunk decodeChunk(byte[] record) {
+        return SnapshotChunk.readFrom(new ByteReader(record));
     }
 
     private static KeyRange getStagingKeys(RangeKeyspace keyspace) {

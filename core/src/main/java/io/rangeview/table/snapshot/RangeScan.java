@@ -15,6 +15,7 @@ import io.rangeview.table.row.Hashes;
 import io.rangeview.table.row.RowScanner;
 import io.rangeview.table.row.ValueLoader;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +30,7 @@ public final class RangeScan implements AutoCloseable {
     private final RangeState state;
     private final ArrayDeque<Integer> remainingTableIds;
     private @Nullable RowScanner rows;
+    private byte[] startKey = new byte[0];
     private long tableDigest;
     private long scannedBytes;
 
@@ -84,7 +86,8 @@ public final class RangeScan implements AutoCloseable {
         while (!remainingTableIds.isEmpty()) {
             int tableId = remainingTableIds.getFirst();
             if (rows == null) {
-                rows = new RowScanner(snapshot, state.getKeyspace().getRowKeys(tableId), true);
+                KeyRange keys = state.getKeyspace().getRowKeys(tableId);
+                rows = new RowScanner(snapshot, keys.intersect(keys.withStart(startKey)), true);
             }
             while (rows.next()) {
                 checkRow(rows, visitor);
@@ -96,6 +99,13 @@ public final class RangeScan implements AutoCloseable {
             finishTable(tableId);
         }
         return false;
+    }
+
+    /** Makes the scan start at {@code key}. It then checks no digest of a table that starts below that. */
+    void skipRowsBelow(byte[] key) {
+        startKey = key;
+        remainingTableIds.removeIf(tableId ->
+                state.getKeyspace().getRowKeys(tableId).withStart(key).isEmpty());
     }
 
     /** Starts again at the first row. */
@@ -137,7 +147,10 @@ public final class RangeScan implements AutoCloseable {
     }
 
     private void finishTable(int tableId) {
-        if (tableDigest != state.getTableDigest(tableId)) {
+        boolean isWhole = Arrays.compareUnsigned(
+                        startKey, state.getKeyspace().getRowKeys(tableId).start())
+                <= 0;
+        if (isWhole && tableDigest != state.getTableDigest(tableId)) {
             throw new DriftException("the stored rows of table " + tableId + " do not match their digest at index "
                     + state.getPosition().index());
         }

@@ -1,11 +1,12 @@
 package io.rangeview.table.snapshot;
 
+import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
+import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.ColumnMask;
-import io.rangeview.table.changelog.EntryChanges;
 import io.rangeview.table.changelog.RowChange;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
@@ -18,45 +19,61 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** Divides one store snapshot of a base range into chunks. One worker uses it at a time. */
+/** Divides one store snapshot of a base range into {@link SnapshotChunk}s. One worker uses it at a time. */
 public final class SnapshotChunker {
-    public static final int CHUNK_BYTES = 512 << 10;
     private static final int CHECKED_BYTES_PER_CHUNK = 16 << 20;
 
-    /** An incremental snapshot merges the changes of up to this many rows, in about 30 MB, before it sends any. */
+    /** The changes of up to this many rows, in about 30 MB, are merged before any is sent. */
     private static final int MAX_CHANGED_ROWS = 250_000;
 
     private final RangeScan scan;
-    private final SnapshotMessage.Request request;
     private final int chunkBytes;
-    /** The unsent rows that the change log records sent so far name, and their changed large cells. */
+
+    /** The request's base if this snapshot's change log continues it, and otherwise null. */
+    private final @Nullable SnapshotBase base;
+
+    private final SnapshotChunk.Mode mode;
+
+    /** The unsent rows of the base that the change log records sent so far name, and their changed large cells. */
     private final NavigableMap<byte[], ColumnMask> changedRows = new TreeMap<>(Arrays::compareUnsigned);
 
-    private Stage stage = Stage.STARTING;
-    private boolean isIncremental;
+    private Stage stage;
+    private byte[] nextKey = new byte[0];
     private long nextChangeLogIndex;
-    private int sequence;
 
     private enum Stage {
-        STARTING,
         CHECKING,
         ROWS,
         CHANGE_LOG,
         LAST_CHANGED_ROWS
     }
 
-    public SnapshotChunker(RangeScan scan, SnapshotMessage.Request request, int chunkBytes) {
+    /** It blocks on the disk. */
+    public SnapshotChunker(RangeScan scan, SnapshotRequest request, int chunkBytes) {
         this.scan = scan;
-        this.request = request;
         this.chunkBytes = chunkBytes;
+        this.base = isContinuable(scan, request.base()) ? request.base() : null;
+        if (base == null) {
+            mode = SnapshotChunk.Mode.FULL;
+            stage = request.isCheckedFirst() ? Stage.CHECKING : Stage.ROWS;
+        } else if (base.nextKey() == null) {
+            mode = SnapshotChunk.Mode.INCREMENTAL;
+            stage = Stage.CHANGE_LOG;
+            nextChangeLogIndex = base.index() + 1;
+        } else {
+            mode = SnapshotChunk.Mode.RESUMED;
+            stage = Stage.ROWS;
+            nextKey = base.nextKey();
+            scan.skipRowsBelow(nextKey);
+        }
     }
 
-    public SnapshotMessage.Chunk readChunk() {
+    public SnapshotChunk readChunk() {
         List<RowMutation> rows = new ArrayList<>();
         List<byte[]> records = new ArrayList<>();
         switch (stage) {
-            case STARTING -> chooseFirstStage();
             case CHECKING -> checkRows();
             case ROWS -> readRows(rows);
             case CHANGE_LOG -> {
@@ -71,26 +88,22 @@ public final class SnapshotChunker {
         boolean isLast = stage == Stage.LAST_CHANGED_ROWS && changedRows.isEmpty();
         byte[] checkpoint = isLast ? scan.getState().encodeCheckpoint() : null;
         byte[] schemaJson = isLast ? scan.getState().encodeSchema() : null;
-        return new SnapshotMessage.Chunk(
-                request.transferId(),
-                request.range(),
-                sequence++,
-                isIncremental,
-                rows,
-                records,
-                checkpoint,
-                schemaJson);
+        return new SnapshotChunk(mode, rows, records, checkpoint, schemaJson, getProgress());
     }
 
-    private void chooseFirstStage() {
-        SnapshotMessage.Base base = request.base();
-        if (base != null && Objects.equals(scan.getChangeLog().findChain(base.index()), base.chain())) {
-            isIncremental = true;
-            nextChangeLogIndex = base.index() + 1;
-            stage = Stage.CHANGE_LOG;
-        } else {
-            stage = request.isCheckedFirst() ? Stage.CHECKING : Stage.ROWS;
+    private static boolean isContinuable(RangeScan scan, @Nullable SnapshotBase base) {
+        return base != null
+                && base.highWaterMark() <= scan.getState().getPosition().index()
+                && Objects.equals(scan.getChangeLog().findChain(base.index()), base.chain());
+    }
+
+    private @Nullable SnapshotBase getProgress() {
+        RangeState state = scan.getState();
+        long index = state.getPosition().index();
+        if (base == null) {
+            return new SnapshotBase(index, state.getChain(), index, nextKey);
         }
+        return mode == SnapshotChunk.Mode.RESUMED ? new SnapshotBase(base.index(), base.chain(), index, nextKey) : null;
     }
 
     private void checkRows() {
@@ -105,6 +118,9 @@ public final class SnapshotChunker {
                 rows.add(RowMutation.createUpdate(key, record, List.of(), row.cells(), loader));
         if (!scan.scanChunk(chunkBytes, collector)) {
             stage = Stage.CHANGE_LOG;
+        }
+        if (!rows.isEmpty()) {
+            nextKey = KeyRange.getSuccessor(rows.getLast().key());
         }
     }
 
@@ -121,18 +137,23 @@ public final class SnapshotChunker {
                 }
                 records.add(iterator.getValue());
                 byteCount += records.getLast().length;
-                if (isIncremental) {
-                    collectChangedRows(ChangeLogRecord.decode(records.getLast()));
+                if (base != null) {
+                    collectChangedRows(ChangeLogRecord.decode(records.getLast()), base);
                 }
             }
         }
         return false;
     }
 
-    private void collectChangedRows(ChangeLogRecord record) {
-        for (EntryChanges changes : record.entries()) {
-            for (RowChange change : changes.rowChanges()) {
-                changedRows.merge(change.rowKey(), change.largeColumns(), ColumnMask::addColumns);
+    private void collectChangedRows(ChangeLogRecord record, SnapshotBase heldRows) {
+        byte[] endKey = heldRows.nextKey();
+        for (long index = Math.max(record.firstIndex(), heldRows.index() + 1);
+                index <= record.getLastIndex();
+                index++) {
+            for (RowChange change : record.getEntry(index).rowChanges()) {
+                if (endKey == null || Arrays.compareUnsigned(change.rowKey(), endKey) < 0) {
+                    changedRows.merge(change.rowKey(), change.largeColumns(), ColumnMask::addColumns);
+                }
             }
         }
     }

@@ -1,19 +1,31 @@
 package io.rangeview.table.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.raft.AppliedPosition;
 import io.rangeview.simulation.SimulatedStore;
 import io.rangeview.storage.Family;
+import io.rangeview.storage.WriteSet;
 import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.apply.TestRange;
+import io.rangeview.table.row.DriftException;
+import io.rangeview.table.row.RowMutation;
+import io.rangeview.table.row.RowStorage;
 import io.rangeview.table.snapshot.RangeScan;
+import io.rangeview.table.snapshot.SnapshotBase;
+import io.rangeview.table.snapshot.SnapshotChunk;
 import io.rangeview.table.snapshot.SnapshotChunker;
-import io.rangeview.table.snapshot.SnapshotMessage;
+import io.rangeview.table.snapshot.SnapshotRequest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,14 +39,14 @@ final class SnapshotWriterTest {
         SimulatedStore store = createStore(SHARED_WRITE_COUNT);
         List<?> oldRows = dumpRows(store);
         RangeState oldState = RangeState.load(store, TestRange.KEYSPACE);
-        var base = new SnapshotMessage.Base(oldState.getPosition().index(), oldState.getChain());
+        var base = SnapshotBase.ofIntactReplica(oldState.getPosition().index(), oldState.getChain());
         List<SimulatedStore> crashedStores = new ArrayList<>();
         store.setWriteListener(_ -> crashedStores.add(store.copy()));
 
         var marker = new StoredRange(0, oldState.getPosition(), null);
         var writer = new SnapshotWriter(store, TestRange.KEYSPACE, marker, isDrifted);
         readChunks(source, isIncremental ? base : null).forEach(writer::storeChunk);
-        while (writer.installStagedChunk().isPresent()) {
+        while (!writer.installNextPart().isLast()) {
             assertThat(crashedStores).hasSizeLessThan(1_000);
         }
 
@@ -53,6 +65,81 @@ final class SnapshotWriterTest {
         assertThat(outcomes).hasSize(2);
     }
 
+    @Test
+    void resumesFromLaterSnapshotsAfterAnyChunk() {
+        int chunkCount = readChunks(createStore(SHARED_WRITE_COUNT), null).size();
+        SimulatedStore source = createStore(3 * SHARED_WRITE_COUNT);
+        for (int storedCount = 1; storedCount < chunkCount; storedCount++) {
+            SimulatedStore store = new SimulatedStore(new SplittableRandom(1));
+            storeChunks(createStore(SHARED_WRITE_COUNT), store, storedCount);
+            storeChunks(createStore(2 * SHARED_WRITE_COUNT), store, storedCount);
+            assertThat(createWriter(store).loadProgress()).isPresent();
+
+            installSnapshot(storeChunks(source, store, Integer.MAX_VALUE));
+
+            assertThat(dumpRows(store)).isEqualTo(dumpRows(source));
+            assertThat(TestRange.dumpFamily(store, Family.CHANGE_LOG))
+                    .isEqualTo(TestRange.dumpFamily(source, Family.CHANGE_LOG));
+            assertThat(StoredRange.load(store, TestRange.KEYSPACE).state()).isNotNull();
+            assertThat(createWriter(store).loadProgress()).isEmpty();
+        }
+    }
+
+    @Test
+    void startsAgainIfAnInterruptedSourceHadLostARow() {
+        SimulatedStore source = createStore(SHARED_WRITE_COUNT);
+        SimulatedStore driftedSource = createStore(SHARED_WRITE_COUNT);
+        WriteSet writes = new WriteSet();
+        writes.delete(Family.ROWS, RowStorage.findNextKey(driftedSource, new byte[0]));
+        driftedSource.write(writes);
+        SimulatedStore store = new SimulatedStore(new SplittableRandom(1));
+        try (RangeScan scan = RangeScan.open(driftedSource, TestRange.KEYSPACE).orElseThrow()) {
+            createWriter(store)
+                    .storeChunk(new SnapshotChunker(scan, new SnapshotRequest(0, 0, 1, false, null), 1).readChunk());
+        }
+
+        SnapshotWriter writer = storeChunks(source, store, Integer.MAX_VALUE);
+
+        assertThatThrownBy(() -> installSnapshot(writer)).isInstanceOf(DriftException.class);
+        assertThat(StoredRange.load(store, TestRange.KEYSPACE).state()).isNull();
+        installSnapshot(storeChunks(source, store, Integer.MAX_VALUE));
+        assertThat(dumpRows(store)).isEqualTo(dumpRows(source));
+    }
+
+    @Test
+    void readsAStagedChunkOfFormatOne() {
+        ByteWriter writer =
+                new ByteWriter().writeByte(2).writeLong(77).writeVarLong(300).writeVarLong(5);
+        writer.writeBoolean(true)
+                .writeList(List.of(RowMutation.createDelete(new byte[9], List.of())), RowMutation::writeTo);
+        writer.writeVarLong(0).writeNullableBytes(new byte[1]).writeNullableBytes(new byte[2]);
+
+        SnapshotChunk chunk = SnapshotChunk.readFrom(new ByteReader(writer.toByteArray()));
+
+        assertThat(chunk.mode()).isEqualTo(SnapshotChunk.Mode.INCREMENTAL);
+        assertThat(chunk.countBytes()).isEqualTo(9);
+        assertThat(chunk.schemaJson()).hasSize(2);
+    }
+
+    /** Stores up to {@code maxChunkCount} chunks of a transfer that starts from the progress in {@code store}. */
+    private static SnapshotWriter storeChunks(SimulatedStore source, SimulatedStore store, int maxChunkCount) {
+        SnapshotWriter writer = createWriter(store);
+        readChunks(source, writer.loadProgress().orElse(null)).stream()
+                .limit(maxChunkCount)
+                .forEach(writer::storeChunk);
+        return writer;
+    }
+
+    private static void installSnapshot(SnapshotWriter writer) {
+        for (int stepCount = 0; !writer.installNextPart().isLast(); stepCount++) {
+            assertThat(stepCount).isLessThan(1_000);
+        }
+    }
+
+    private static SnapshotWriter createWriter(SimulatedStore store) {
+        return new SnapshotWriter(store, TestRange.KEYSPACE, new StoredRange(0, AppliedPosition.EMPTY, null), false);
+    }
+
     private static SimulatedStore createStore(int writeCount) {
         TestRange range = new TestRange();
         Random random = new Random(1);
@@ -62,10 +149,10 @@ final class SnapshotWriterTest {
         return range.baseStore;
     }
 
-    private static List<SnapshotMessage.Chunk> readChunks(SimulatedStore source, SnapshotMessage.Base base) {
-        List<SnapshotMessage.Chunk> chunks = new ArrayList<>();
+    private static List<SnapshotChunk> readChunks(SimulatedStore source, SnapshotBase base) {
+        List<SnapshotChunk> chunks = new ArrayList<>();
         try (RangeScan scan = RangeScan.open(source, TestRange.KEYSPACE).orElseThrow()) {
-            var chunker = new SnapshotChunker(scan, new SnapshotMessage.Request(1, 0, 0, 1, false, base), 1);
+            var chunker = new SnapshotChunker(scan, new SnapshotRequest(0, 0, 1, false, base), 1);
             do {
                 chunks.add(chunker.readChunk());
             } while (!chunks.getLast().isLast());

@@ -17,7 +17,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 final class SnapshotChunkerTest {
-    private static final int MAX_CHUNK_COUNT = 100;
+    private static final int MAX_RECORD_COUNT = 100;
 
     @Test
     void sendsEachChangedRowOnceAndNoUnchangedLargeCellToAReplicaThatIsBehind() {
@@ -35,11 +35,11 @@ final class SnapshotChunkerTest {
         range.write(WriteTimestamp.NONE, TestRange.update(1, TestRange.NOTE, null));
 
         List<RowMutation> rows = new ArrayList<>();
-        var base = new SnapshotMessage.Base(laggingState.getPosition().index(), laggingState.getChain());
+        var base = SnapshotBase.ofIntactReplica(laggingState.getPosition().index(), laggingState.getChain());
         try (RangeScan scan =
                 RangeScan.open(range.baseStore, TestRange.KEYSPACE).orElseThrow()) {
-            var chunker = new SnapshotChunker(scan, new SnapshotMessage.Request(1, 0, 0, 1, false, base), 1000);
-            SnapshotMessage.Chunk chunk;
+            var chunker = new SnapshotChunker(scan, new SnapshotRequest(0, 0, 1, false, base), 1000);
+            SnapshotChunk chunk;
             do {
                 chunk = chunker.readChunk();
                 rows.addAll(chunk.rows());
@@ -80,15 +80,14 @@ final class SnapshotChunkerTest {
         List<Long> lastIndexes = new ArrayList<>();
         try (RangeScan scan =
                 RangeScan.open(range.baseStore, TestRange.KEYSPACE).orElseThrow()) {
-            SnapshotChunker chunker =
-                    new SnapshotChunker(scan, new SnapshotMessage.Request(1, 0, 0, 1, false, null), 1);
-            SnapshotMessage.Chunk chunk;
+            SnapshotChunker chunker = new SnapshotChunker(scan, new SnapshotRequest(0, 0, 1, false, null), 1);
+            SnapshotChunk chunk;
             do {
                 chunk = chunker.readChunk();
                 chunk.changeLogRecords()
                         .forEach(bytes ->
                                 lastIndexes.add(ChangeLogRecord.decode(bytes).getLastIndex()));
-            } while (chunk.checkpoint() == null && chunk.sequence() < MAX_CHUNK_COUNT);
+            } while (chunk.checkpoint() == null && lastIndexes.size() < MAX_RECORD_COUNT);
         }
 
         assertThat(lastIndexes).containsExactly(1L, 2L, 3L);

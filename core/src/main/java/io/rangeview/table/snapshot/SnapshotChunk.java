@@ -1,0 +1,88 @@
+package io.rangeview.table.snapshot;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Encodable;
+import io.rangeview.table.apply.RangeState;
+import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.row.RowMutation;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Part of a base range. A transfer has the rows that the receiver lacks, then the change log, then the changed rows among
+ * those that it has. The last chunk, and no other, has the range's state: a {@code checkpoint} and a {@code schemaJson}.
+ *
+ * @param progress what a receiver holds that has installed the chunks up to this one; null in an incremental transfer
+ */
+public record SnapshotChunk(
+        Mode mode,
+        List<RowMutation> rows,
+        List<byte[]> changeLogRecords,
+        byte @Nullable [] checkpoint,
+        byte @Nullable [] schemaJson,
+        @Nullable SnapshotBase progress)
+        implements Encodable {
+    private static final Mode[] MODES = Mode.values();
+
+    /** The first byte of a chunk names its format, because receivers stage chunks on disk. */
+    private static final int FORMAT_ONE_TAG = 2;
+
+    private static final int FORMAT_TWO_TAG = 3;
+
+    /** What the transfer leaves of the receiver's range. It is the same in all its chunks. */
+    public enum Mode {
+        /** Nothing. The source checks the rows against their digests before it sends the state. */
+        FULL,
+        /** The rows and the change log of an intact replica. */
+        INCREMENTAL,
+        /** The rows of interrupted transfers. No source has seen all rows, so the receiver checks them. */
+        RESUMED
+    }
+
+    public long countBytes() {
+        return rows.stream().mapToLong(RowMutation::getByteCount).sum()
+                + changeLogRecords.stream().mapToLong(record -> record.length).sum();
+    }
+
+    public boolean isLast() {
+        return checkpoint != null && schemaJson != null;
+    }
+
+    public boolean isEmpty() {
+        return rows.isEmpty() && changeLogRecords.isEmpty() && checkpoint == null;
+    }
+
+    /** Returns the state in the last chunk, or null. */
+    public @Nullable RangeState decodeState(RangeKeyspace keyspace) {
+        return checkpoint == null || schemaJson == null ? null : RangeState.decode(keyspace, checkpoint, schemaJson);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeByte(FORMAT_TWO_TAG).writeEnum(mode).writeList(rows, RowMutation::writeTo);
+        writer.writeList(changeLogRecords, (record, output) -> output.writeBytes(record));
+        writer.writeNullableBytes(checkpoint).writeNullableBytes(schemaJson);
+        SnapshotBase.writeNullable(progress, writer);
+    }
+
+    /** Also reads format 1, because a node may have stopped while it installed staged chunks. */
+    public static SnapshotChunk readFrom(ByteReader reader) {
+        boolean isFormatOne = reader.readByte() == FORMAT_ONE_TAG;
+        return new SnapshotChunk(
+                isFormatOne ? readFormatOneHeader(reader) : reader.readEnum(MODES),
+                reader.readList(RowMutation::readFrom),
+                reader.readList(ByteReader::readBytes),
+                reader.readNullableBytes(),
+                reader.readNullableBytes(),
+                isFormatOne ? null : SnapshotBase.readNullable(reader));
+    }
+
+    /** Skips the transfer id, the range and the sequence number. */
+    private static Mode readFormatOneHeader(ByteReader reader) {
+        reader.readLong();
+        reader.readVarInt();
+        reader.readVarInt();
+        return reader.readBoolean() ? Mode.INCREMENTAL : Mode.FULL;
+    }
+}

@@ -1,0 +1,111 @@
+package io.rangeview.transport.transfer;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.Encodable;
+import org.jspecify.annotations.Nullable;
+
+/** The receiver's side of one transfer. {@link TransferEndpoint} describes the protocol. */
+public final class IncomingTransfer {
+    private final PeerLink source;
+    private final long id;
+    private final Encodable request;
+    private final ChunkSink sink;
+    private @Nullable Long sessionId;
+    private int receivedChunkCount;
+    private int storedChunkCount;
+
+    /** Every chunk behind a lost one shows the gap again, so only the first of each tick asks for a resend. */
+    private boolean hasRequestedResend;
+
+    private boolean isClosed;
+
+    IncomingTransfer(PeerLink source, long id, Encodable request, ChunkSink sink) {
+        this.source = source;
+        this.id = id;
+        this.request = request;
+        this.sink = sink;
+    }
+
+    /** Ends the transfer at both sides. It may be called again. */
+    public void close() {
+        if (!isClosed) {
+            isClosed = true;
+            source.sendMessage(new TransferMessage.Close(id));
+        }
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    void handleTick() {
+        if (isClosed) {
+            return;
+        }
+        hasRequestedResend = false;
+        if (source.hasTimedOut()) {
+            failTransfer(false);
+        } else if (sessionId == null) {
+            sendRequest();
+        } else {
+            source.sendMessage(new TransferMessage.Poll(id, storedChunkCount));
+        }
+    }
+
+    void sendRequest() {
+        source.sendMessage(new TransferMessage.Open(id).appendContent(request));
+    }
+
+    void handleResponse(TransferMessage.Response response, ByteReader content) {
+        switch (response) {
+            case TransferMessage.Refusal refusal -> failTransfer(refusal.isBusy());
+            case TransferMessage.Progress progress -> {
+                if (acceptSession(progress.sessionId())) {
+                    requestResendBelow(progress.sentChunkCount());
+                }
+            }
+            case TransferMessage.Chunk chunk -> {
+                if (acceptSession(chunk.sessionId())) {
+                    handleChunk(chunk.sequence(), content);
+                }
+            }
+        }
+    }
+
+    /** Only the session that answered first counts. If it has ended, the transfer times out. */
+    private boolean acceptSession(long respondingSessionId) {
+        if (sessionId != null && sessionId != respondingSessionId) {
+            return false;
+        }
+        sessionId = respondingSessionId;
+        source.recordMessage();
+        return true;
+    }
+
+    private void handleChunk(int sequence, ByteReader content) {
+        if (sequence == receivedChunkCount) {
+            sink.handleChunk(content, this::acknowledgeChunk);
+            receivedChunkCount++;
+        } else {
+            requestResendBelow(sequence);
+        }
+    }
+
+    private void requestResendBelow(int sentChunkCount) {
+        if (sentChunkCount > receivedChunkCount && !hasRequestedResend) {
+            hasRequestedResend = true;
+            source.sendMessage(new TransferMessage.Resend(id, receivedChunkCount));
+        }
+    }
+
+    private void acknowledgeChunk() {
+        if (!isClosed) {
+            source.sendMessage(new TransferMessage.Acknowledgement(id, ++storedChunkCount));
+        }
+    }
+
+    private void failTransfer(boolean isSourceBusy) {
+        close();
+        sink.handleFailure(isSourceBusy);
+    }
+}
