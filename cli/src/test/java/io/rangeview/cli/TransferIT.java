@@ -103,6 +103,13 @@ class TransferIT {
         List<String> expectedRows = readEncodedRows("SELECT * FROM " + table);
         Path file = directory.resolve("rows." + format);
 
+        for (String columns : List.of("id,brief", "id,shared", "id,tags")) {
+            assertThat(runCommand("export", "--table", table, "--columns", columns, file).assertExitCode(1).errorOutput())
+                    .contains("has a TTL", "--keep-ttl", "--drop-ttl");
+            assertThat(directory).isEmptyDirectory();
+        }
+        runCommand("export", "--table", table, "--columns=id,lasting", file).assertSuccess();
+        runCommand("export", "--table", table, "--drop-ttl", file).assertSuccess();
         runCommand("export", "--table", table, "--keep-ttl", file).assertSuccess();
         session.execute("TRUNCATE " + table);
         assertThat(runCommand("import", "--table", table, file)
@@ -246,6 +253,7 @@ class TransferIT {
                 TableLayout.loadLayout(session, "k", "numbers"),
                 List.of(),
                 FileFormat.CSV,
+                true,
                 log);
 
         try (ExportOutput output = ExportOutput.openFile(file)) {

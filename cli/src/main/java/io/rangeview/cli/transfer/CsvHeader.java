@@ -19,15 +19,13 @@ import java.util.stream.IntStream;
  * @param lineNumber 0 if the options name the columns
  * @param columnIndexes for each field, the index of its column in the table, or -1
  * @param isPadded whether spaces follow the separators, as in {@code id, name}
- * @param isQuoted whether all names are quoted, as by a program that also quotes the empty field of a null
  */
 record CsvHeader(
         char separator,
         long lineNumber,
-        List<String> names,
+        List<Field> fields,
         List<Integer> columnIndexes,
-        boolean isPadded,
-        boolean isQuoted) {
+        boolean isPadded) {
     static final int SAMPLE_LENGTH = 1 << 19;
 
     private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
@@ -79,13 +77,17 @@ record CsvHeader(
                 .map(name -> matcher.findIndex(FormulaEscaping.unescapeText(name)))
                 .toList();
         boolean isPadded = names.size() > 1 && names.stream().skip(1).allMatch(name -> name.startsWith(" "));
-        return new CsvHeader(
-                separator,
-                lineNumber,
-                names,
-                columnIndexes,
-                isPadded,
-                fields.stream().allMatch(Field::isQuoted));
+        return new CsvHeader(separator, lineNumber, fields, columnIndexes, isPadded);
+    }
+
+    /** Returns whether all names are quoted, as by a program that also quotes the empty field of a null. */
+    boolean isQuoted() {
+        return fields.stream().allMatch(Field::isQuoted);
+    }
+
+    /** cqlsh quotes no name, and an export quotes the first. */
+    boolean isPossiblyFromCqlsh() {
+        return fields.stream().noneMatch(Field::isQuoted);
     }
 
     private long countMatches() {
@@ -97,6 +99,7 @@ record CsvHeader(
             throw new TransferException(describeMissingHeader(table, sample));
         }
         String location = lineNumber == 0 ? "--columns: " : "the header in line " + lineNumber + ": ";
+        List<String> names = fields.stream().map(Field::text).toList();
         for (int index = 0; index < names.size(); index++) {
             int columnIndex = columnIndexes.get(index);
             if (columnIndex < 0 && !names.get(index).isBlank() && !options.ignoresExtraColumns()) {

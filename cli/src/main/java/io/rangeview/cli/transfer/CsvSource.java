@@ -33,6 +33,8 @@ final class CsvSource implements RowSource {
     private final ValueParser valueParser;
     private final Iterator<CsvRecord> records;
     private final int requiredFieldCount;
+    private final boolean isHeaderQuoted;
+    private final boolean checksEscapes;
     private long lastLineNumber;
 
     CsvSource(BufferedReader reader, TableLayout table, InputOptions options, PrintWriter log) throws IOException {
@@ -41,14 +43,16 @@ final class CsvSource implements RowSource {
         this.table = table;
         this.options = options;
         this.header = CsvHeader.findHeader(sample, table, options);
+        this.isHeaderQuoted = header.isQuoted();
+        this.checksEscapes = !options.hasLiteralBackslashes() && header.isPossiblyFromCqlsh();
         Notation notation = options.notation();
         this.valueParser = new ValueParser(header.separator() == ';' ? notation.withLikelyDecimalComma() : notation);
         this.records = CsvRecords.readRecords(
                 new SequenceReader(new StringReader(sample), reader, new StringReader("\n" + END_MARKER)),
                 header.separator(),
                 header.isPadded());
-        int fieldCount = header.names().size();
-        while (header.names().get(fieldCount - 1).isBlank()) {
+        int fieldCount = header.fields().size();
+        while (header.fields().get(fieldCount - 1).text().isBlank()) {
             fieldCount--;
         }
         this.requiredFieldCount = fieldCount;
@@ -97,21 +101,20 @@ final class CsvSource implements RowSource {
     /** Concatenated files repeat the header. An export quotes text, so none of its rows looks like the header. */
     private boolean isData(CsvRecord record) {
         boolean isEmpty = true;
-        boolean isHeader = record.fields().size() == header.names().size();
-        for (int index = 0; index < record.fields().size() && (isEmpty || isHeader); index++) {
+        for (int index = 0; index < record.fields().size() && isEmpty; index++) {
             Field field = record.fields().get(index);
-            isEmpty &= field.isBlank() || (header.isQuoted() && field.text().isEmpty());
-            isHeader = isHeader
-                    && field.isQuoted() == header.isQuoted()
-                    && field.text().equals(header.names().get(index));
+            isEmpty = field.isBlank() || (isHeaderQuoted && field.text().isEmpty());
         }
-        return !isEmpty && !isHeader;
+        return !isEmpty && !record.fields().equals(header.fields());
     }
 
     private InputRow convertRecord(CsvRecord record) {
         var row = new InputRow(record.lineNumber(), table.columns().size());
         List<Field> fields = record.fields();
-        int headerSize = header.names().size();
+        if (checksEscapes) {
+            checkNotEscaped(record);
+        }
+        int headerSize = header.fields().size();
         boolean hasSurplus = fields.size() > headerSize
                 && !fields.subList(headerSize, fields.size()).stream().allMatch(Field::isBlank);
         if (hasSurplus || fields.size() < requiredFieldCount) {
@@ -131,10 +134,21 @@ final class CsvSource implements RowSource {
         return row;
     }
 
+    /** Stops the import, because an escaped quote also moves the boundaries of the following records. */
+    private void checkNotEscaped(CsvRecord record) {
+        for (int index = 0; index < record.fields().size(); index++) {
+            String text = record.fields().get(index).text();
+            if (BackslashEscapes.isPossiblyEscaped(text) && !text.equals(options.nullText())) {
+                throw new TransferException(
+                        "line " + record.lineNumber() + ": field " + (index + 1) + " " + BackslashEscapes.ADVICE);
+            }
+        }
+    }
+
     private void convertField(Field field, int columnIndex, InputRow row) {
         TableColumn column = table.columns().get(columnIndex);
         String text = header.isPadded() && !field.isQuoted() ? field.text().strip() : field.text();
-        if ((text.isEmpty() && (!field.isQuoted() || header.isQuoted())) || text.equals(options.nullText())) {
+        if ((text.isEmpty() && (!field.isQuoted() || isHeaderQuoted)) || text.equals(options.nullText())) {
             row.setValue(columnIndex, null);
         } else if (InputText.hasInvalidBytes(text)) {
             row.reject(InputText.INVALID_BYTES_MESSAGE);

@@ -35,6 +35,16 @@ final class ExpiryColumns {
         return "TTL(" + CqlIdentifier.fromInternal(sourceName).asCql(true) + ")";
     }
 
+    /** Returns whether the encoded result of {@code TTL()} is a TTL, or a collection's list that holds one. */
+    static boolean hasTtl(byte @Nullable [] ttl, DataType ttlType) {
+        if (ttl == null || !(ttlType instanceof ListType)) {
+            return ttl != null;
+        }
+        int elementCount = ByteBuffer.wrap(ttl).getInt();
+        // A null element takes only its length field.
+        return ttl.length > (1L + elementCount) * Integer.BYTES;
+    }
+
     /** Converts the encoded result of {@code TTL()}. Of a collection's list of TTLs, the longest counts. */
     static byte @Nullable [] convertTtl(byte @Nullable [] ttl, DataType ttlType, long nowSeconds) {
         if (ttl == null) {

@@ -26,14 +26,20 @@ public final class ExportCommand extends TransferCommand {
             description = "Token intervals that are read at once (default: ${DEFAULT-VALUE}).")
     int concurrency;
 
+    @Option(names = "--drop-ttl", description = "Export expiring values without their TTL, instead of stopping at one.")
+    boolean dropsTtl;
+
     @Override
     void checkOptions() {
+        if (keepsTtl && dropsTtl) {
+            throw createUsageError("--keep-ttl and --drop-ttl exclude each other");
+        }
         checkOptionRange("--concurrency", concurrency, 1, 256);
     }
 
     @Override
     int transferRows(RetryingSession session, TableLayout table) throws IOException, InterruptedException {
-        var exporter = new Exporter(session, table, columnNames, getFormat(), getErrorOutput());
+        var exporter = new Exporter(session, table, columnNames, getFormat(), !keepsTtl && !dropsTtl, getErrorOutput());
         // System.out would hide a closed pipe or a full disk.
         try (ExportOutput output = isStandardStream()
                 ? ExportOutput.wrapStream(new FileOutputStream(FileDescriptor.out))

@@ -4,6 +4,7 @@ import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.data.ByteUtils;
+import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import io.rangeview.cli.console.FailureMessages;
 import io.rangeview.cli.console.ProgressPrinter;
 import io.rangeview.cli.transfer.TableLayout.ColumnKind;
@@ -41,6 +42,10 @@ public final class Exporter {
 
     private final RetryingSession session;
     private final List<TableColumn> columns;
+
+    /** The columns whose TTLs are selected after {@link #columns}, and must be null. */
+    private final List<TableColumn> ttlCheckedColumns;
+
     private final RowEncoder encoder;
     private final String query;
     private final String identity;
@@ -49,17 +54,18 @@ public final class Exporter {
     private record Page(
             int splitIndex, ByteArrayOutputStream content, int rowCount, byte @Nullable [] nextPagingState) {}
 
-    /** Exports all columns if {@code columnNames} is empty. */
+    /** Exports all columns if {@code columnNames} is empty. With {@code refusesTtl}, a value that has a TTL stops the export. */
     public Exporter(
-            RetryingSession session, TableLayout table, List<String> columnNames, FileFormat format, PrintWriter log) {
+            RetryingSession session, TableLayout table, List<String> columnNames, FileFormat format, boolean refusesTtl, PrintWriter log) {
         this.session = session;
         this.columns = columnNames.isEmpty() ? table.columns() : findColumns(table, columnNames);
+        this.ttlCheckedColumns = columns.stream().filter(column -> refusesTtl && !column.isKey()).toList();
         this.encoder = new RowEncoder(format, columns);
         List<TableColumn> partitionKey = table.columns().stream()
                 .filter(column -> column.kind() == ColumnKind.PARTITION_KEY)
                 .toList();
         String token = "token(" + TableLayout.joinNames(partitionKey) + ")";
-        String selectors = columns.stream().map(Exporter::formatSelector).collect(Collectors.joining(", "));
+        String selectors = Stream.concat(columns.stream(), ttlCheckedColumns.stream().map(ExpiryColumns::createExpiryColumn)).map(Exporter::formatSelector).collect(Collectors.joining(", "));
         this.query =
                 "SELECT " + selectors + " FROM " + table.name() + " WHERE " + token + " > ? AND " + token + " <= ?";
         this.identity = format + " " + table.id() + " " + query;
@@ -69,7 +75,7 @@ public final class Exporter {
     /** Returns the row count, with that of the runs that this one resumed. */
     public long exportRows(ExportOutput output, int concurrency, boolean isResumed)
             throws IOException, InterruptedException {
-        PreparedStatement statement = session.session().prepare(query);
+        PreparedStatement statement = prepareQuery();
         ExportPosition position;
         if (isResumed) {
             position = output.resumeFromCheckpoint(identity);
@@ -84,6 +90,10 @@ public final class Exporter {
         try {
             copyPages(statement, position, output, new ExecutorCompletionService<>(workers), concurrency);
         } catch (ExecutionException failure) {
+            if (failure.getCause() instanceof TransferException refusal) {
+                output.startAnew();
+                throw refusal;
+            }
             String advice = output.saveCheckpoint(identity, position) ? "; continue with --resume" : "";
             throw new TransferException(FailureMessages.describeFailure(failure) + advice, failure);
         } finally {
@@ -91,6 +101,19 @@ public final class Exporter {
         }
         output.publishFile();
         return position.getRowCount();
+    }
+
+    /** Cassandra 4.0 has no TTL() of a collection, and the TTLs of a wide table exceed the columns of a result. */
+    private PreparedStatement prepareQuery() {
+        try {
+            return session.session().prepare(query);
+        } catch (InvalidQueryException failure) {
+            if (ttlCheckedColumns.isEmpty()) {
+                throw failure;
+            }
+            throw new TransferException(
+                    "cannot check the values for TTLs (" + failure.getMessage() + "); pass --drop-ttl to export them as if they had none", failure);
+        }
     }
 
     private void copyPages(
@@ -148,6 +171,7 @@ public final class Exporter {
         List<List<byte @Nullable []>> rows = new ArrayList<>(result.remaining());
         long nowSeconds = Instant.now().getEpochSecond();
         for (Row row : result.currentPage()) {
+            checkNoTtl(row);
             List<byte @Nullable []> values = new ArrayList<>(columns.size());
             for (int index = 0; index < columns.size(); index++) {
                 byte[] value = copyBytes(row.getBytesUnsafe(index));
@@ -163,6 +187,16 @@ public final class Exporter {
                 content,
                 rows.size(),
                 copyBytes(result.getExecutionInfo().getPagingState()));
+    }
+
+    private void checkNoTtl(Row row) {
+        for (int index = 0; index < ttlCheckedColumns.size(); index++) {
+            int ttlIndex = columns.size() + index;
+            if (ExpiryColumns.hasTtl(copyBytes(row.getBytesUnsafe(ttlIndex)), row.getType(ttlIndex))) {
+                throw new TransferException("a value of column " + ttlCheckedColumns.get(index).name()
+                        + " has a TTL, which the file would lose; pass --keep-ttl to export and import, or --drop-ttl");
+            }
+        }
     }
 
     private static byte @Nullable [] copyBytes(@Nullable ByteBuffer buffer) {

@@ -55,6 +55,11 @@ public final class ImportCommand extends TransferCommand {
     @Nullable
     String nullText;
 
+    @Option(
+            names = "--literal-backslashes",
+            description = "Store CSV text such as a\\nb as written, although it looks escaped.")
+    boolean hasLiteralBackslashes;
+
     @Option(names = "--date-order", paramLabel = "ORDER", description = "dmy or mdy, for dates such as 01/02/2030.")
     Notation.@Nullable DateOrder dateOrder;
 
@@ -119,7 +124,7 @@ public final class ImportCommand extends TransferCommand {
         var importer = new Importer(session, table, limits, checkpoints, getErrorOutput());
         var notation = new Notation(dateOrder, timeZone, decimalSeparator, false);
         var options =
-                new InputOptions(getFormat(), charset, separator, columnNames, nullText, ignoresExtraColumns, notation);
+                new InputOptions(getFormat(), charset, separator, columnNames, nullText, ignoresExtraColumns, hasLiteralBackslashes, notation);
         Importer.Result result;
         try (InputStream input = isStandardStream() ? System.in : Files.newInputStream(file)) {
             result = importer.importRows(input, isRegularFile ? Files.size(file) : 0, options, isResumed);

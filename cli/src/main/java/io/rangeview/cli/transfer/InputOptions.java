@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param separator null to infer it from the header
  * @param columnNames the columns of a CSV file without a header, else empty
  * @param nullText a CSV field with this text is null
+ * @param hasLiteralBackslashes whether the user has stated that a CSV file has no escape sequences
  */
 public record InputOptions(
         FileFormat format,
@@ -20,4 +21,5 @@ public record InputOptions(
         List<String> columnNames,
         @Nullable String nullText,
         boolean ignoresExtraColumns,
+        boolean hasLiteralBackslashes,
         Notation notation) {}

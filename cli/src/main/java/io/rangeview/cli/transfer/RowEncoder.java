@@ -33,7 +33,7 @@ final class RowEncoder {
     byte[] encodeHeader() throws IOException {
         var output = new ByteArrayOutputStream();
         if (format != FileFormat.JSONL) {
-            try (CsvWriter writer = createCsvWriter().build(output)) {
+            try (CsvWriter writer = createCsvWriter().quoteStrategy(new HeaderQuoting()).build(output)) {
                 writer.writeRecord(columns.stream()
                         .map(column -> FormulaEscaping.escapeText(column.name().asInternal()))
                         .toList());
@@ -88,6 +88,14 @@ final class RowEncoder {
 
     private CsvWriter.CsvWriterBuilder createCsvWriter() {
         return CsvWriter.builder().fieldSeparator(format == FileFormat.TSV ? '\t' : ',');
+    }
+
+    /** One quoted name tells the file from those of cqlsh. If all were quoted, an empty text would be read as null. */
+    private final class HeaderQuoting implements QuoteStrategy {
+        @Override
+        public boolean quoteValue(int lineNumber, int fieldIndex, String value) {
+            return fieldIndex == 0 && columns.size() > 1;
+        }
     }
 
     private final class TextQuoting implements QuoteStrategy {

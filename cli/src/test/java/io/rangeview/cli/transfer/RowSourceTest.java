@@ -73,6 +73,7 @@ class RowSourceTest {
                 List.of("id", "other", "driver_name", "weight"),
                 "-",
                 true,
+                false,
                 Notation.DEFAULT);
         assertThat(readRows("1;x;Åsa;1,5\n2;y;-;-\n".getBytes(ISO_8859_1), options))
                 .isEqualTo(EXPECTED_ROWS);
@@ -132,6 +133,24 @@ class RowSourceTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"say \\\"hi\\\"", "one\\\\ntwo", "one\\ntwo", "C:\\\\\\\\dock", "\"a, b\\x01\"", "\\\"hi\\\""})
+    void stopsAtTextThatCqlshMayHaveEscapedUnlessBackslashesAreLiteral(String field) throws IOException {
+        byte[] content = ("id,driver_name\r\n1," + field + "\r\n").getBytes(UTF_8);
+        var literalOptions = new InputOptions(FileFormat.CSV, UTF_8, null, List.of(), null, false, true, Notation.DEFAULT);
+
+        assertThatThrownBy(() -> readRows(content, createOptions(FileFormat.CSV)))
+                .isInstanceOf(TransferException.class)
+                .hasMessageContainingAll("line 2: field 2", "COPY TO", "--literal-backslashes");
+        assertThat(readRows(content, literalOptions)).containsExactly("1|<" + field.replaceAll("^\"(.*)\"$", "$1") + ">|unset");
+    }
+
+    @Test
+    void readsBackslashesThatCqlshCannotHaveWritten() throws IOException {
+        assertThat(readRows("id,driver_name,weight\n1,C:\\new\\dock,\\N\n", FileFormat.CSV))
+                .containsExactly("1|<C:\\new\\dock>|null");
+    }
+
+    @ParameterizedTest
     @EnumSource(FileFormat.class)
     void restoresExportedTextAndExportsNoFormula(FileFormat format) throws IOException {
         String[] fragments = {
@@ -156,7 +175,7 @@ class RowSourceTest {
     }
 
     private static InputOptions createOptions(FileFormat format) {
-        return new InputOptions(format, UTF_8, null, List.of(), null, false, Notation.DEFAULT);
+        return new InputOptions(format, UTF_8, null, List.of(), null, false, false, Notation.DEFAULT);
     }
 
     private static List<String> readRows(String text, FileFormat format) throws IOException {

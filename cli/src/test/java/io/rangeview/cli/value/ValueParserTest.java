@@ -37,6 +37,10 @@ class ValueParserTest {
             decimal   | 1.50                             | 1.50
             decimal   | 1.234,50                         | 1234.50
             decimal   | 1,234.50                         | 1234.50
+            decimal   | 18 000,125                       | 18000.125
+            decimal   | 1\u00a0234\u00a0567,890          | 1234567.890
+            decimal   | 1'234,567                        | 1234.567
+            decimal   | 1 234.567                        | 1234.567
             decimal   | 0,125                            | 0.125
             double    | 1.234                            | 1.234
             double    | -0.0                             | -0.0
@@ -91,6 +95,8 @@ class ValueParserTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             int       | 1.234                | --decimal-separator
             double    | 1,234                | --decimal-separator
+            int       | 18 000,125           | fraction
+            int       | 1,234 567            | expected a number
             int       | 1.5                  | fraction
             int       | 1e-999999999         | fraction
             bigint    | 1.23457E+15          | last digits
