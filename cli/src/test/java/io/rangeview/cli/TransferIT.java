@@ -104,7 +104,9 @@ class TransferIT {
         Path file = directory.resolve("rows." + format);
 
         for (String columns : List.of("id,brief", "id,shared", "id,tags")) {
-            assertThat(runCommand("export", "--table", table, "--columns", columns, file).assertExitCode(1).errorOutput())
+            assertThat(runCommand("export", "--table", table, "--columns", columns, file)
+                            .assertExitCode(1)
+                            .errorOutput())
                     .contains("has a TTL", "--keep-ttl", "--drop-ttl");
             assertThat(directory).isEmptyDirectory();
         }

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param phase from 0 to {@code phaseCount - 1}
  * @param completedUnitCount of the current phase
  * @param endTimeMillis since the Unix epoch, or 0 until the job ends
+ * @param automatic the cluster started it by itself
+ * @param rangeCount how many of the base ranges from {@code firstRange} to {@code lastRange} it covers
+ * @param fullRepair it is a repair of all ranges and all views, and no dry run
  */
 public record JobStatus(
         long id,
@@ -31,10 +34,21 @@ public record JobStatus(
         long scannedBytes,
         long startTimeMillis,
         long endTimeMillis,
-        @Nullable String failure) {
+        @Nullable String failure,
+        boolean automatic,
+        int rangeCount,
+        boolean fullRepair) {
 
     public boolean hasEnded() {
         return state.equals("DONE") || state.equals("FAILED") || state.equals("CANCELLED");
+    }
+
+    public boolean hasCompletedFullRepair() {
+        return fullRepair && state.equals("DONE");
+    }
+
+    public boolean hasFoundDrift() {
+        return !driftedBaseRanges.isEmpty() || driftedSegments > 0;
     }
 
     /** Returns the progress from 0 to 1. It weighs all phases equally. */

@@ -124,6 +124,7 @@ class MonitoringTest {
         AdminClient client = cluster.getClient(1);
         long jobId = client.startRepair(new JobRequest(null, null, null, true)).id();
         cluster.waitUntil(() -> client.getJob(jobId).hasEnded());
+        assertThat(client.getJob(jobId).fullRepair()).isFalse();
 
         assertThat(client.getStatus().partitions().largest())
                 .anyMatch(partition -> partition.table().equals("ks.shipments"))

@@ -11,7 +11,8 @@ final class BackslashEscapes {
             + " write the file with 'rangeview export' instead, which also reads Cassandra, or pass"
             + " --literal-backslashes if each backslash is a character of the text";
 
-    private static final Pattern ESCAPE = Pattern.compile("\\\\([\\\\\"nrt]|x\\p{XDigit}{2}|u\\p{XDigit}{4}|U\\p{XDigit}{8})");
+    private static final Pattern ESCAPE =
+            Pattern.compile("\\\\([\\\\\"nrt]|x\\p{XDigit}{2}|u\\p{XDigit}{4}|U\\p{XDigit}{8})");
 
     private BackslashEscapes() {}
 

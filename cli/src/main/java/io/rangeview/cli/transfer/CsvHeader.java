@@ -20,12 +20,7 @@ import java.util.stream.IntStream;
  * @param columnIndexes for each field, the index of its column in the table, or -1
  * @param isPadded whether spaces follow the separators, as in {@code id, name}
  */
-record CsvHeader(
-        char separator,
-        long lineNumber,
-        List<Field> fields,
-        List<Integer> columnIndexes,
-        boolean isPadded) {
+record CsvHeader(char separator, long lineNumber, List<Field> fields, List<Integer> columnIndexes, boolean isPadded) {
     static final int SAMPLE_LENGTH = 1 << 19;
 
     private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');

@@ -56,16 +56,25 @@ public final class Exporter {
 
     /** Exports all columns if {@code columnNames} is empty. With {@code refusesTtl}, a value that has a TTL stops the export. */
     public Exporter(
-            RetryingSession session, TableLayout table, List<String> columnNames, FileFormat format, boolean refusesTtl, PrintWriter log) {
+            RetryingSession session,
+            TableLayout table,
+            List<String> columnNames,
+            FileFormat format,
+            boolean refusesTtl,
+            PrintWriter log) {
         this.session = session;
         this.columns = columnNames.isEmpty() ? table.columns() : findColumns(table, columnNames);
-        this.ttlCheckedColumns = columns.stream().filter(column -> refusesTtl && !column.isKey()).toList();
+        this.ttlCheckedColumns =
+                columns.stream().filter(column -> refusesTtl && !column.isKey()).toList();
         this.encoder = new RowEncoder(format, columns);
         List<TableColumn> partitionKey = table.columns().stream()
                 .filter(column -> column.kind() == ColumnKind.PARTITION_KEY)
                 .toList();
         String token = "token(" + TableLayout.joinNames(partitionKey) + ")";
-        String selectors = Stream.concat(columns.stream(), ttlCheckedColumns.stream().map(ExpiryColumns::createExpiryColumn)).map(Exporter::formatSelector).collect(Collectors.joining(", "));
+        String selectors = Stream.concat(
+                        columns.stream(), ttlCheckedColumns.stream().map(ExpiryColumns::createExpiryColumn))
+                .map(Exporter::formatSelector)
+                .collect(Collectors.joining(", "));
         this.query =
                 "SELECT " + selectors + " FROM " + table.name() + " WHERE " + token + " > ? AND " + token + " <= ?";
         this.identity = format + " " + table.id() + " " + query;
@@ -112,7 +121,9 @@ public final class Exporter {
                 throw failure;
             }
             throw new TransferException(
-                    "cannot check the values for TTLs (" + failure.getMessage() + "); pass --drop-ttl to export them as if they had none", failure);
+                    "cannot check the values for TTLs (" + failure.getMessage()
+                            + "); pass --drop-ttl to export them as if they had none",
+                    failure);
         }
     }
 
@@ -193,8 +204,9 @@ public final class Exporter {
         for (int index = 0; index < ttlCheckedColumns.size(); index++) {
             int ttlIndex = columns.size() + index;
             if (ExpiryColumns.hasTtl(copyBytes(row.getBytesUnsafe(ttlIndex)), row.getType(ttlIndex))) {
-                throw new TransferException("a value of column " + ttlCheckedColumns.get(index).name()
-                        + " has a TTL, which the file would lose; pass --keep-ttl to export and import, or --drop-ttl");
+                throw new TransferException(
+                        "a value of column " + ttlCheckedColumns.get(index).name()
+                                + " has a TTL, which the file would lose; pass --keep-ttl to export and import, or --drop-ttl");
             }
         }
     }

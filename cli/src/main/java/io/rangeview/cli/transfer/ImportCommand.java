@@ -123,8 +123,15 @@ public final class ImportCommand extends TransferCommand {
         var limits = new Importer.Limits(concurrency, maxRejectedCount);
         var importer = new Importer(session, table, limits, checkpoints, getErrorOutput());
         var notation = new Notation(dateOrder, timeZone, decimalSeparator, false);
-        var options =
-                new InputOptions(getFormat(), charset, separator, columnNames, nullText, ignoresExtraColumns, hasLiteralBackslashes, notation);
+        var options = new InputOptions(
+                getFormat(),
+                charset,
+                separator,
+                columnNames,
+                nullText,
+                ignoresExtraColumns,
+                hasLiteralBackslashes,
+                notation);
         Importer.Result result;
         try (InputStream input = isStandardStream() ? System.in : Files.newInputStream(file)) {
             result = importer.importRows(input, isRegularFile ? Files.size(file) : 0, options, isResumed);

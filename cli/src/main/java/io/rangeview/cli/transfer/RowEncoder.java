@@ -33,7 +33,8 @@ final class RowEncoder {
     byte[] encodeHeader() throws IOException {
         var output = new ByteArrayOutputStream();
         if (format != FileFormat.JSONL) {
-            try (CsvWriter writer = createCsvWriter().quoteStrategy(new HeaderQuoting()).build(output)) {
+            try (CsvWriter writer =
+                    createCsvWriter().quoteStrategy(new HeaderQuoting()).build(output)) {
                 writer.writeRecord(columns.stream()
                         .map(column -> FormulaEscaping.escapeText(column.name().asInternal()))
                         .toList());

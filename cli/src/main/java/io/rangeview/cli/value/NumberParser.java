@@ -85,7 +85,8 @@ record NumberParser(Notation notation) {
 
     /** One character separates all groups, so the comma in {@code 18 000,125} can only start a fraction. */
     private static Pattern compileSyntax(String decimalSeparator, String groupSeparator) {
-        String groupedDigits = "[1-9]\\d{0,2}(?<group>[" + groupSeparator + " '\u2019\u00a0\u202f])\\d{3}(?:\\k<group>\\d{3}){0,19}";
+        String groupedDigits =
+                "[1-9]\\d{0,2}(?<group>[" + groupSeparator + " '\u2019\u00a0\u202f])\\d{3}(?:\\k<group>\\d{3}){0,19}";
         return Pattern.compile("(?<sign>[+-]?)(?=" + decimalSeparator + "?\\d)(?<digits>\\d*|" + groupedDigits + ")(?:"
                 + decimalSeparator + "(?<fraction>\\d*))?(?<exponent>(?:[eE][+-]?\\d{1,10})?)");
     }

@@ -133,15 +133,18 @@ class RowSourceTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"say \\\"hi\\\"", "one\\\\ntwo", "one\\ntwo", "C:\\\\\\\\dock", "\"a, b\\x01\"", "\\\"hi\\\""})
+    @ValueSource(
+            strings = {"say \\\"hi\\\"", "one\\\\ntwo", "one\\ntwo", "C:\\\\\\\\dock", "\"a, b\\x01\"", "\\\"hi\\\""})
     void stopsAtTextThatCqlshMayHaveEscapedUnlessBackslashesAreLiteral(String field) throws IOException {
         byte[] content = ("id,driver_name\r\n1," + field + "\r\n").getBytes(UTF_8);
-        var literalOptions = new InputOptions(FileFormat.CSV, UTF_8, null, List.of(), null, false, true, Notation.DEFAULT);
+        var literalOptions =
+                new InputOptions(FileFormat.CSV, UTF_8, null, List.of(), null, false, true, Notation.DEFAULT);
 
         assertThatThrownBy(() -> readRows(content, createOptions(FileFormat.CSV)))
                 .isInstanceOf(TransferException.class)
                 .hasMessageContainingAll("line 2: field 2", "COPY TO", "--literal-backslashes");
-        assertThat(readRows(content, literalOptions)).containsExactly("1|<" + field.replaceAll("^\"(.*)\"$", "$1") + ">|unset");
+        assertThat(readRows(content, literalOptions))
+                .containsExactly("1|<" + field.replaceAll("^\"(.*)\"$", "$1") + ">|unset");
     }
 
     @Test

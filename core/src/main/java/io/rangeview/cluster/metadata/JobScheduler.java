@@ -84,8 +84,10 @@ record JobScheduler(MetadataDraft draft) {
                         && other.id() != job.id())
                 .toList();
         if (history.size() >= HISTORY_LENGTH) {
+            List<Job> evictable =
+                    history.stream().filter(other -> !isLatestFullRepair(other)).toList();
             draft.jobs = MetadataDraft.remove(
-                    draft.jobs, Collections.min(history, Comparator.comparingLong(Job::endedAtMillis)));
+                    draft.jobs, Collections.min(evictable, Comparator.comparingLong(Job::endedAtMillis)));
         }
     }
 
@@ -100,6 +102,16 @@ record JobScheduler(MetadataDraft draft) {
                 replaceJob(job.withProgress(nodeId, progress.withFinished(false)));
             }
         }
+    }
+
+    /** That job stays in the history, because monitoring reports its age. */
+    private boolean isLatestFullRepair(Job job) {
+        return draft.jobs.stream()
+                .filter(other ->
+                        other.state() == JobState.DONE && other.specification().isFullRepair(draft.ranges.size()))
+                .max(Comparator.comparingLong(Job::endedAtMillis).thenComparingLong(Job::id))
+                .filter(latest -> latest.id() == job.id())
+                .isPresent();
     }
 
     private void endPhase(Job job) {

@@ -188,6 +188,15 @@ class JobTransitionsTest {
     }
 
     @Test
+    void keepsTheLatestFullRepairInTheHistory() {
+        long fullRepairId = finishJob(startJob(JobKind.REPAIR, false)).id();
+        for (int count = 0; count < 2 * JobScheduler.HISTORY_LENGTH; count++) {
+            finishJob(startJob(JobKind.REPAIR, true));
+        }
+        assertThat(cluster.getMetadata().findJob(fullRepairId)).isNotNull();
+    }
+
+    @Test
     void refusesInvalidSpecifications() {
         assertThat(cluster.submit(new StartJob(new JobSpecification(JobKind.REPAIR, 0, 2, 8, false)))
                         .message())

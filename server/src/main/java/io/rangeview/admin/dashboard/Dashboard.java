@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param refreshIntervalMillis how long the node reuses this value
  * @param gridsByView by qualified view name
- * @param jobs the unfinished jobs and the latest ended ones, newest first
+ * @param jobs see {@link JobSelection}
  * @param history oldest first. It covers only times at which somebody watched through this node
  */
 public record Dashboard(

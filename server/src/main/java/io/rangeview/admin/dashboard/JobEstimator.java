@@ -3,38 +3,30 @@ package io.rangeview.admin.dashboard;
 import io.rangeview.admin.JobStatus;
 import io.rangeview.cluster.job.JobState;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates the time that running jobs still need from their progress in the last two minutes. Not thread-safe. */
 final class JobEstimator {
     private static final long WINDOW_MILLIS = TimeUnit.MINUTES.toMillis(2);
-    private static final int MAX_ENDED_JOBS = 3;
 
     private final Map<Long, Deque<Observation>> observationsByJobId = new HashMap<>();
 
     private record Observation(long timeMillis, double completedFraction) {}
 
-    /** Returns the unfinished jobs and then the latest ended ones, newest first. */
+    /** Estimates the jobs that {@link JobSelection} chooses. */
     List<Dashboard.JobEstimate> estimateJobs(List<JobStatus> jobs, long nowMillis) {
-        List<JobStatus> newestFirst = jobs.stream()
-                .sorted(Comparator.comparingLong(JobStatus::id).reversed())
-                .toList();
         observationsByJobId
                 .keySet()
                 .retainAll(jobs.stream()
                         .filter(job -> !job.hasEnded())
                         .map(JobStatus::id)
                         .toList());
-        return Stream.concat(
-                        newestFirst.stream().filter(job -> !job.hasEnded()),
-                        newestFirst.stream().filter(JobStatus::hasEnded).limit(MAX_ENDED_JOBS))
+        return JobSelection.selectJobs(jobs).stream()
                 .map(job -> new Dashboard.JobEstimate(
                         job, job.computeCompletedFraction(), estimateRemainingMillis(job, nowMillis)))
                 .toList();

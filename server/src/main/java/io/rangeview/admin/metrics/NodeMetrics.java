@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.rangeview.admin.CqlStatistics;
 import io.rangeview.admin.JobStatus;
 import io.rangeview.cluster.ClusterMetadata;
-import io.rangeview.cluster.job.JobKind;
-import io.rangeview.cluster.job.JobState;
 import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.runtime.ShardRuntime;
@@ -17,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -159,26 +158,26 @@ public record NodeMetrics(
                         formatConstant(job.state()));
             }
         }
-        jobs.stream()
-                .filter(job ->
-                        job.kind().equals(JobKind.REPAIR.name()) && job.state().equals(JobState.DONE.name()))
-                .max(Comparator.comparingLong(JobStatus::endTimeMillis))
-                .ifPresent(repair -> addLastRepairMetrics(metrics, repair));
+        addLastRepairMetrics(metrics);
     }
 
-    private static void addLastRepairMetrics(MetricSet metrics, JobStatus repair) {
+    /** The series exist before the first repair too, so that an alert on its age fires if none ever completes. */
+    private void addLastRepairMetrics(MetricSet metrics) {
+        Optional<JobStatus> repair = jobs.stream()
+                .filter(JobStatus::hasCompletedFullRepair)
+                .max(Comparator.comparingLong(JobStatus::endTimeMillis));
         metrics.addGauge(
                 "last_repair_end_timestamp_seconds",
-                "Unix time at which the latest completed repair ended.",
-                repair.endTimeMillis() / MILLIS_PER_SECOND);
+                "Unix time at which the latest full repair completed, or 0.",
+                repair.map(JobStatus::endTimeMillis).orElse(0L) / MILLIS_PER_SECOND);
         metrics.addGauge(
                 "last_repair_drifted_base_ranges",
-                "Drifted base ranges that the latest completed repair reported.",
-                repair.driftedBaseRanges().size());
+                "Drifted base ranges that the latest full repair reported.",
+                repair.map(job -> job.driftedBaseRanges().size()).orElse(0));
         metrics.addGauge(
                 "last_repair_drifted_segments",
-                "Drifted segments that the latest completed repair reported.",
-                repair.driftedSegments());
+                "Drifted segments that the latest full repair reported.",
+                repair.map(JobStatus::driftedSegments).orElse(0L));
     }
 
     private void addResourceMetrics(MetricSet metrics) {

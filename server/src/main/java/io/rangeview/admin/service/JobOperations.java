@@ -17,6 +17,7 @@ import io.rangeview.cluster.job.JobTotals;
 import io.rangeview.schema.Table;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, describes and controls jobs. Every method blocks. */
@@ -99,7 +100,12 @@ final class JobOperations {
                 totals.scannedBytes(),
                 job.startedAtMillis(),
                 job.endedAtMillis(),
-                job.failure());
+                job.failure(),
+                job.isAutomatic(),
+                (int) IntStream.rangeClosed(specification.firstRange(), specification.lastRange())
+                        .filter(specification::containsRange)
+                        .count(),
+                specification.isFullRepair(metadata.identity().rangeCount()));
     }
 
     private static @Nullable String getViewName(ClusterMetadata metadata, int viewId) {

@@ -26,7 +26,27 @@ class JobEstimatorTest {
 
     private Long estimateRemainingMillis(String state, long percentage, long nowMillis) {
         JobStatus job = new JobStatus(
-                1, "BUILD", "ks.v", 0, 1, false, state, 0, 1, percentage, 100, List.of(), 0, 0, 0, 0, 0, null);
+                1,
+                "BUILD",
+                "ks.v",
+                0,
+                1,
+                false,
+                state,
+                0,
+                1,
+                percentage,
+                100,
+                List.of(),
+                0,
+                0,
+                0,
+                0,
+                0,
+                null,
+                false,
+                2,
+                false);
         return estimator.estimateJobs(List.of(job), nowMillis).getFirst().remainingMillis();
     }
 }

@@ -18,6 +18,7 @@ import io.rangeview.node.PartitionReport;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.view.subscriber.SegmentCensus;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +59,7 @@ final class LargeCluster {
                 members,
                 ranges,
                 schema.withTables(List.of(schema.findTable(1), renamedView)),
-                List.of(createRebuild()),
+                createJobs(),
                 List.of(),
                 List.of(),
                 JobTotals.ZERO);
@@ -78,6 +79,26 @@ final class LargeCluster {
         long firstNodeId = 3L * (range % NODES_PER_RACK) + 1;
         List<Long> replicas = List.of(firstNodeId, firstNodeId + 1, firstNodeId + 2);
         return new RangePlacement(1, 1, replicas, replicas, null);
+    }
+
+    /** A running rebuild; and a full repair that fixed drift, which seven other jobs have followed. */
+    private static List<Job> createJobs() {
+        JobTotals drift = new JobTotals(List.of(5), 2, 40, 0);
+        List<Job> jobs = new ArrayList<>(List.of(createRebuild(), createEndedRepair(2, 0, false, false, drift)));
+        IntStream.rangeClosed(3, 6).forEach(id -> jobs.add(createEndedRepair(id, 5, false, true, JobTotals.ZERO)));
+        jobs.add(createEndedRepair(7, 0, true, false, new JobTotals(List.of(), 1, 0, 0)));
+        jobs.add(createEndedRepair(8, RANGE_COUNT - 1, false, false, JobTotals.ZERO));
+        jobs.add(createEndedRepair(9, 0, true, false, JobTotals.ZERO));
+        return jobs;
+    }
+
+    private static Job createEndedRepair(
+            long id, int firstRange, boolean isDryRun, boolean isAutomatic, JobTotals totals) {
+        JobSpecification specification =
+                new JobSpecification(JobKind.REPAIR, JobSpecification.ALL_VIEWS, firstRange, RANGE_COUNT - 1, isDryRun);
+        long endMillis = System.currentTimeMillis() - TimeUnit.MINUTES.toMillis(10 - id);
+        return new Job(
+                id, specification, isAutomatic, JobState.DONE, 1, Map.of(), endMillis - 1000, endMillis, totals, null);
     }
 
     private static Job createRebuild() {

@@ -38,6 +38,14 @@ class MonitoringRoutesTest {
     }
 
     @Test
+    void exportsOnlyFullRepairsAsTheLastRepairAndZeroBeforeTheFirst() throws IOException {
+        assertThat(sendGet("/metrics").lines()).contains("rangeview_last_repair_end_timestamp_seconds 0.0");
+
+        node = LargeCluster.createNode();
+        assertThat(sendGet("/metrics").lines()).contains("rangeview_last_repair_drifted_segments 2.0");
+    }
+
+    @Test
     void isAliveButNotReadyWithoutAMajorityOfNodes() throws IOException {
         node.statuses.remove(3L);
         assertThat(sendGet("/ready")).startsWith("HTTP/1.1 200");

@@ -43,7 +43,13 @@ class StatusPageBrowserTest {
         assertThat(document.replaceAll("=\"[^\"]*\"|<[^>]*>", ""))
                 .contains("Not healthy", "299 of 300 nodes up", "4,096 ranges", "99 of 100 up")
                 .contains("down 167,936", "building 12,582,912", "degraded", "8%", " min left")
-                .contains("10,000,000", "3.0 GiB");
+                .contains("10,000,000", "3.0 GiB")
+                .contains(
+                        "fixed drift in 1 range, 2 segments; rebuilt 40 rows",
+                        "automatic repair 6",
+                        "only ranges 5-4095")
+                .contains("dry run 7", "found drift in 0 ranges, 1 segment", "only range 4095")
+                .doesNotContain("automatic repair 5", "no full repair has completed");
         assertThat(document)
                 .contains("ks.&lt;img src=x onerror=\"alert(1)\"&gt;")
                 .doesNotContain("<img src=\"x\"");
@@ -55,7 +61,11 @@ class StatusPageBrowserTest {
         FakeNode node = new FakeNode();
         node.metadataOverride = ClusterMetadata.createEmpty(FakeNode.IDENTITY);
 
-        assertThat(loadPage(node)).contains("this node has not joined the cluster", "The cluster has no view.");
+        assertThat(loadPage(node))
+                .contains(
+                        "this node has not joined the cluster",
+                        "The cluster has no view.",
+                        "no full repair has completed");
     }
 
     /** Returns the rendered document. Any console message, such as an exception or a blocked load, fails the test. */

@@ -24,7 +24,7 @@ export function createLegendEntry(colourClass, label, value) {
   return createElement('span', `swatch ${colourClass}`, `${label} `, createElement('b', '', value));
 }
 
-/** Each column is {title, className, getContent(row)}. The class "number" aligns right, and "name" truncates. */
+/** Each column is {title, className, getContent(row)}. The class "number" aligns right, "name" truncates, "wrapped" wraps. */
 export function createTable(columns, rows, emptyMessage) {
   if (rows.length === 0) {
     return createElement('span', 'muted', emptyMessage);

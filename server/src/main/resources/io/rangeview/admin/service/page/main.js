@@ -4,8 +4,9 @@ import {renderCharts} from './charts.js';
 import {createElement, getElement} from './dom.js';
 import {formatQuantity} from './format.js';
 import {GridPanel} from './grid.js';
+import {renderJobs} from './jobs.js';
 import {NodePanel} from './nodes.js';
-import {renderJobs, renderPartitions, renderViews} from './tables.js';
+import {renderPartitions, renderViews} from './tables.js';
 
 const DEFAULT_POLL_INTERVAL_MILLIS = 1000;
 const REQUEST_TIMEOUT_MILLIS = 8000;

@@ -1,15 +1,7 @@
-// The tables of views, jobs and partitions.
+// The tables of views and partitions.
 
 import {createElement, createTable, getElement, replaceContent} from './dom.js';
-import {
-  formatBytes,
-  formatConstant,
-  formatCount,
-  formatDuration,
-  formatMillis,
-  formatQuantity,
-  formatRate,
-} from './format.js';
+import {formatBytes, formatConstant, formatCount, formatMillis, formatRate} from './format.js';
 
 const COLOUR_CLASSES_BY_STATE = {
   READY: 'fresh',
@@ -53,23 +45,6 @@ export function renderViews(dashboard, selectedName, selectView) {
   );
 }
 
-export function renderJobs(dashboard) {
-  replaceContent(
-    getElement('jobs'),
-    createTable(
-      [
-        {title: 'Job', getContent: ({status}) => `${formatConstant(status.kind)} ${status.id}`},
-        {title: 'View', className: 'name', getContent: ({status}) => createElement('bdi', '', status.view ?? 'all')},
-        {title: 'State', getContent: ({status}) => createBadge(status.state)},
-        {title: 'Progress', getContent: createProgress},
-        {title: 'Time', className: 'number', getContent: describeTime},
-      ],
-      dashboard.jobs,
-      'No jobs.',
-    ),
-  );
-}
-
 export function renderPartitions({partitions}) {
   const partitionColumns = [
     {title: 'Partition', className: 'name', getContent: (partition) => createElement('code', '', partition.key)},
@@ -101,36 +76,10 @@ export function renderPartitions({partitions}) {
   );
 }
 
-function createBadge(state) {
+export function createBadge(state) {
   return createElement('span', `badge ${getColourClass(state)}`, formatConstant(state));
 }
 
-function createProgress({status, completed_fraction: completedFraction}) {
-  if (status.failure !== null) {
-    return status.failure;
-  }
-  if (status.state === 'DONE' && status.kind === 'REPAIR') {
-    return describeDrift(status.drifted_base_ranges.length, status.drifted_segments);
-  }
-  const percentage = `${Math.floor(100 * completedFraction)}%`;
-  const fill = createElement('span', '');
-  fill.style.width = percentage;
-  return createElement('span', '', createElement('span', `bar ${getColourClass(status.state)}`, fill), percentage);
-}
-
-function describeDrift(baseRangeCount, segmentCount) {
-  return baseRangeCount + segmentCount === 0
-    ? 'no drift'
-    : `drift in ${formatQuantity(baseRangeCount, 'range')}, ${formatQuantity(segmentCount, 'segment')}`;
-}
-
-function describeTime({status, remaining_millis: remainingMillis}) {
-  if (status.end_time_millis !== 0) {
-    return `took ${formatDuration(status.end_time_millis - status.start_time_millis)}`;
-  }
-  return remainingMillis === null ? '–' : `${formatDuration(remainingMillis)} left`;
-}
-
-function getColourClass(state) {
+export function getColourClass(state) {
   return COLOUR_CLASSES_BY_STATE[state] ?? 'neutral';
 }
