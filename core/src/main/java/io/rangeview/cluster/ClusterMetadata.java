@@ -7,6 +7,7 @@ import io.rangeview.cluster.role.Role;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.Schema;
 import io.rangeview.transport.Transport;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +96,15 @@ public record ClusterMetadata(
     /** Returns whether the node is a replica or a move target of any range. */
     public boolean hasRangesOn(long nodeId) {
         return ranges.stream().anyMatch(placement -> placement.isHeldBy(nodeId));
+    }
+
+    /** Returns the ranges of which the node is a replica or the target of the move. */
+    public BitSet findHeldRanges(long nodeId) {
+        BitSet heldRanges = new BitSet();
+        for (int range = 0; range < ranges.size(); range++) {
+            heldRanges.set(range, ranges.get(range).isHeldBy(nodeId));
+        }
+        return heldRanges;
     }
 
     public boolean hasUnfinishedJob(JobKind kind) {

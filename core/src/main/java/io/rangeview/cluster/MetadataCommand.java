@@ -18,6 +18,7 @@ public sealed interface MetadataCommand
                 MetadataCommand.SetJobState,
                 MetadataCommand.ReportJobProgress,
                 MetadataCommand.ReportBaseDrift,
+                MetadataCommand.ReportDriftedReplica,
                 MetadataCommand.ReportSegmentDrift,
                 MetadataCommand.CreateRole,
                 MetadataCommand.AlterRole,
@@ -55,7 +56,13 @@ public sealed interface MetadataCommand
     /** Replaces a node's progress. Refused if the job has ended or is in another phase. */
     record ReportJobProgress(long jobId, long nodeId, JobProgress progress) implements MetadataCommand {}
 
-    /** Records that a base replica drifted, and starts an automatic {@code REPAIR} of its range. */
+    /** Records that a base replica drifted, and starts an automatic {@code REBUILD} of its range's segments. */
+    record ReportDriftedReplica(long nodeId, int range) implements MetadataCommand {}
+
+    /**
+     * Occurs only in logs of format 1. It still starts an automatic {@code REPAIR} of the range, because a node that replays
+     * it must reach the same state as those that applied it before the upgrade.
+     */
     record ReportBaseDrift(long nodeId, int range) implements MetadataCommand {}
 
     /** Records view drift that a node fixed outside any job. */

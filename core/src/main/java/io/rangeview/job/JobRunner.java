@@ -2,17 +2,16 @@ package io.rangeview.job;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.MetadataService;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
-import io.rangeview.rebuild.BuildWorker;
-import io.rangeview.repair.JobEnvironment;
-import io.rangeview.repair.JobWorker;
-import io.rangeview.repair.RepairWorker;
-import io.rangeview.table.replica.ShardContext;
+import io.rangeview.runtime.ShardRuntime;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Does this node's part of the running jobs in the metadata, and reports its progress. It runs on shard 0. */
@@ -23,8 +22,10 @@ public final class JobRunner {
     /** Every node applies and stores every report, so the whole cluster sends at most 50 a second for a job. */
     private static final long REPORT_INTERVAL_NANOS_PER_MEMBER = TimeUnit.MILLISECONDS.toNanos(20);
 
-    private final JobEnvironment environment;
-    private final ShardContext context;
+    private final ShardRuntime runtime;
+    private final MetadataService metadataService;
+    private final Supplier<ClusterMetadata> metadataSupplier;
+    private final Function<Job, JobWorker> workerFactory;
     private final Map<Long, Phase> phasesByJobId = new TreeMap<>();
     private boolean isTickScheduled;
 
@@ -41,9 +42,16 @@ public final class JobRunner {
         }
     }
 
-    public JobRunner(JobEnvironment environment) {
-        this.environment = environment;
-        this.context = environment.context();
+    /** @param metadataSupplier returns the metadata that the shard's components have been told of */
+    public JobRunner(
+            ShardRuntime runtime,
+            MetadataService metadataService,
+            Supplier<ClusterMetadata> metadataSupplier,
+            Function<Job, JobWorker> workerFactory) {
+        this.runtime = runtime;
+        this.metadataService = metadataService;
+        this.metadataSupplier = metadataSupplier;
+        this.workerFactory = workerFactory;
     }
 
     public void handleMetadataChange() {
@@ -53,13 +61,13 @@ public final class JobRunner {
     private void scheduleTick(long delayNanos) {
         if (!isTickScheduled) {
             isTickScheduled = true;
-            environment.getLoop().schedule(delayNanos, this::handleTick);
+            runtime.loop().schedule(delayNanos, this::handleTick);
         }
     }
 
     private void handleTick() {
         isTickScheduled = false;
-        ClusterMetadata metadata = context.getMetadata();
+        ClusterMetadata metadata = metadataSupplier.get();
         phasesByJobId.entrySet().removeIf(entry -> suspendIfEnded(metadata.findJob(entry.getKey()), entry.getValue()));
         boolean hasOperatorRepair = metadata.jobs().stream()
                 .anyMatch(job ->
@@ -68,7 +76,7 @@ public final class JobRunner {
             boolean isRunnable = job.state() == JobState.RUNNING
                     && !(job.isAutomatic() && hasOperatorRepair)
                     && !metadata.ranges().isEmpty();
-            if (isRunnable && !job.isPhaseFinishedBy(context.getNodeId())) {
+            if (isRunnable && !job.isPhaseFinishedBy(runtime.nodeId())) {
                 advanceJob(job, phasesByJobId.computeIfAbsent(job.id(), _ -> createPhase(job)));
             } else if (phasesByJobId.containsKey(job.id())) {
                 phasesByJobId.get(job.id()).worker.suspend();
@@ -88,10 +96,7 @@ public final class JobRunner {
     }
 
     private Phase createPhase(Job job) {
-        JobWorker worker = job.getKind() == JobKind.REPAIR
-                ? new RepairWorker(environment, job)
-                : new BuildWorker(environment, job);
-        return new Phase(job.phase(), worker, context.getNowNanos());
+        return new Phase(job.phase(), workerFactory.apply(job), runtime.getNowNanos());
     }
 
     private void advanceJob(Job job, Phase phase) {
@@ -99,19 +104,19 @@ public final class JobRunner {
             return;
         }
         phase.isBusy = true;
-        phase.worker.advance(progress -> {
+        phase.worker.advance(metadataSupplier.get(), progress -> {
             long intervalNanos = Math.max(
-                    REPORT_INTERVAL_NANOS, context.getMetadata().members().size() * REPORT_INTERVAL_NANOS_PER_MEMBER);
-            boolean isDue = progress.isFinished() || context.getNowNanos() - phase.lastReportNanos >= intervalNanos;
-            if (!isDue || progress.equals(job.progress().get(context.getNodeId()))) {
+                    REPORT_INTERVAL_NANOS, metadataSupplier.get().members().size() * REPORT_INTERVAL_NANOS_PER_MEMBER);
+            boolean isDue = progress.isFinished() || runtime.getNowNanos() - phase.lastReportNanos >= intervalNanos;
+            if (!isDue || progress.equals(job.progress().get(runtime.nodeId()))) {
                 phase.isBusy = false;
                 return;
             }
-            phase.lastReportNanos = context.getNowNanos();
+            phase.lastReportNanos = runtime.getNowNanos();
             // A report that fails is repeated, because the job's progress then still differs from the worker's.
-            context.getMetadataService()
-                    .submit(new MetadataCommand.ReportJobProgress(job.id(), context.getNodeId(), progress))
-                    .whenCompleteAsync((_, _) -> phase.isBusy = false, environment.getLoop());
+            metadataService
+                    .submit(new MetadataCommand.ReportJobProgress(job.id(), runtime.nodeId(), progress))
+                    .whenCompleteAsync((_, _) -> phase.isBusy = false, runtime.loop());
         });
     }
 }

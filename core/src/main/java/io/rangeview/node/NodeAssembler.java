@@ -7,12 +7,13 @@ import io.rangeview.flow.MaintenanceBucket;
 import io.rangeview.flow.MaintenanceBudget;
 import io.rangeview.job.JobRunner;
 import io.rangeview.metrics.Counters;
-import io.rangeview.repair.JobEnvironment;
-import io.rangeview.repair.RepairShard;
+import io.rangeview.repair.digest.DigestFetcher;
 import io.rangeview.replication.RaftHost;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
+import io.rangeview.restore.JobEnvironment;
 import io.rangeview.restore.RestoreShard;
+import io.rangeview.runtime.ShardCalls;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.table.FaultInjector;
@@ -26,6 +27,7 @@ import io.rangeview.view.subscriber.ViewStorage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a {@link Node}: the metadata service on shard 0, then each shard on its own loop, one after another. */
@@ -97,15 +99,24 @@ final class NodeAssembler implements ViewReplicaControl {
 
     private void finishNode(ReplicatedMetadataService metadataService) {
         ShardContext context = shards.getFirst().getContext();
-        List<RepairShard> repairShards =
-                shards.stream().map(Shard::getRepairShard).toList();
-        JobRunner jobRunner = new JobRunner(new JobEnvironment(context, repairShards, gate, sharedState.viewStorage()));
+        Shard firstShard = shards.getFirst();
+        var workerFactory = new JobWorkerFactory(
+                context,
+                sharedState,
+                createCalls(firstShard, Shard::getViews),
+                createCalls(firstShard, Shard::getScrubber),
+                new DigestFetcher(createCalls(firstShard, Shard::getDigestClient)));
+        var jobRunner =
+                new JobRunner(context.getRuntime(), metadataService, context::getMetadata, workerFactory::createWorker);
         shards.getFirst().addMetadataListener(jobRunner::handleMetadataChange);
         List<RestoreShard> restoreShards =
                 shards.stream().map(Shard::getRestoreShard).toList();
         for (Shard shard : shards) {
-            var shardEnvironment =
-                    new JobEnvironment(shard.getContext(), repairShards, gate, sharedState.viewStorage());
+            var shardEnvironment = new JobEnvironment(
+                    shard.getContext(),
+                    createCalls(shard, Shard::getViews),
+                    new DigestFetcher(createCalls(shard, Shard::getDigestClient)),
+                    environment.viewStore());
             shard.getLoop()
                     .execute(() -> shard.addMetadataListener(shard.getRestoreShard()
                             .startPeerCopies(shardEnvironment, shard.getViews().getTargetSegments(), restoreShards)));
@@ -116,6 +127,13 @@ final class NodeAssembler implements ViewReplicaControl {
                 metadataService, shards.stream().map(Shard::getCoordinator).toList());
         partSender = database.getPartSender();
         future.complete(new Node(environment, List.copyOf(shards), metadataService, database, gate));
+    }
+
+    private <C> ShardCalls<C> createCalls(Shard caller, Function<Shard, C> componentGetter) {
+        return new ShardCalls<>(
+                caller.getLoop(),
+                shards.stream().map(Shard::getLoop).toList(),
+                shards.stream().map(componentGetter).toList());
     }
 
     private ShardContext createContext(

@@ -9,8 +9,12 @@ import io.rangeview.flow.LoadDirectory;
 import io.rangeview.flow.LoadReport;
 import io.rangeview.flow.NodeHealth;
 import io.rangeview.flow.QueueProbe;
+import io.rangeview.repair.BaseScrubber;
 import io.rangeview.repair.OmittedRowFinder;
-import io.rangeview.repair.RepairShard;
+import io.rangeview.repair.ScrubPacer;
+import io.rangeview.repair.digest.DigestClient;
+import io.rangeview.repair.digest.DigestMessage;
+import io.rangeview.repair.digest.DigestServer;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.replication.RaftHost;
 import io.rangeview.restore.RestoreShard;
@@ -49,8 +53,9 @@ final class Shard {
     private final ViewHost views;
     private final ShardCoordinator coordinator;
     private final ReplayMonitor replayMonitor;
-    private final RepairShard repairShard;
     private final OmittedRowFinder omittedRowFinder;
+    private final BaseScrubber scrubber;
+    private final DigestClient digestClient;
     private final RestoreShard restoreShard = new RestoreShard();
     private final List<Runnable> metadataListeners = new ArrayList<>();
 
@@ -71,11 +76,21 @@ final class Shard {
                 new QueueProbe(runtime, environment.raftLog()),
                 () -> applyBacklog.measureBacklogNanos(getReplicas().listReplicas()));
         this.feedSource = new FeedSource(context, this::findReplica);
-        this.replicas = new ReplicaHost(context, environment.baseStore(), raftHost, feedSource);
+        this.scrubber = new BaseScrubber(
+                runtime,
+                context::getMetadata,
+                this::findReplica,
+                new ScrubPacer(context.getMaintenanceBudget(), context.getFaults()),
+                context.getStatistics().getLargestPartitions());
+        this.replicas =
+                new ReplicaHost(context, environment.baseStore(), raftHost, new ReplicaObservers(feedSource, scrubber));
         this.views = new ViewHost(context, shared.viewStorage(), gate, health::isSlow, options.queueBytes());
-        this.repairShard = new RepairShard(context, replicas, views);
         this.omittedRowFinder = new OmittedRowFinder(
                 runtime, context.getMaintenanceBudget(), context.getCounters(), replicas::listReplicas);
+        this.digestClient = new DigestClient(runtime, context.getTransport(), context::getMetadata);
+        var digestServer =
+                new DigestServer(runtime, context.getTransport(), context.getLayout(), this::findReplica, scrubber);
+        DigestMessage.routeMessages(context.getTransport(), digestServer, digestClient);
         ViewReader viewReader = new ViewReader(context, environment.viewStore(), gate, shared.viewControl());
         this.coordinator = createCoordinator(viewReader, options.requestTimeout());
         this.replayMonitor = new ReplayMonitor(runtime, context::getMetadata, replicas);
@@ -146,8 +161,12 @@ final class Shard {
         return omittedRowFinder;
     }
 
-    RepairShard getRepairShard() {
-        return repairShard;
+    BaseScrubber getScrubber() {
+        return scrubber;
+    }
+
+    DigestClient getDigestClient() {
+        return digestClient;
     }
 
     RestoreShard getRestoreShard() {

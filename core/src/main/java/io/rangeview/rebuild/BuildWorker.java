@@ -1,48 +1,52 @@
 package io.rangeview.rebuild;
 
+import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobProgress;
-import io.rangeview.cluster.job.JobSpecification;
-import io.rangeview.repair.JobEnvironment;
-import io.rangeview.repair.JobWorker;
+import io.rangeview.job.JobWorker;
+import io.rangeview.runtime.ShardCalls;
+import io.rangeview.view.gate.ViewGate;
 import io.rangeview.view.subscriber.ViewHost;
+import io.rangeview.view.subscriber.ViewHost.TaskCounts;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /**
- * Follows a view's build, or carries out one phase of its rebuild. A phase rebuilds the replicas in the slot with its
- * number, so that the other two go on serving reads. The segments checkpoint themselves; this only starts and counts them.
+ * Follows a view's build, or carries out one phase of a rebuild. A phase rebuilds the replicas in one slot, so that the
+ * other two go on serving reads. The segments checkpoint themselves; this only starts and counts them.
+ *
+ * <p>Nobody chose the time of an automatic rebuild. So a node finishes each of its phases only when all its view replicas
+ * are ready, and its first phase does nothing else. No slot is taken out while another replica is down or being filled.
  */
-public final class BuildWorker implements JobWorker {
-    private final JobEnvironment environment;
-    private final Job job;
-
-    public BuildWorker(JobEnvironment environment, Job job) {
-        this.environment = environment;
-        this.job = job;
-    }
-
+public record BuildWorker(long nodeId, ShardCalls<ViewHost> views, ViewGate gate, Job job) implements JobWorker {
     @Override
-    public void advance(Consumer<JobProgress> callback) {
-        JobSpecification specification = job.specification();
-        List<Integer> viewIds = environment.listViewIds(specification);
-        BitSet viewRanges = environment.findHeldRanges(slot -> job.getKind() == JobKind.BUILD || slot == job.phase());
-        if (viewRanges.isEmpty()) {
-            callback.accept(createProgress(
-                    !environment.context().getMetadata().ranges().isEmpty(), ViewHost.TaskCounts.ZERO, 0));
+    public void advance(ClusterMetadata metadata, Consumer<JobProgress> callback) {
+        List<Integer> viewIds = job.specification().listViewIds(metadata.schema());
+        // A first build may be paused, and serves no reads yet.
+        List<Integer> awaitedViewIds = viewIds.stream()
+                .filter(viewId -> !job.isAutomatic() || !hasUnfinishedBuild(metadata, viewId))
+                .toList();
+        BitSet heldRanges = metadata.findHeldRanges(nodeId);
+        BitSet builtRanges = job.getKind() == JobKind.BUILD ? heldRanges : findRangesInSlot(metadata, heldRanges);
+        BitSet awaitedRanges = job.isAutomatic() ? heldRanges : builtRanges;
+        if (builtRanges.isEmpty()) {
+            callback.accept(createProgress(areReady(awaitedViewIds, awaitedRanges), TaskCounts.ZERO, 0));
             return;
         }
-        int taskCount = viewIds.size() * (specification.lastRange() - specification.firstRange() + 1);
-        environment.<ViewHost.TaskCounts>callAllShards(
-                (shard, done) -> done.accept(advanceShard(shard.getViews(), viewIds, viewRanges)), counts -> {
-                    ViewHost.TaskCounts sum =
-                            counts.stream().reduce(ViewHost.TaskCounts.ZERO, ViewHost.TaskCounts::add);
-                    boolean isFinished = sum.finishedTaskCount() == taskCount
-                            && viewIds.stream().allMatch(viewId -> isReady(viewId, viewRanges));
+        int taskCount = awaitedViewIds.size() * job.specification().getRanges().cardinality();
+        views.<TaskCounts>callAllShards(
+                (host, done) -> {
+                    startTasks(host, viewIds, builtRanges);
+                    done.accept(countTasks(host, awaitedViewIds));
+                },
+                counts -> {
+                    TaskCounts sum = counts.stream().reduce(TaskCounts.ZERO, TaskCounts::add);
+                    boolean isFinished =
+                            sum.finishedTaskCount() == taskCount && areReady(awaitedViewIds, awaitedRanges);
                     callback.accept(createProgress(isFinished, sum, taskCount));
                 });
     }
@@ -52,25 +56,45 @@ public final class BuildWorker implements JobWorker {
         // Each shard's view host pauses the copying when it sees the job's state.
     }
 
-    private ViewHost.TaskCounts advanceShard(ViewHost views, List<Integer> viewIds, BitSet viewRanges) {
-        IntPredicate baseRanges = job.specification()::containsRange;
-        ViewHost.TaskCounts counts = ViewHost.TaskCounts.ZERO;
-        for (int viewId : viewIds) {
-            if (job.getKind() == JobKind.REBUILD) {
-                views.rebuildSegmentsOnce(
-                        viewId, viewRanges, baseRanges, job.id() * RangePlacement.REPLICA_COUNT + job.phase());
-            }
-            counts = counts.add(views.countTasks(viewId, baseRanges));
+    private BitSet findRangesInSlot(ClusterMetadata metadata, BitSet heldRanges) {
+        BitSet ranges = new BitSet();
+        heldRanges.stream()
+                .filter(range -> metadata.ranges().get(range).getSlot(nodeId) == job.getRebuiltSlot())
+                .forEach(ranges::set);
+        return ranges;
+    }
+
+    private void startTasks(ViewHost host, List<Integer> viewIds, BitSet viewRanges) {
+        if (job.getKind() == JobKind.REBUILD) {
+            long rebuildNumber = job.id() * RangePlacement.REPLICA_COUNT + job.getRebuiltSlot();
+            viewIds.forEach(viewId -> host.rebuildSegmentsOnce(viewId, viewRanges, getBaseRanges(), rebuildNumber));
         }
-        return counts;
     }
 
-    private boolean isReady(int viewId, BitSet viewRanges) {
-        return viewRanges.stream()
-                .allMatch(range -> environment.gate().getStatus(viewId, range).isReady());
+    private TaskCounts countTasks(ViewHost host, List<Integer> viewIds) {
+        return viewIds.stream()
+                .map(viewId -> host.countTasks(viewId, getBaseRanges()))
+                .reduce(TaskCounts.ZERO, TaskCounts::add);
     }
 
-    private JobProgress createProgress(boolean isFinished, ViewHost.TaskCounts counts, int taskCount) {
+    private IntPredicate getBaseRanges() {
+        return job.specification()::containsRange;
+    }
+
+    private boolean areReady(List<Integer> viewIds, BitSet viewRanges) {
+        return viewIds.stream()
+                .allMatch(viewId -> viewRanges.stream()
+                        .allMatch(range -> gate.getStatus(viewId, range).isReady()));
+    }
+
+    private static boolean hasUnfinishedBuild(ClusterMetadata metadata, int viewId) {
+        return metadata.jobs().stream()
+                .anyMatch(other -> other.getKind() == JobKind.BUILD
+                        && !other.state().isTerminal()
+                        && other.specification().containsView(viewId));
+    }
+
+    private JobProgress createProgress(boolean isFinished, TaskCounts counts, int taskCount) {
         return new JobProgress(
                 job.phase(),
                 isFinished,

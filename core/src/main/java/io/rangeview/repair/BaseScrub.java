@@ -1,7 +1,11 @@
 package io.rangeview.repair;
 
+import io.rangeview.metrics.LargestPartitions;
 import io.rangeview.metrics.PartitionSizeCollector;
+import io.rangeview.repair.digest.ReplicaDigests;
+import io.rangeview.repair.digest.SegmentDigests;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.table.apply.Command;
@@ -10,7 +14,6 @@ import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.CheckedRead;
-import io.rangeview.table.replica.ShardContext;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.PartitionHeader;
 import io.rangeview.table.row.ValueLoader;
@@ -28,49 +31,69 @@ import org.jspecify.annotations.Nullable;
  * and on the leader it proposes the purge of expired tombstones.
  */
 final class BaseScrub {
-    private final ShardContext context;
     private final ShardRuntime runtime;
+    private final ScrubPacer pacer;
+    private final LargestPartitions largestPartitions;
     private final BaseReplica replica;
-    private final ScrubOptions options;
-    private final Consumer<Result> callback;
+    private final ReplicaDigests replicaDigests;
+    private final boolean isDryRun;
     private final List<byte[]> expiredKeys = new ArrayList<>();
     private final PartitionSizeCollector partitionSizes = new PartitionSizeCollector();
 
-    /**
-     * The end of a scrub.
-     *
-     * @param digests null if the rows have drifted or could not be confirmed
-     */
-    record Result(boolean isDrifted, @Nullable SegmentDigests digests, long scannedBytes) {
-        static final Result UNAVAILABLE = new Result(false, null, 0);
+    enum Outcome {
+        /** The replica now has digests. */
+        CLEAN,
+        DRIFTED,
+        /** The rows match the replica's own digests, but no other voter has confirmed its delta chain. */
+        UNCONFIRMED,
+        NOT_SERVING
     }
 
-    BaseScrub(ShardContext context, BaseReplica replica, ScrubOptions options, Consumer<Result> callback) {
-        this.context = context;
-        this.runtime = context.getRuntime();
+    record Result(Outcome outcome, long scannedBytes) {}
+
+    BaseScrub(
+            ShardRuntime runtime,
+            ScrubPacer pacer,
+            LargestPartitions largestPartitions,
+            BaseReplica replica,
+            ReplicaDigests replicaDigests,
+            boolean isDryRun) {
+        this.runtime = runtime;
+        this.pacer = pacer;
+        this.largestPartitions = largestPartitions;
         this.replica = replica;
-        this.options = options;
-        this.callback = callback;
+        this.replicaDigests = replicaDigests;
+        this.isDryRun = isDryRun;
     }
 
-    void start() {
+    void start(Consumer<Result> callback) {
         runtime.backgroundWorkers().submit(() -> RangeScan.open(replica.getStore(), replica.getKeyspace()), scan -> {
             if (scan.isEmpty()) {
-                callback.accept(Result.UNAVAILABLE);
-                return;
+                callback.accept(new Result(Outcome.NOT_SERVING, 0));
+            } else {
+                startScan(scan.get(), callback);
             }
-            RangeState state = scan.get().getState();
-            List<Table> views = state.getSchema().getSchema().getViews();
-            readChunk(
-                    scan.get(),
-                    new SegmentDigests(
-                            state.getPosition().index(),
-                            views,
-                            replica.getKeyspace().layout()));
         });
     }
 
-    private void readChunk(RangeScan scan, SegmentDigests digests) {
+    private void startScan(RangeScan scan, Consumer<Result> callback) {
+        List<Table> views = scan.getState().getSchema().getSchema().getViews();
+        RangeLayout layout = replica.getKeyspace().layout();
+        ReplicaDigests.Tracker tracker =
+                replicaDigests.startTracking(scan.getState().getPosition().index(), new SegmentDigests(views, layout));
+        if (tracker == null) {
+            scan.close();
+            start(callback);
+            return;
+        }
+        SegmentDigests digests = new SegmentDigests(views, layout);
+        readChunk(scan, digests, outcome -> {
+            replicaDigests.finishTracking(tracker, outcome == Outcome.CLEAN ? digests : null);
+            callback.accept(new Result(outcome, scan.getScannedBytes()));
+        });
+    }
+
+    private void readChunk(RangeScan scan, SegmentDigests digests, Consumer<Outcome> callback) {
         long nowMicros = runtime.clusterClock().getTimeMicros();
         RangeScan.RowVisitor visitor = (key, record, row, loader) -> {
             if (row.isLive()) {
@@ -80,15 +103,19 @@ final class BaseScrub {
                 expiredKeys.add(key);
             }
         };
+        long startBytes = scan.getScannedBytes();
+        int chunkBytes = pacer.getChunkBytes();
         runtime.backgroundWorkers()
-                .submit(() -> CheckedRead.run(() -> scan.scanChunk(ScrubOptions.CHUNK_BYTES, visitor)), hasMore -> {
+                .submit(() -> CheckedRead.run(() -> scan.scanChunk(chunkBytes, visitor)), hasMore -> {
                     purgeTombstones();
-                    if (Boolean.TRUE.equals(hasMore.value()) && !replica.isClosed()) {
-                        options.scheduleNextChunk(context, () -> readChunk(scan, digests));
-                    } else {
-                        scan.close();
-                        finishScan(scan, digests, hasMore.driftCause());
-                    }
+                    pacer.paceChunk(scan.getScannedBytes() - startBytes, () -> {
+                        if (Boolean.TRUE.equals(hasMore.value()) && !replica.isClosed()) {
+                            readChunk(scan, digests, callback);
+                        } else {
+                            scan.close();
+                            finishScan(scan.getState(), hasMore.driftCause(), callback);
+                        }
+                    });
                 });
     }
 
@@ -96,7 +123,7 @@ final class BaseScrub {
         for (ViewFunction view : schema.getViewsOf(RowKeys.getTableId(key))) {
             ViewRow viewRow = view.deriveRow(key, row, loader);
             if (viewRow != null) {
-                digests.add(
+                digests.addDelta(
                         view.getView().id(),
                         viewRow.getViewRange(replica.getKeyspace().layout()),
                         viewRow.computeHash());
@@ -118,26 +145,26 @@ final class BaseScrub {
     }
 
     private void purgeTombstones() {
-        if (!expiredKeys.isEmpty() && !options.isDryRun()) {
+        if (!expiredKeys.isEmpty() && !isDryRun) {
             replica.getProposer().proposePurge(expiredKeys);
         }
         expiredKeys.clear();
     }
 
-    private void finishScan(RangeScan scan, SegmentDigests digests, @Nullable String driftCause) {
-        if (driftCause == null) {
-            List<Integer> tableIds = scan.getState().getSchema().listBaseTableIds();
-            context.getStatistics().getLargestPartitions().recordScan(replica.getRange(), tableIds, partitionSizes);
+    private void finishScan(RangeState state, @Nullable String driftCause, Consumer<Outcome> callback) {
+        if (driftCause != null) {
+            if (!isDryRun) {
+                replica.reportDrift(driftCause);
+            }
+            callback.accept(Outcome.DRIFTED);
+        } else if (replica.isClosed()) {
+            callback.accept(Outcome.NOT_SERVING);
+        } else {
+            largestPartitions.recordScan(replica.getRange(), state.getSchema().listBaseTableIds(), partitionSizes);
             replica.getVerifier()
                     .awaitVerified(
-                            scan.getState().getPosition().index(),
-                            isVerified -> callback.accept(
-                                    new Result(false, isVerified ? digests : null, scan.getScannedBytes())));
-            return;
+                            state.getPosition().index(),
+                            isVerified -> callback.accept(isVerified ? Outcome.CLEAN : Outcome.UNCONFIRMED));
         }
-        if (!options.isDryRun()) {
-            replica.reportDrift(driftCause);
-        }
-        callback.accept(new Result(true, null, scan.getScannedBytes()));
     }
 }

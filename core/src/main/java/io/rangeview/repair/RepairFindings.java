@@ -1,10 +1,10 @@
 package io.rangeview.repair;
 
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.MetadataService;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobProgress;
 import io.rangeview.metrics.Counters;
-import io.rangeview.table.replica.ShardContext;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  * What one node has found in one phase of a repair. An automatic repair reports its segments at once instead, so that
  * the operator's next repair includes them even if it interrupts the automatic one.
  */
-final class RepairFindings {
-    private final ShardContext context;
+public final class RepairFindings {
+    private final long nodeId;
+    private final MetadataService metadataService;
+    private final Counters counters;
     private final boolean isAutomatic;
     private final Set<Integer> driftedBaseRanges = new TreeSet<>();
     private long driftedSegmentCount;
@@ -24,10 +26,12 @@ final class RepairFindings {
     private @Nullable String failure;
 
     /** Continues from this node's last report of the job's current phase, if there is one. */
-    RepairFindings(ShardContext context, Job job) {
-        this.context = context;
+    public RepairFindings(long nodeId, MetadataService metadataService, Counters counters, Job job) {
+        this.nodeId = nodeId;
+        this.metadataService = metadataService;
+        this.counters = counters;
         this.isAutomatic = job.isAutomatic();
-        JobProgress checkpoint = job.progress().get(context.getNodeId());
+        JobProgress checkpoint = job.progress().get(nodeId);
         if (checkpoint != null) {
             driftedBaseRanges.addAll(checkpoint.driftedBaseRanges());
             driftedSegmentCount = checkpoint.driftedSegmentCount();
@@ -40,14 +44,13 @@ final class RepairFindings {
         driftedBaseRanges.add(range);
     }
 
-    void addSegments(int segmentCount, long rowCount) {
-        context.getCounters().add(Counters.Counter.DRIFTED_SEGMENTS, segmentCount);
+    void addSegments(long segmentCount, long rowCount) {
+        counters.add(Counters.Counter.DRIFTED_SEGMENTS, segmentCount);
         if (!isAutomatic) {
             driftedSegmentCount += segmentCount;
             rebuiltRowCount += rowCount;
         } else if (segmentCount > 0 || rowCount > 0) {
-            context.getMetadataService()
-                    .submit(new MetadataCommand.ReportSegmentDrift(context.getNodeId(), segmentCount, rowCount));
+            metadataService.submit(new MetadataCommand.ReportSegmentDrift(nodeId, segmentCount, rowCount));
         }
     }
 

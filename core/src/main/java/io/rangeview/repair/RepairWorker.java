@@ -1,80 +1,79 @@
 package io.rangeview.repair;
 
+import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobProgress;
-import io.rangeview.cluster.job.JobSpecification;
-import io.rangeview.metrics.Counters;
-import io.rangeview.view.subscriber.ViewRangeId;
+import io.rangeview.job.JobWorker;
+import io.rangeview.runtime.ShardRuntime;
 import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.HashSet;
-import java.util.Map;
-import java.util.Optional;
+import java.util.List;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs this node's units of one repair phase, a few at a time: base replicas in phase 0, view replicas in phase 1. The
- * finished units go into the job's progress, from which a restarted node continues.
+ * Runs this node's units of one {@link RepairPhase}, a few attempts at a time.
+ *
+ * <pre>
+ * ready --an attempt starts--> running --it matches--> finished --a flush--> durable
+ *   ^                             |
+ *   +-------it does not-----------+
+ * </pre>
+ *
+ * <p>Only durable units go into the job's progress (invariant I10), from which a restarted node continues. The job fails
+ * if all attempts of two minutes have a stall cause. Waiting for a restore, a rebuild or a scrub is not one.
  */
 public final class RepairWorker implements JobWorker {
-    private static final int BASE_PHASE = 0;
-    private static final int MAX_RUNNING_UNITS = 3;
-    private static final long CHECKPOINT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final int MAX_RUNNING_ATTEMPTS = 3;
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long CHECKPOINT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(8);
     private static final long STALL_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
 
-    private final JobEnvironment environment;
+    private final ShardRuntime runtime;
     private final Job job;
-    private final ScrubOptions options;
+    private final RepairPhase phase;
     private final RepairFindings findings;
-    private final Map<Long, RepairUnit> unfinishedUnits = new TreeMap<>();
-    private final Set<Long> finishedUnitIds = new TreeSet<>();
-    private final Set<Long> runningUnitIds = new HashSet<>();
     private final ArrayDeque<Long> readyUnitIds = new ArrayDeque<>();
-    /** The finished units whose repairs a crash cannot undo (invariant I10). */
+    private final Set<Long> runningUnitIds = new HashSet<>();
+    private final Set<Long> finishedUnitIds = new HashSet<>();
     private Set<Long> durableUnitIds;
-
+    private int runningAttemptCount;
     private long lastCheckpointNanos;
-    private long lastProgressCount;
-    /** The end of the first failed attempt since the last progress, so that the duration of a scan is not a stall. */
+
+    /** The end of the first of the latest consecutive attempts with a stall cause. */
     private @Nullable Long stallStartNanos;
 
-    public RepairWorker(JobEnvironment environment, Job job) {
-        this.environment = environment;
+    public RepairWorker(ShardRuntime runtime, Job job, RepairPhase phase, RepairFindings findings) {
+        this.runtime = runtime;
         this.job = job;
-        this.options = new ScrubOptions(job.specification().isDryRun(), job.isAutomatic());
-        this.findings = new RepairFindings(environment.context(), job);
-        JobProgress checkpoint = job.progress().get(environment.context().getNodeId());
+        this.phase = phase;
+        this.findings = findings;
+        JobProgress checkpoint = job.progress().get(runtime.nodeId());
         if (checkpoint != null) {
             finishedUnitIds.addAll(checkpoint.completedUnits());
         }
-        this.durableUnitIds = new TreeSet<>(finishedUnitIds);
-        this.lastCheckpointNanos = getNowNanos();
+        this.durableUnitIds = new HashSet<>(finishedUnitIds);
+        this.lastCheckpointNanos = runtime.getNowNanos();
     }
 
     @Override
-    public void advance(Consumer<JobProgress> callback) {
-        Set<Long> unitIds = reconcileUnits();
-        unfinishedUnits.keySet().stream()
-                .filter(id -> !runningUnitIds.contains(id) && !readyUnitIds.contains(id))
-                .forEach(readyUnitIds::addLast);
-        startUnits();
+    public void advance(ClusterMetadata metadata, Consumer<JobProgress> callback) {
+        List<Long> unitIds = phase.listUnitIds(metadata);
+        reconcileUnits(unitIds);
+        startAttempts();
         Runnable report = () -> callback.accept(findings.createProgress(
                 job.phase(), unitIds.stream().filter(durableUnitIds::contains).toList(), unitIds.size()));
-        boolean isCheckpointDue =
-                unfinishedUnits.isEmpty() || getNowNanos() - lastCheckpointNanos >= CHECKPOINT_INTERVAL_NANOS;
-        if (durableUnitIds.equals(finishedUnitIds) || !isCheckpointDue) {
+        boolean isCheckpointDue = finishedUnitIds.size() == unitIds.size()
+                || runtime.getNowNanos() - lastCheckpointNanos >= CHECKPOINT_INTERVAL_NANOS;
+        if (durableUnitIds.size() == finishedUnitIds.size() || !isCheckpointDue) {
             report.run();
             return;
         }
-        Set<Long> flushedUnitIds = new TreeSet<>(finishedUnitIds);
-        lastCheckpointNanos = getNowNanos();
-        environment.flushViews(() -> {
+        Set<Long> flushedUnitIds = new HashSet<>(finishedUnitIds);
+        lastCheckpointNanos = runtime.getNowNanos();
+        phase.makeDurable(() -> {
             durableUnitIds = flushedUnitIds;
             report.run();
         });
@@ -86,67 +85,53 @@ public final class RepairWorker implements JobWorker {
         stallStartNanos = null;
     }
 
-    /** Follows the ranges and views that this node holds now, and returns the ids of all its units. */
-    private Set<Long> reconcileUnits() {
-        JobSpecification specification = job.specification();
-        BitSet heldRanges = environment.findHeldRanges(_ -> true);
-        Map<Long, Supplier<RepairUnit>> factories = new TreeMap<>();
-        if (job.phase() == BASE_PHASE) {
-            heldRanges.stream()
-                    .filter(specification::containsRange)
-                    .forEach(range -> factories.put(
-                            (long) range, () -> new BaseRepairUnit(environment, range, options, findings)));
+    /** Forgets the units of replicas that have left this node, and queues the idle ones behind the ready ones. */
+    private void reconcileUnits(List<Long> unitIds) {
+        Set<Long> currentUnitIds = new HashSet<>(unitIds);
+        finishedUnitIds.retainAll(currentUnitIds);
+        durableUnitIds.retainAll(currentUnitIds);
+        readyUnitIds.retainAll(currentUnitIds);
+        Set<Long> queuedUnitIds = new HashSet<>(readyUnitIds);
+        for (Long unitId : unitIds) {
+            if (!finishedUnitIds.contains(unitId)
+                    && !runningUnitIds.contains(unitId)
+                    && !queuedUnitIds.contains(unitId)) {
+                readyUnitIds.addLast(unitId);
+            }
+        }
+    }
+
+    private void startAttempts() {
+        while (runningAttemptCount < (job.isAutomatic() ? 1 : MAX_RUNNING_ATTEMPTS) && !readyUnitIds.isEmpty()) {
+            List<Long> unitIds = phase.pollUnits(readyUnitIds);
+            runningUnitIds.addAll(unitIds);
+            runningAttemptCount++;
+            phase.runAttempt(unitIds, attempt -> finishAttempt(unitIds, attempt));
+        }
+    }
+
+    private void finishAttempt(List<Long> unitIds, RepairPhase.Attempt attempt) {
+        finishedUnitIds.addAll(attempt.finishedUnitIds());
+        failJobIfStalled(attempt.stallCause());
+        Runnable startNextAttempt = () -> {
+            unitIds.forEach(runningUnitIds::remove);
+            runningAttemptCount--;
+            startAttempts();
+        };
+        if (attempt.finishedUnitIds().isEmpty()) {
+            runtime.loop().schedule(RETRY_DELAY_NANOS, startNextAttempt);
         } else {
-            for (int viewId : environment.listViewIds(specification)) {
-                heldRanges.stream()
-                        .mapToObj(range -> new ViewRangeId(viewId, range))
-                        .forEach(id -> factories.put(
-                                id.toLong(),
-                                () -> new ViewRepairUnit(environment, id, specification, options, findings)));
-            }
-        }
-        unfinishedUnits.keySet().retainAll(factories.keySet());
-        finishedUnitIds.retainAll(factories.keySet());
-        factories.forEach((id, factory) -> {
-            if (!finishedUnitIds.contains(id)) {
-                unfinishedUnits.computeIfAbsent(id, _ -> factory.get());
-            }
-        });
-        return factories.keySet();
-    }
-
-    private void startUnits() {
-        while (runningUnitIds.size() < (job.isAutomatic() ? 1 : MAX_RUNNING_UNITS) && !readyUnitIds.isEmpty()) {
-            long id = readyUnitIds.removeFirst();
-            RepairUnit unit = unfinishedUnits.get(id);
-            if (unit != null) {
-                runningUnitIds.add(id);
-                unit.runAttempt(obstacle -> environment.getLoop().execute(() -> finishAttempt(id, unit, obstacle)));
-            }
+            startNextAttempt.run();
         }
     }
 
-    private void finishAttempt(long id, RepairUnit unit, Optional<String> obstacle) {
-        runningUnitIds.remove(id);
-        if (obstacle.isEmpty() && unfinishedUnits.remove(id, unit)) {
-            finishedUnitIds.add(id);
+    private void failJobIfStalled(@Nullable String stallCause) {
+        if (stallCause == null) {
+            stallStartNanos = null;
+        } else if (stallStartNanos == null) {
+            stallStartNanos = runtime.getNowNanos();
+        } else if (runtime.getNowNanos() - stallStartNanos >= STALL_TIMEOUT_NANOS) {
+            findings.failJob(stallCause);
         }
-        obstacle.ifPresent(this::failIfStalled);
-        startUnits();
-    }
-
-    private void failIfStalled(String obstacle) {
-        Counters counters = environment.context().getCounters();
-        long progressCount = finishedUnitIds.size() + counters.getValue(Counters.Counter.RECOVERY_CHUNKS);
-        if (stallStartNanos == null || progressCount != lastProgressCount) {
-            lastProgressCount = progressCount;
-            stallStartNanos = getNowNanos();
-        } else if (getNowNanos() - stallStartNanos >= STALL_TIMEOUT_NANOS) {
-            findings.failJob(obstacle);
-        }
-    }
-
-    private long getNowNanos() {
-        return environment.context().getNowNanos();
     }
 }

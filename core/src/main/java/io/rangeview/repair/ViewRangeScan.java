@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Hashes the visible rows that a store snapshot holds in one view range, per base range. One worker uses it at a time.
  *
- * <p>A record contains the hashes of its large cells, so the digests do not need the cells. A scan that checks them reads
- * both families in one pass, because they have the same order.
+ * <p>A record contains the hashes of its large cells, so the digests do not need the cells. A scan that checks the cells of
+ * most segments reads both families in one pass, because they have the same order. Otherwise it reads cells by their keys.
  */
 public final class ViewRangeScan implements AutoCloseable {
     /** An iterator keeps the files and memtables that it started with, so a long scan replaces it. */
@@ -38,7 +38,7 @@ public final class ViewRangeScan implements AutoCloseable {
     private final RangeLayout layout;
     private final int viewRange;
     private final ViewGenerations generations;
-    private final boolean checksLargeCells;
+    private final BitSet checkedSegments;
     private final long[] digests;
     private final long[] rowCounts;
     private final BitSet damagedSegments = new BitSet();
@@ -57,15 +57,30 @@ public final class ViewRangeScan implements AutoCloseable {
 
     /** Reads the generations from the STATE family of {@code snapshot}, which stays the caller's. It blocks on the disk. */
     public ViewRangeScan(StoreReader snapshot, RangeLayout layout, ViewRangeId id, boolean checksLargeCells) {
+        this(
+                snapshot,
+                layout,
+                id,
+                ViewGenerations.loadGenerations(snapshot, layout, id.viewId()),
+                selectSegments(layout, checksLargeCells));
+    }
+
+    /** Creates a scan that checks the large cells of the rows from the base ranges in {@code checkedSegments}. */
+    ViewRangeScan(
+            StoreReader snapshot,
+            RangeLayout layout,
+            ViewRangeId id,
+            ViewGenerations generations,
+            BitSet checkedSegments) {
         this.snapshot = snapshot;
         this.layout = layout;
         this.viewRange = id.range();
-        this.generations = ViewGenerations.loadGenerations(snapshot, layout, id.viewId());
-        this.checksLargeCells = checksLargeCells;
+        this.generations = generations;
+        this.checkedSegments = checkedSegments;
         this.digests = new long[layout.rangeCount()];
         this.rowCounts = new long[layout.rangeCount()];
         this.keys = id.getKeys(layout);
-        this.cellKey = checksLargeCells ? keys.start() : null;
+        this.cellKey = 2 * checkedSegments.cardinality() > layout.rangeCount() ? keys.start() : null;
     }
 
     /** Hashes about {@code chunkBytes} more, and returns whether rows may remain. */
@@ -110,8 +125,10 @@ public final class ViewRangeScan implements AutoCloseable {
         return garbage;
     }
 
-    PartitionSizeCollector getPartitionSizes() {
-        return partitionSizes;
+    /** Returns null unless the scan has read all large cells. */
+    @Nullable
+    PartitionSizeCollector findPartitionSizes() {
+        return checkedSegments.cardinality() == layout.rangeCount() ? partitionSizes : null;
     }
 
     long getScannedBytes() {
@@ -131,6 +148,12 @@ public final class ViewRangeScan implements AutoCloseable {
         cells = null;
     }
 
+    private static BitSet selectSegments(RangeLayout layout, boolean isSelected) {
+        BitSet segments = new BitSet();
+        segments.set(0, layout.rangeCount(), isSelected);
+        return segments;
+    }
+
     private void openIterators() {
         close();
         iteratorEndBytes = scannedBytes + MAX_BYTES_PER_ITERATOR;
@@ -148,6 +171,7 @@ public final class ViewRangeScan implements AutoCloseable {
         scannedBytes += key.length + storedRecord.length;
         if (!generations.isVisible(viewRange, new ByteReader(storedRecord))) {
             garbage.add(new HiddenRowCollector.Candidate(Family.ROWS, key));
+            addUnscannedCells(key, storedRecord);
             return;
         }
         // If the token is damaged, the row is extra in one segment and missing from another, so both differ.
@@ -155,10 +179,24 @@ public final class ViewRangeScan implements AutoCloseable {
         int baseRange = layout.getRange(ViewRow.getBaseToken(record));
         digests[baseRange] += Hashes.hashRow(key, record);
         rowCounts[baseRange]++;
-        if (checksLargeCells && !areLargeCellsIntact(key, record)) {
+        if ((cellKey != null || checkedSegments.get(baseRange)) && !areLargeCellsIntact(key, record)) {
             damagedSegments.set(baseRange);
         }
         partitionSizes.addRow(key, scannedBytes - startBytes);
+    }
+
+    /** Without the pass over the cells, those of a hidden row are found through its record. */
+    private void addUnscannedCells(byte[] key, byte[] storedRecord) {
+        try {
+            if (cells == null) {
+                for (Cell cell : ViewRow.listLargeCells(GenerationTag.removeTag(storedRecord))) {
+                    byte[] hiddenCellKey = LargeCells.encodeKey(key, cell.columnId());
+                    garbage.add(new HiddenRowCollector.Candidate(Family.LARGE_CELLS, hiddenCellKey));
+                }
+            }
+        } catch (DecodingException _) {
+            // A later pass over the cells finds them.
+        }
     }
 
     private boolean areLargeCellsIntact(byte[] key, byte[] record) {

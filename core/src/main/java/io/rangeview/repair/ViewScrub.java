@@ -1,63 +1,151 @@
 package io.rangeview.repair;
 
+import io.rangeview.metrics.PartitionSizeCollector;
+import io.rangeview.repair.digest.DigestAnswers;
+import io.rangeview.repair.digest.DigestQuery;
 import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RangeLayout;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreSnapshot;
-import io.rangeview.view.gate.ViewGate;
+import io.rangeview.view.segment.ViewGenerations;
+import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.subscriber.IncomingFeed;
 import io.rangeview.view.subscriber.ViewRangeId;
 import io.rangeview.view.subscriber.ViewStorage;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One scan of a snapshot of a view replica. Unless it is a dry run, it deletes the hidden rows that it passes. Every
- * method may block on the disk, and one worker uses it at a time.
+ * Compares some view ranges of one view, in one store snapshot, with the base's digests at their segments' stored cursors.
+ * So the comparison is exact under writes. Methods may block on the disk, and one thread uses it at a time.
  */
 final class ViewScrub implements AutoCloseable {
-    private final ViewRangeId id;
-    private final boolean isDryRun;
-    private final HiddenRowCollector collector;
+    private final RangeLayout layout;
+    private final List<Target> targets;
+    private final @Nullable HiddenRowCollector collector;
     private final StoreSnapshot snapshot;
-    private final List<IncomingFeed> feeds;
-    private final ViewRangeScan scan;
+    private final ViewGenerations generations;
 
-    ViewScrub(ViewStorage storage, ViewGate gate, ViewRangeId id, boolean isDryRun) {
-        this.id = id;
-        this.isDryRun = isDryRun;
-        this.collector = new HiddenRowCollector(storage, gate);
+    /** For each query, the indexes in {@code targets} of the view ranges whose segment is at that query's cursor. */
+    private final Map<DigestQuery, BitSet> targetsByQuery = new LinkedHashMap<>();
+
+    private final List<Comparison> comparisons = new ArrayList<>();
+    private @Nullable ViewRangeScan scan;
+    private long scannedBytes;
+
+    /**
+     * A view range to compare.
+     *
+     * @param baseRanges the segments to compare
+     * @param rebuiltSegments those whose rows are counted if they match
+     */
+    record Target(ViewRangeId id, BitSet baseRanges, BitSet rebuiltSegments) {}
+
+    /** The result for one target, by base range. A segment that was not exact in the snapshot is in neither set. */
+    record Comparison(
+            ViewRangeId id,
+            BitSet matchingSegments,
+            BitSet differingSegments,
+            long rebuiltRowCount,
+            @Nullable PartitionSizeCollector partitionSizes) {}
+
+    /** Opens the snapshot. With a {@code collector}, the scrub deletes the hidden rows that it passes. */
+    ViewScrub(ViewStorage storage, List<Target> targets, @Nullable HiddenRowCollector collector) {
+        int viewId = targets.getFirst().id().viewId();
+        this.layout = storage.getLayout();
+        this.targets = targets;
+        this.collector = collector;
         this.snapshot = storage.getStore().openSnapshot();
-        this.feeds = IncomingFeed.loadFeeds(snapshot, storage.getLayout(), id.viewId(), id.viewId());
-        this.scan = new ViewRangeScan(snapshot, storage.getLayout(), id, true);
-        List<KeyRange> keys = List.of(id.getKeys(storage.getLayout()));
+        this.generations = ViewGenerations.loadGenerations(snapshot, layout, viewId);
+        IncomingFeed.loadFeeds(snapshot, layout, viewId, viewId).forEach(this::addQueries);
+        List<KeyRange> keys =
+                targets.stream().map(target -> target.id().getKeys(layout)).toList();
         snapshot.narrowTo(Map.of(Family.ROWS, keys, Family.LARGE_CELLS, keys));
     }
 
-    /** Returns the view's feeds as they are in the snapshot. */
-    List<IncomingFeed> getFeeds() {
-        return feeds;
+    /** Returns the queries whose answers {@link #scanChunk} needs, for the targets' view ranges in order. */
+    List<DigestQuery> listQueries() {
+        return List.copyOf(targetsByQuery.keySet());
     }
 
-    ViewRangeScan getScan() {
-        return scan;
-    }
-
-    /** Hashes the next rows, and returns whether more may remain. */
-    boolean scanChunk(int chunkBytes) {
-        boolean hasMore = scan.scanChunk(chunkBytes);
-        if (!isDryRun) {
-            collector.deleteGarbage(id, scan.getGarbage());
+    /** Hashes about {@code chunkBytes} more, and compares the targets that it finishes. Returns whether any remain. */
+    boolean scanChunk(int chunkBytes, DigestAnswers answers) {
+        long endBytes = scannedBytes + chunkBytes;
+        while (comparisons.size() < targets.size() && scannedBytes < endBytes) {
+            Target target = targets.get(comparisons.size());
+            if (scan == null) {
+                scan = new ViewRangeScan(snapshot, layout, target.id(), generations, target.baseRanges());
+            }
+            long startBytes = scan.getScannedBytes();
+            boolean hasMore = scan.scanChunk(Math.toIntExact(endBytes - scannedBytes));
+            scannedBytes += scan.getScannedBytes() - startBytes;
+            if (collector != null) {
+                collector.deleteGarbage(target.id(), scan.getGarbage());
+            }
+            if (!hasMore) {
+                comparisons.add(compareDigests(comparisons.size(), scan, answers));
+                scan = null;
+            }
         }
-        return hasMore;
+        return comparisons.size() < targets.size();
     }
 
-    boolean matchesDigest(int baseRange, long expectedDigest) {
-        return scan.getDigest(baseRange) == expectedDigest && !scan.isDamaged(baseRange);
+    List<Comparison> getComparisons() {
+        return comparisons;
+    }
+
+    long getScannedBytes() {
+        return scannedBytes;
     }
 
     @Override
     public void close() {
-        scan.close();
+        if (scan != null) {
+            scan.close();
+        }
         snapshot.close();
+    }
+
+    private void addQueries(IncomingFeed feed) {
+        FeedPosition lastPosition = null;
+        BitSet targetIndexes = null;
+        for (int targetIndex = 0; targetIndex < targets.size(); targetIndex++) {
+            Target target = targets.get(targetIndex);
+            FeedPosition position = feed.findPosition(target.id().range());
+            if (position == null || !position.isExact() || !target.baseRanges().get(feed.getBaseRange())) {
+                continue;
+            }
+            if (targetIndexes == null || lastPosition == null || position.cursor() != lastPosition.cursor()) {
+                DigestQuery query = new DigestQuery(feed.getBaseRange(), feed.getEpoch(), 0, position.cursor());
+                targetIndexes = targetsByQuery.computeIfAbsent(query, _ -> new BitSet());
+                lastPosition = position;
+            }
+            targetIndexes.set(targetIndex);
+        }
+    }
+
+    private Comparison compareDigests(int targetIndex, ViewRangeScan finishedScan, DigestAnswers answers) {
+        Target target = targets.get(targetIndex);
+        BitSet matchingSegments = new BitSet();
+        BitSet differingSegments = new BitSet();
+        targetsByQuery.forEach((query, targetIndexes) -> {
+            long[] digests = answers.findDigests(query);
+            if (digests != null && targetIndexes.get(targetIndex)) {
+                int baseRange = query.baseRange();
+                boolean isMatching =
+                        finishedScan.getDigest(baseRange) == digests[targetIndex] && !finishedScan.isDamaged(baseRange);
+                (isMatching ? matchingSegments : differingSegments).set(baseRange);
+            }
+        });
+        long rebuiltRowCount = target.rebuiltSegments().stream()
+                .filter(matchingSegments::get)
+                .mapToLong(finishedScan::getRowCount)
+                .sum();
+        return new Comparison(
+                target.id(), matchingSegments, differingSegments, rebuiltRowCount, finishedScan.findPartitionSizes());
     }
 }

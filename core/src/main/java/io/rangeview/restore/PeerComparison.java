@@ -1,15 +1,16 @@
 package io.rangeview.restore;
 
-import io.rangeview.repair.DigestMessage;
-import io.rangeview.repair.JobEnvironment;
-import io.rangeview.repair.ScrubOptions;
+import io.rangeview.repair.digest.DigestQuery;
+import io.rangeview.repair.digest.DigestRequest;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.subscriber.CopiedSegment;
 import io.rangeview.view.subscriber.ViewRangeId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -22,7 +23,9 @@ final class PeerComparison {
     private final Consumer<Result> callback;
     private final List<CopiedSegment> segments;
     private final BitSet differingSegments = new BitSet();
-    private int remainingCount;
+
+    /** For each segment that the two hold at different indexes, the change of its digest that their rows imply. */
+    private final Map<DigestQuery, Long> storedDeltas = new LinkedHashMap<>();
 
     /**
      * The outcome for each base range.
@@ -41,56 +44,44 @@ final class PeerComparison {
         this.environment = environment;
         this.id = id;
         this.callback = callback;
-        this.remainingCount = environment.context().getLayout().rangeCount();
-        this.segments = new ArrayList<>(Collections.nCopies(remainingCount, CopiedSegment.REJECTED));
+        int rangeCount = environment.context().getLayout().rangeCount();
+        this.segments = new ArrayList<>(Collections.nCopies(rangeCount, CopiedSegment.REJECTED));
     }
 
     void compareSummaries(List<HashedSegment> source, List<HashedSegment> witness) {
         for (int baseRange = 0; baseRange < segments.size(); baseRange++) {
             compareSegment(baseRange, source.get(baseRange), witness.get(baseRange));
         }
+        var request = new DigestRequest(id.viewId(), List.of(id.range()), List.copyOf(storedDeltas.keySet()), true);
+        environment.digests().fetchDigests(request, answers -> {
+            storedDeltas.forEach((query, storedDelta) -> {
+                long[] deltas = answers.findDigests(query);
+                if (deltas != null && deltas[0] == storedDelta) {
+                    segments.set(
+                            query.baseRange(), source.get(query.baseRange()).segment());
+                } else if (deltas != null) {
+                    differingSegments.set(query.baseRange());
+                }
+            });
+            callback.accept(new Result(segments, differingSegments));
+        });
     }
 
     private void compareSegment(int baseRange, HashedSegment source, HashedSegment witness) {
         CopiedSegment combined = source.segment().combine(witness.segment());
         if (!combined.isComplete()) {
-            finishSegment();
-        } else if (source.digest() == witness.digest()) {
+            return;
+        }
+        if (source.digest() == witness.digest()) {
             // The rows are right at one of the two indexes, and the catch-up covers the entries between them.
             segments.set(baseRange, combined);
-            finishSegment();
         } else if (source.getIndex() == witness.getIndex()) {
             differingSegments.set(baseRange);
-            finishSegment();
         } else {
-            compareAcrossIndexes(baseRange, source, witness, combined.position());
-        }
-    }
-
-    private void compareAcrossIndexes(int baseRange, HashedSegment source, HashedSegment witness, FeedPosition span) {
-        DigestMessage.Request request = new DigestMessage.Request(
-                0,
-                id.viewId(),
-                id.range(),
-                baseRange,
-                source.segment().epoch(),
-                span.cursor(),
-                span.highWaterMark(),
-                new ScrubOptions(true, true));
-        long storedDelta = Long.signum(source.getIndex() - witness.getIndex()) * (source.digest() - witness.digest());
-        environment.requestDigest(request, delta -> {
-            if (delta.isPresent() && delta.get() == storedDelta) {
-                segments.set(baseRange, source.segment());
-            } else if (delta.isPresent()) {
-                differingSegments.set(baseRange);
-            }
-            finishSegment();
-        });
-    }
-
-    private void finishSegment() {
-        if (--remainingCount == 0) {
-            callback.accept(new Result(segments, differingSegments));
+            FeedPosition span = combined.position();
+            storedDeltas.put(
+                    new DigestQuery(baseRange, combined.epoch(), span.cursor(), span.highWaterMark()),
+                    Long.signum(source.getIndex() - witness.getIndex()) * (source.digest() - witness.digest()));
         }
     }
 }

@@ -7,7 +7,6 @@ import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.metrics.Counters;
-import io.rangeview.repair.JobEnvironment;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.WriteSet;
@@ -106,9 +105,11 @@ final class PeerCopy implements PeerTransfer.Listener {
             releaseRange();
         } else if (stage == Stage.AWAITING_ACCESS) {
             stage = Stage.BUSY;
-            environment.<Access>callAllShards(
-                    (shard, done) -> shard.getViews().getTargetSegments().checkAccess(id, done),
-                    accesses -> handleAccess(Collections.max(accesses)));
+            environment
+                    .views()
+                    .<Access>callAllShards(
+                            (host, done) -> host.getTargetSegments().checkAccess(id, done),
+                            accesses -> handleAccess(Collections.max(accesses)));
         }
     }
 
@@ -280,12 +281,14 @@ final class PeerCopy implements PeerTransfer.Listener {
     }
 
     private void adoptSegments(List<CopiedSegment> segments) {
-        environment.<Boolean>callAllShards(
-                (shard, done) -> {
-                    shard.getViews().getTargetSegments().adoptSegments(id, segments);
-                    done.accept(true);
-                },
-                _ -> releaseRange());
+        environment
+                .views()
+                .<Boolean>callAllShards(
+                        (host, done) -> {
+                            host.getTargetSegments().adoptSegments(id, segments);
+                            done.accept(true);
+                        },
+                        _ -> releaseRange());
     }
 
     private void releaseRange() {

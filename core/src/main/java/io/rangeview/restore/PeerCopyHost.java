@@ -1,7 +1,6 @@
 package io.rangeview.restore;
 
 import io.rangeview.codec.ByteReader;
-import io.rangeview.repair.JobEnvironment;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.transfer.ChunkSource;
@@ -70,7 +69,7 @@ final class PeerCopyHost {
         isTickScheduled = false;
         List<ViewRangeId> awaitingRanges = targetSegments.listAwaitingRanges();
         for (ViewRangeId id : awaitingRanges) {
-            environment.<Boolean>callShard(id.range(), (_, _) -> copyRequester.accept(id), _ -> {});
+            environment.views().<Boolean>callShard(id.range(), (_, _) -> copyRequester.accept(id), _ -> {});
         }
         copies.values().removeIf(PeerCopy::hasEnded);
         copies.values().forEach(PeerCopy::handleTick);

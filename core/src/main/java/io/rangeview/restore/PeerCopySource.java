@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangeview.flow.MaintenanceBudget;
 import io.rangeview.flow.MaintenancePriority;
-import io.rangeview.repair.ScrubOptions;
+import io.rangeview.repair.ScrubPacer;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.storage.Store;
@@ -84,7 +84,7 @@ final class PeerCopySource implements ChunkSource {
     }
 
     private Read hashRows(PeerSnapshot opened) {
-        int chunkBytes = environment.faults().getChunkSize(ScrubOptions.CHUNK_BYTES);
+        int chunkBytes = environment.faults().getChunkSize(ScrubPacer.CHUNK_BYTES);
         if (opened.hashRows(chunkBytes)) {
             return new Read(new Chunk(new PeerCopyChunk.Hashing(), 0, false), chunkBytes, 0);
         }

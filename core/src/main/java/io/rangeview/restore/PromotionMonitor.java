@@ -1,7 +1,6 @@
 package io.rangeview.restore;
 
 import io.rangeview.cluster.ClusterMetadata;
-import io.rangeview.repair.JobEnvironment;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.view.subscriber.TargetSegments;
 import java.util.HashMap;
@@ -54,17 +53,17 @@ final class PromotionMonitor {
             readyVersionsByRange.clear();
             return;
         }
-        environment.<TargetSegments.Readiness>callAllShards(
-                (shard, done) ->
-                        done.accept(shard.getViews().getTargetSegments().computeReadiness()),
-                reports -> {
-                    if (reports.stream().allMatch(report -> report.metadataVersion() >= metadata.version())) {
-                        readyVersionsByRange.clear();
-                        ranges.forEach(range ->
-                                updateRange(range, metadata.ranges().get(range).version(), reports));
-                    }
-                    environment.getLoop().schedule(POLL_INTERVAL_NANOS, this::pollShards);
-                });
+        environment
+                .views()
+                .<TargetSegments.Readiness>callAllShards(
+                        (host, done) -> done.accept(host.getTargetSegments().computeReadiness()), reports -> {
+                            if (reports.stream().allMatch(report -> report.metadataVersion() >= metadata.version())) {
+                                readyVersionsByRange.clear();
+                                ranges.forEach(range -> updateRange(
+                                        range, metadata.ranges().get(range).version(), reports));
+                            }
+                            environment.getLoop().schedule(POLL_INTERVAL_NANOS, this::pollShards);
+                        });
     }
 
     private void updateRange(int range, long placementVersion, List<TargetSegments.Readiness> reports) {

@@ -1,6 +1,5 @@
 package io.rangeview.restore;
 
-import io.rangeview.repair.JobEnvironment;
 import io.rangeview.view.subscriber.TargetSegments;
 import io.rangeview.view.subscriber.ViewRangeId;
 import java.util.List;

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A node works while the job is {@code RUNNING} and {@link #isPhaseFinishedBy} is false for it. When a node becomes
  * a replica of a range during a {@code REPAIR}, its progress is marked unfinished again, so that it scans that range.
  *
- * @param isAutomatic the cluster started this {@code REPAIR} by itself; nodes rate-limit it, and it must not delay
- *     another job
+ * @param isAutomatic the cluster started it by itself: the periodic {@code REPAIR}, or a {@code REBUILD} after base
+ *     drift. Nodes suspend it while an operator's {@code REPAIR} runs
  * @param progress the latest report of each node in the current phase, by node id
  * @param startedAtMillis Unix time of submission
  * @param endedAtMillis Unix time, or 0 until the state is terminal
@@ -39,6 +39,20 @@ public record Job(
         return specification.kind();
     }
 
+    /** An automatic rebuild has one more phase, in which it waits until all view replicas are ready. */
+    public int getPhaseCount() {
+        return getKind().getPhaseCount() + (isAutomaticRebuild() ? 1 : 0);
+    }
+
+    /** Returns the slot whose replicas the current phase of a {@code REBUILD} rebuilds, or -1. */
+    public int getRebuiltSlot() {
+        return isAutomaticRebuild() ? phase - 1 : phase;
+    }
+
+    public boolean isAutomaticRebuild() {
+        return isAutomatic && getKind() == JobKind.REBUILD;
+    }
+
     public boolean isPhaseFinishedBy(long nodeId) {
         JobProgress nodeProgress = progress.get(nodeId);
         return nodeProgress != null && nodeProgress.isFinished();
@@ -59,6 +73,20 @@ public record Job(
                 specification,
                 isAutomatic,
                 newState,
+                phase,
+                progress,
+                startedAtMillis,
+                endedAtMillis,
+                earlierTotals,
+                failure);
+    }
+
+    public Job withSpecification(JobSpecification newSpecification) {
+        return new Job(
+                id,
+                newSpecification,
+                isAutomatic,
+                state,
                 phase,
                 progress,
                 startedAtMillis,

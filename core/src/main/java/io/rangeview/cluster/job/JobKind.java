@@ -4,7 +4,7 @@ package io.rangeview.cluster.job;
 public enum JobKind {
     /** Fills a new view. It starts by itself when the view is created. */
     BUILD(1),
-    /** Rebuilds a view from its base table; the phase is the slot. */
+    /** Rebuilds a view from its base table; each phase rebuilds one slot. */
     REBUILD(3),
     /** Phase 0 scrubs base replicas and phase 1 scrubs view replicas. */
     REPAIR(2);
@@ -15,7 +15,7 @@ public enum JobKind {
         this.phaseCount = phaseCount;
     }
 
-    public int getPhaseCount() {
+    int getPhaseCount() {
         return phaseCount;
     }
 }

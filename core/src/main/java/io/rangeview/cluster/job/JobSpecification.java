@@ -1,14 +1,37 @@
 package io.rangeview.cluster.job;
 
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+
 /**
  * What a {@link Job} covers.
  *
  * @param viewId a view's table id, or {@link #ALL_VIEWS}
  * @param firstRange the first base range, inclusive
  * @param lastRange the last base range, inclusive
+ * @param selectedRanges the base ranges in ascending order, or empty for the whole interval. Format 1 lacks it
  */
-public record JobSpecification(JobKind kind, int viewId, int firstRange, int lastRange, boolean isDryRun) {
+public record JobSpecification(
+        JobKind kind, int viewId, int firstRange, int lastRange, boolean isDryRun, List<Integer> selectedRanges) {
     public static final int ALL_VIEWS = 0;
+
+    public JobSpecification {
+        selectedRanges = List.copyOf(Objects.requireNonNullElse(selectedRanges, List.of()));
+    }
+
+    public JobSpecification(JobKind kind, int viewId, int firstRange, int lastRange, boolean isDryRun) {
+        this(kind, viewId, firstRange, lastRange, isDryRun, List.of());
+    }
+
+    /** Returns a rebuild of the segments of all views that come from {@code baseRanges}, which is not empty. */
+    public static JobSpecification createRebuild(BitSet baseRanges) {
+        List<Integer> ranges = baseRanges.stream().boxed().toList();
+        return new JobSpecification(JobKind.REBUILD, ALL_VIEWS, ranges.getFirst(), ranges.getLast(), false, ranges);
+    }
 
     /** Returns whether the job checks and fixes all data of a cluster with {@code rangeCount} ranges. */
     public boolean isFullRepair(int rangeCount) {
@@ -24,6 +47,24 @@ public record JobSpecification(JobKind kind, int viewId, int firstRange, int las
     }
 
     public boolean containsRange(int range) {
-        return firstRange <= range && range <= lastRange;
+        return selectedRanges.isEmpty()
+                ? firstRange <= range && range <= lastRange
+                : Collections.binarySearch(selectedRanges, range) >= 0;
+    }
+
+    /** Returns a new set of the base ranges. */
+    public BitSet getRanges() {
+        BitSet ranges = new BitSet();
+        ranges.set(firstRange, lastRange + 1, selectedRanges.isEmpty());
+        selectedRanges.forEach(ranges::set);
+        return ranges;
+    }
+
+    /** Returns the ids of the views of {@code schema} that the job covers. */
+    public List<Integer> listViewIds(Schema schema) {
+        return schema.getViews().stream()
+                .map(Table::id)
+                .filter(this::containsView)
+                .toList();
     }
 }

@@ -45,12 +45,12 @@ record JobScheduler(MetadataDraft draft) {
 
     /** Ends the phases that every member has finished, then starts the queued jobs that may run. */
     void advanceJobs() {
-        for (Job job : draft.jobs) {
-            if (job.state() == JobState.RUNNING
-                    && draft.members.stream().allMatch(member -> job.isPhaseFinishedBy(member.getId()))) {
-                endPhase(job);
-            }
-        }
+        List<Job> finishedPhases = draft.jobs.stream()
+                .filter(job -> job.state() == JobState.RUNNING)
+                .filter(job -> draft.members.stream().allMatch(member -> job.isPhaseFinishedBy(member.getId())))
+                .toList();
+        finishedPhases.forEach(this::endPhase);
+        finishedPhases.forEach(this::cancelCoveredRebuilds);
         for (Job job : draft.jobs) {
             if (job.state() == JobState.QUEUED && canStart(job)) {
                 replaceJob(job.withState(JobState.RUNNING));
@@ -115,7 +115,7 @@ record JobScheduler(MetadataDraft draft) {
     }
 
     private void endPhase(Job job) {
-        if (job.phase() + 1 == job.getKind().getPhaseCount()) {
+        if (job.phase() + 1 == job.getPhaseCount()) {
             endJob(job, JobState.DONE, null);
             return;
         }
@@ -132,10 +132,31 @@ record JobScheduler(MetadataDraft draft) {
                 null));
     }
 
+    /** An operator's repair that is about to scan the views makes the rebuilds after earlier base drift unnecessary. */
+    private void cancelCoveredRebuilds(Job job) {
+        JobSpecification specification = job.specification();
+        if (job.getKind() != JobKind.REPAIR
+                || job.phase() != 0
+                || job.isAutomatic()
+                || specification.isDryRun()
+                || specification.viewId() != JobSpecification.ALL_VIEWS) {
+            return;
+        }
+        for (Job other : draft.jobs) {
+            if (other.isAutomaticRebuild()
+                    && !other.state().isTerminal()
+                    && other.specification().getRanges().stream().allMatch(specification::containsRange)) {
+                endJob(other, JobState.CANCELLED, "repair " + job.id() + " checks its segments instead");
+            }
+        }
+    }
+
     private boolean canStart(Job job) {
-        if (job.isAutomatic()) {
+        if (job.isAutomatic() && job.getKind() == JobKind.REPAIR) {
             long runningCount = draft.jobs.stream()
-                    .filter(other -> other.isAutomatic() && other.state() == JobState.RUNNING)
+                    .filter(other -> other.isAutomatic()
+                            && other.getKind() == JobKind.REPAIR
+                            && other.state() == JobState.RUNNING)
                     .count();
             return runningCount < MAX_RUNNING_AUTOMATIC_JOBS;
         }

@@ -15,8 +15,8 @@ import io.rangeview.cluster.job.JobTotals;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that start, control and report on jobs, including schema changes, which start and cancel builds. */
@@ -124,12 +124,16 @@ record JobTransitions(MetadataDraft draft, JobScheduler scheduler) {
         return CommandResult.ACCEPTED;
     }
 
-    CommandResult recordBaseDrift(int range) {
+    CommandResult recordBaseDrift(int range, JobKind kind) {
         if (range < 0 || range >= draft.ranges.size()) {
             return CommandResult.createRefusal("range must be from 0 to " + getLastRange() + ", got " + range);
         }
         addUnreportedDrift(List.of(range), 0, 0);
-        startAutomaticRepair(range, range);
+        if (kind == JobKind.REBUILD) {
+            startAutomaticRebuild(range);
+        } else {
+            startAutomaticRepair(range, range);
+        }
         return CommandResult.ACCEPTED;
     }
 
@@ -179,27 +183,35 @@ record JobTransitions(MetadataDraft draft, JobScheduler scheduler) {
         return CommandResult.ACCEPTED;
     }
 
+    /**
+     * The drifted replica may have served a catch-up or a copy. Finding out would take a scan of every view row, and
+     * rebuilding the range's segments costs only its share. The range joins a job that has not rebuilt a slot yet.
+     */
+    private void startAutomaticRebuild(int range) {
+        BitSet ranges = new BitSet();
+        ranges.set(range);
+        for (Job job : draft.jobs) {
+            if (job.isAutomaticRebuild() && !job.state().isTerminal() && job.phase() == 0) {
+                ranges.or(job.specification().getRanges());
+                scheduler.replaceJob(job.withSpecification(JobSpecification.createRebuild(ranges)));
+                return;
+            }
+        }
+        scheduler.addJob(JobSpecification.createRebuild(ranges), true);
+    }
+
     /** Keeps the queue at one job, whose range interval grows to cover later requests. */
     private void startAutomaticRepair(int firstRange, int lastRange) {
         for (Job job : draft.jobs) {
             if (job.isAutomatic()
+                    && job.getKind() == JobKind.REPAIR
                     && job.state() == JobState.QUEUED
                     && job.phase() == 0
                     && job.progress().isEmpty()) {
                 JobSpecification queued = job.specification();
                 JobSpecification merged = createRepairSpecification(
                         Math.min(firstRange, queued.firstRange()), Math.max(lastRange, queued.lastRange()));
-                scheduler.replaceJob(new Job(
-                        job.id(),
-                        merged,
-                        true,
-                        JobState.QUEUED,
-                        0,
-                        Map.of(),
-                        job.startedAtMillis(),
-                        0,
-                        JobTotals.ZERO,
-                        null));
+                scheduler.replaceJob(job.withSpecification(merged));
                 return;
             }
         }

@@ -126,7 +126,8 @@ public final class RangeMember implements StateMachine {
     void handleDrift(String cause) {
         LOGGER.warn("Range {}: this replica has drifted and will be replaced: {}", keyspace.range(), cause);
         context.getCounters().increment(Counters.Counter.DRIFTED_BASE_REPLICAS);
-        context.getMetadataService().submit(new MetadataCommand.ReportBaseDrift(context.getNodeId(), keyspace.range()));
+        context.getMetadataService()
+                .submit(new MetadataCommand.ReportDriftedReplica(context.getNodeId(), keyspace.range()));
         startRestoring(requireNonNull(replica).getPosition(), null, true);
     }
 

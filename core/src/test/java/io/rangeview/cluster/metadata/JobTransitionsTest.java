@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.cluster.InternalCommand.StartBackgroundRepair;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.MetadataCommand.ReportBaseDrift;
+import io.rangeview.cluster.MetadataCommand.ReportDriftedReplica;
 import io.rangeview.cluster.MetadataCommand.ReportJobProgress;
 import io.rangeview.cluster.MetadataCommand.ReportSegmentDrift;
 import io.rangeview.cluster.MetadataCommand.SetJobState;
@@ -16,7 +17,9 @@ import io.rangeview.cluster.job.JobProgress;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.job.JobTotals;
+import io.rangeview.codec.Json;
 import io.rangeview.schema.Schema;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -168,6 +171,41 @@ class JobTransitionsTest {
         assertThat(cluster.getMetadata().jobs().getLast().specification())
                 .isEqualTo(new JobSpecification(JobKind.REPAIR, 0, 4, 7, false));
         assertThat(getJob(startJob(JobKind.REPAIR, false)).state()).isEqualTo(JobState.RUNNING);
+    }
+
+    @Test
+    void rebuildsOnlyTheDriftedBaseRangesInOneJob() {
+        cluster.submit(new ReportDriftedReplica(1, 7));
+        cluster.submit(new ReportDriftedReplica(2, 0));
+
+        assertThat(cluster.getMetadata().jobs()).singleElement().satisfies(job -> {
+            assertThat(job.isAutomaticRebuild()).isTrue();
+            assertThat(job.specification().getRanges().stream()).containsExactly(0, 7);
+            assertThat(job.specification().containsRange(3)).isFalse();
+        });
+    }
+
+    @Test
+    void cancelsRebuildAfterDriftOnceAnOperatorsRepairScansTheViews() {
+        cluster.submit(new ReportDriftedReplica(1, 5));
+        long rebuildId = cluster.getMetadata().jobs().getLast().id();
+
+        finishJob(startJob(JobKind.REPAIR, true));
+        assertThat(getJob(rebuildId).state()).isEqualTo(JobState.RUNNING);
+        Job repair = finishJob(startJob(JobKind.REPAIR, false));
+
+        assertThat(getJob(rebuildId).state()).isEqualTo(JobState.CANCELLED);
+        assertThat(repair.getTotals().driftedBaseRanges()).containsExactly(5);
+    }
+
+    @Test
+    void readsSpecificationOfFormat1AsAnInterval() {
+        String json = """
+                {"kind":"REPAIR","view_id":0,"first_range":2,"last_range":4,"is_dry_run":false}""";
+
+        JobSpecification specification = Json.decode(json.getBytes(StandardCharsets.UTF_8), JobSpecification.class);
+
+        assertThat(specification.getRanges().stream()).containsExactly(2, 3, 4);
     }
 
     @Test

@@ -45,11 +45,11 @@ final class ClusterHealth {
         return null;
     }
 
-    /** Requires in addition that every job that an operator or a new view started has ended. */
+    /** Requires in addition that every job but the periodic repair has ended. */
     static @Nullable String findProblem(SimulatedCluster cluster) {
         String problem = findReplicaProblem(cluster);
         for (Job job : cluster.getLatestMetadata().jobs()) {
-            boolean isUnfinished = !job.state().isTerminal() && !job.isAutomatic();
+            boolean isUnfinished = !job.state().isTerminal() && (!job.isAutomatic() || job.isAutomaticRebuild());
             if (problem == null && isUnfinished) {
                 problem = "a job is " + job.state() + ": " + job;
             }

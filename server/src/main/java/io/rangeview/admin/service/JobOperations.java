@@ -87,7 +87,7 @@ final class JobOperations {
                 specification.isDryRun(),
                 job.state().name(),
                 job.phase(),
-                job.getKind().getPhaseCount(),
+                job.getPhaseCount(),
                 job.progress().values().stream()
                         .mapToLong(JobProgress::completedUnitCount)
                         .sum(),

@@ -1,0 +1,75 @@
+package io.rangeview.repair;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.job.JobSpecification;
+import io.rangeview.repair.digest.DigestFetcher;
+import io.rangeview.repair.digest.DigestQuery;
+import io.rangeview.repair.digest.DigestRequest;
+import io.rangeview.runtime.ShardCalls;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Scrubs each of this node's base replicas until it is clean. A drifted one is replaced between two attempts. */
+public record BaseRepairPhase(
+        long nodeId,
+        Supplier<ClusterMetadata> metadata,
+        ShardCalls<BaseScrubber> scrubbers,
+        DigestFetcher digests,
+        JobSpecification specification,
+        RepairFindings findings)
+        implements RepairPhase {
+
+    @Override
+    public List<Long> listUnitIds(ClusterMetadata current) {
+        return current.findHeldRanges(nodeId).stream()
+                .filter(specification::containsRange)
+                .mapToObj(Long::valueOf)
+                .toList();
+    }
+
+    @Override
+    public List<Long> pollUnits(Deque<Long> readyUnitIds) {
+        return List.of(readyUnitIds.removeFirst());
+    }
+
+    @Override
+    public void runAttempt(List<Long> unitIds, Consumer<Attempt> callback) {
+        int range = Math.toIntExact(unitIds.getFirst());
+        scrubbers.<BaseScrub.Result>callShard(
+                range, (scrubber, done) -> scrubber.scrubRange(range, specification.isDryRun(), done), result -> {
+                    findings.addScannedBytes(result.scannedBytes());
+                    switch (result.outcome()) {
+                        case CLEAN -> callback.accept(new Attempt(unitIds, null));
+                        case DRIFTED -> {
+                            findings.addDriftedBaseRange(range);
+                            callback.accept(specification.isDryRun() ? new Attempt(unitIds, null) : Attempt.WAITING);
+                        }
+                        case UNCONFIRMED -> callback.accept(createStall(range));
+                        case NOT_SERVING -> checkOtherReplicas(range, callback);
+                    }
+                });
+    }
+
+    /** A replaced base replica is flushed before it serves, and so before it can be scrubbed. */
+    @Override
+    public void makeDurable(Runnable callback) {
+        callback.run();
+    }
+
+    /** The replica is being restored, which can end only if another one serves. Any that does can state an empty change. */
+    private void checkOtherReplicas(int range, Consumer<Attempt> callback) {
+        DigestQuery query =
+                new DigestQuery(range, metadata.get().ranges().get(range).epoch(), 1, 1);
+        digests.fetchDigests(
+                new DigestRequest(0, List.of(range), List.of(query), true),
+                answers -> callback.accept(answers.findDigests(query) == null ? createStall(range) : Attempt.WAITING));
+    }
+
+    private static Attempt createStall(int range) {
+        return new Attempt(
+                List.of(),
+                "base range " + range + " has no majority of matching replicas to confirm or replace this node's");
+    }
+}

@@ -1,0 +1,38 @@
+package io.rangeview.repair.digest;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Encodable;
+import java.util.List;
+
+/**
+ * Asks for one digest for each of {@code queries} and each of {@code viewRanges}.
+ *
+ * @param viewRanges distinct
+ * @param isDryRun whether a scrub that the request causes leaves a drifted replica as it is
+ */
+public record DigestRequest(int viewId, List<Integer> viewRanges, List<DigestQuery> queries, boolean isDryRun)
+        implements Encodable {
+    /** A caller asks for about this many digests at most, so that an answer has up to 1 MiB. */
+    public static final int PREFERRED_MAX_DIGEST_COUNT = 1 << 17;
+
+    DigestRequest withQueries(List<DigestQuery> newQueries) {
+        return new DigestRequest(viewId, viewRanges, newQueries, isDryRun);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeVarLong(viewId)
+                .writeList(viewRanges, (viewRange, output) -> output.writeVarLong(viewRange))
+                .writeList(queries, DigestQuery::writeTo)
+                .writeBoolean(isDryRun);
+    }
+
+    static DigestRequest readFrom(ByteReader reader) {
+        return new DigestRequest(
+                reader.readVarInt(),
+                reader.readList(ByteReader::readVarInt),
+                reader.readList(DigestQuery::readFrom),
+                reader.readBoolean());
+    }
+}

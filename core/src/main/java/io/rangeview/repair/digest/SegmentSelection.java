@@ -1,0 +1,39 @@
+package io.rangeview.repair.digest;
+
+import java.util.List;
+import org.agrona.collections.Int2IntHashMap;
+
+/** The view ranges of one request, and the index of each in its digest arrays. Immutable. */
+final class SegmentSelection {
+    private static final int ABSENT = -1;
+
+    private final int viewId;
+    private final List<Integer> viewRanges;
+    private final Int2IntHashMap indexesByViewRange = new Int2IntHashMap(ABSENT);
+
+    SegmentSelection(int viewId, List<Integer> viewRanges) {
+        this.viewId = viewId;
+        this.viewRanges = viewRanges;
+        for (int index = 0; index < viewRanges.size(); index++) {
+            indexesByViewRange.put((int) viewRanges.get(index), index);
+        }
+    }
+
+    int getViewId() {
+        return viewId;
+    }
+
+    List<Integer> getViewRanges() {
+        return viewRanges;
+    }
+
+    /** Returns a visitor that adds {@code sign} times each change of a selected segment to {@code digests}. */
+    DeltaVisitor createAccumulator(long[] digests, int sign) {
+        return (_, changedViewId, viewRange, delta) -> {
+            int index = changedViewId == viewId ? indexesByViewRange.get(viewRange) : ABSENT;
+            if (index != ABSENT) {
+                digests[index] += sign * delta;
+            }
+        };
+    }
+}
