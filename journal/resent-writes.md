@@ -21,16 +21,25 @@ The options were not measured. The hash covers the client's address, the driver 
 in `WriteId`, so it reaches the change log and snapshots with the outcome. Its flag shares a byte with the low-water
 mark, and other drivers' writes carry no hash.
 
-## What is left out, and why
+## The first design: acknowledge a match
 
-The first design hashed every write of every client without a `CLIENT_ID`. That can drop a write that is not a resend.
+Only idempotent writes had a hash, and a match was acknowledged without being applied. With SIGKILL under load, 19 of 9,000
+appends were stored twice and 22 of 9,000 first inserts reported an existing row. A generator that repeats its timestamp lost
+the third of `x = 1`, `x = 2`, `x = 1`, and a resend after 2,048 other writes was applied again.
 
-- Two processes on one host can send the same statement in the same microsecond. For an idempotent write, applying one is
-  a valid order. Two list appends would become one, and two `IF` statements would both report success. So those get no
-  hash, and a resend repeats them, as in Cassandra.
-- A driver whose timestamps can repeat would lose the third of `x = 1`, `x = 2`, `x = 1`. The Python driver's default
-  generator never repeats, so the server recognizes that driver by `DRIVER_NAME`. An application that replaces the
-  generator with one that repeats can lose such a write.
+## The second design: change nothing, or time out
 
-A range keeps 2,048 hashes, which is 16 KiB in its checkpoint. A resend after more writes than that is applied again, or
-refused if it is over 2 s old and meets a later value.
+A resend and a repeated statement with a repeated timestamp are the same bytes from the same address, so no server can tell
+them apart. The one must not be applied, and the other must not be acknowledged unless applied. `WriteTimeout` is true for both.
+So is applying a write that changes no value, which keeps most resends of idempotent writes free of errors. In the same
+test, no write was repeated or misreported, and 42 of 18,000 timed out.
+
+- The hash covers the request, not its evaluated operations, so `now()` does not change it.
+- A partition key from `uuid()` sends each attempt to another range. Such a statement first records its hash in a range that
+  the request determines, which costs it a second commit.
+- Keeping hashes by time would need unbounded memory. A hash instead holds its host and its timestamp, and the range keeps
+  each host's latest evicted one. A write that is not later than that is treated as a match.
+- Only the Python driver's writes have a hash. gocql does not resend by default, and a hash would give its goroutines
+  timeouts for equal statements in one microsecond.
+- A coordinator that refuses a resend as `Overloaded` cannot know that it is one. Answering `WriteTimeout` to every refused
+  Python write would stop the driver from trying the next node, so that stays the driver's limit.

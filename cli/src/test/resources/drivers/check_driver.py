@@ -3,6 +3,7 @@
 Usage: python3 check_driver.py ADDRESS CLUSTER_DIRECTORY
 """
 
+import contextlib
 import datetime
 import decimal
 import pathlib
@@ -11,7 +12,7 @@ import ssl
 import sys
 import time
 
-from cassandra import AuthenticationFailed, ConsistencyLevel, DriverException, InvalidRequest
+from cassandra import AuthenticationFailed, ConsistencyLevel, DriverException, InvalidRequest, WriteTimeout
 from cassandra.auth import PlainTextAuthProvider
 from cassandra.cluster import Cluster, NoHostAvailable
 from cassandra.connection import ConnectionException
@@ -126,9 +127,18 @@ class DriverChecks:
                 assert self.read_owner(-1) == "first"
                 self.session.execute(self.assign, ["second", -1])
                 connection.defunct(ConnectionException("closed by the test"))
-                write.result()
+                with contextlib.suppress(WriteTimeout):
+                    write.result()
                 assert len(write.attempted_hosts) == 2
                 assert self.read_owner(-1) == "second", f"a later write was replaced by the resend of {statement}"
+
+            insert = f"INSERT INTO fleet.trucks (id, owner) VALUES (-3, 'first') IF NOT EXISTS {DROP_MARKER}"
+            write = cluster.connect(wait_for_all_pools=True).execute_async(insert)
+            connection = ResponseDroppingConnection.dropped_responses.get(timeout=TIMEOUT_SECONDS)
+            connection.defunct(ConnectionException("closed by the test"))
+            with contextlib.suppress(WriteTimeout):
+                assert write.result().was_applied, "the resend of a first insert reported an existing row"
+            assert self.read_owner(-3) == "first"
 
     def read_owner(self, truck_id):
         return self.session.execute("SELECT owner FROM fleet.trucks WHERE id = %s", [truck_id]).one().owner

@@ -61,8 +61,7 @@ final class WriteRouter implements PartSender {
         }
         return checkParts(batch.parts())
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(describeFailedCheck(failure)))
-                .thenCompose(_ -> submitWrite(
-                        writes.getFirst().withResendHash(combineResendHashes(writes)), encodedBatch, _ -> null));
+                .thenCompose(_ -> submitWrite(writes.getFirst(), encodedBatch, _ -> null));
     }
 
     @Override
@@ -70,13 +69,6 @@ final class WriteRouter implements PartSender {
         EncodedWrite write = EncodedWrite.create(WriteKind.BATCH_PART, part);
         return submitRequest(
                 range, new WriteRequest<>(part.tableId(), write, id, 0, _ -> true, new CompletableFuture<>()));
-    }
-
-    /** Returns 0 unless every write has a hash. The parts themselves, and so their checks, have none. */
-    private static long combineResendHashes(List<PartitionWrite> writes) {
-        return writes.stream().anyMatch(write -> write.resendHash() == 0)
-                ? 0
-                : writes.stream().mapToLong(PartitionWrite::resendHash).sum();
     }
 
     private CompletableFuture<Void> checkParts(List<PartitionWrite> parts) {

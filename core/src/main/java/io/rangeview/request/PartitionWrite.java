@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param schemaVersion version of the schema that the statement was planned with
  * @param partitionKey valid CQL values of the partition key columns
- * @param isRefusable false if the statement takes several writes, so that no timestamp refuses only a part of it
+ * @param isRefusable false if the statement takes several writes, so that no other writer's timestamp refuses a part
  * @param conditions null for an unconditional write
  * @param resendHash 0, or what identifies the write if a driver sends it again. It is encoded in the write's id, not here
  */
@@ -44,7 +44,14 @@ public record PartitionWrite(
     /** Returns a conditional write. It takes the leader's time, whatever the timestamp of this one. */
     public PartitionWrite withConditions(Conditions newConditions) {
         return new PartitionWrite(
-                tableId, schemaVersion, partitionKey, operations, WriteTimestamp.NONE, isRefusable, newConditions, 0);
+                tableId,
+                schemaVersion,
+                partitionKey,
+                operations,
+                WriteTimestamp.NONE,
+                isRefusable,
+                newConditions,
+                resendHash);
     }
 
     public PartitionWrite withResendHash(long hash) {
@@ -52,7 +59,7 @@ public record PartitionWrite(
                 tableId, schemaVersion, partitionKey, operations, timestamp, isRefusable, conditions, hash);
     }
 
-    /** Returns this write as a part of a logged batch, which no timestamp refuses. */
+    /** Returns this write as a part of a logged batch. */
     public PartitionWrite toBatchPart(WriteTimestamp newTimestamp) {
         return new PartitionWrite(tableId, schemaVersion, partitionKey, operations, newTimestamp, false);
     }

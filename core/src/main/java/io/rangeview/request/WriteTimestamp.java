@@ -2,15 +2,25 @@ package io.rangeview.request;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
 
 /**
  * The timestamp that a client gave a write, and where it came from.
  *
+ * <pre>
+ * format 1   source (1 byte, 0 to 2), micros (8), writer id (8)
+ * format 2   source (1 byte, 3 to 5), micros (8); for a driver also the writer id (8), the issue time minus micros
+ *            (zigzag varint) and its uncertainty (varint)
+ * </pre>
+ *
  * @param micros for {@link Source#NONE}, 0, or in a part of a logged batch the time at which the batch was logged
- * @param writerId for {@link Source#DRIVER}, a non-zero hash of the driver's {@code CLIENT_ID}, else of the connection
+ * @param writerId for {@link Source#DRIVER}, a non-zero hash of the driver's {@code CLIENT_ID}, else of its address
+ * @param isFormat1 whether release 0.1.0 logged the write. Other replicas may have applied it with that release's rules,
+ *     so those rules apply to it
  */
-public record WriteTimestamp(Source source, long micros, long writerId) implements Encodable {
+public record WriteTimestamp(Source source, long micros, long writerId, IssueTime issueTime, boolean isFormat1)
+        implements Encodable {
     /** A write without a timestamp. It takes the leader's time. */
     public static final WriteTimestamp NONE = new WriteTimestamp(Source.NONE, 0, 0);
 
@@ -25,6 +35,10 @@ public record WriteTimestamp(Source source, long micros, long writerId) implemen
         EXPLICIT
     }
 
+    public WriteTimestamp(Source source, long micros, long writerId) {
+        this(source, micros, writerId, IssueTime.EARLIEST, false);
+    }
+
     public static WriteTimestamp ofDriver(long micros, long writerId) {
         return new WriteTimestamp(Source.DRIVER, micros, writerId);
     }
@@ -33,12 +47,47 @@ public record WriteTimestamp(Source source, long micros, long writerId) implemen
         return new WriteTimestamp(Source.EXPLICIT, micros, 0);
     }
 
+    public WriteTimestamp withMicros(long newMicros) {
+        return new WriteTimestamp(source, newMicros, writerId, issueTime, isFormat1);
+    }
+
+    public WriteTimestamp withIssueTime(IssueTime newIssueTime) {
+        return new WriteTimestamp(source, micros, writerId, newIssueTime, isFormat1);
+    }
+
+    /** Returns the timestamp of a statement with {@code USING TIMESTAMP} in a batch that has this one. */
+    public WriteTimestamp toExplicit(long explicitMicros) {
+        return new WriteTimestamp(Source.EXPLICIT, explicitMicros, 0, IssueTime.EARLIEST, isFormat1);
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeEnum(source).writeLong(micros).writeLong(writerId);
+        writer.writeByte(source.ordinal() + (isFormat1 ? 0 : SOURCES.length)).writeLong(micros);
+        if (isFormat1) {
+            writer.writeLong(writerId);
+        } else if (source == Source.DRIVER) {
+            long distanceMicros = issueTime.latestMicros() - micros;
+            writer.writeLong(writerId).writeVarLong((distanceMicros << 1) ^ (distanceMicros >> (Long.SIZE - 1)));
+            writer.writeVarLong(issueTime.uncertaintyMicros());
+        }
     }
 
     public static WriteTimestamp readFrom(ByteReader reader) {
-        return new WriteTimestamp(reader.readEnum(SOURCES), reader.readLong(), reader.readLong());
+        int tag = reader.readByte();
+        if (tag < 0 || tag >= 2 * SOURCES.length) {
+            throw new DecodingException("unknown timestamp tag " + tag);
+        }
+        Source source = SOURCES[tag % SOURCES.length];
+        long micros = reader.readLong();
+        if (tag < SOURCES.length) {
+            return new WriteTimestamp(source, micros, reader.readLong(), IssueTime.EARLIEST, true);
+        }
+        if (source != Source.DRIVER) {
+            return new WriteTimestamp(source, micros, 0);
+        }
+        long writerId = reader.readLong();
+        long zigzag = reader.readVarLong();
+        long latestMicros = micros + ((zigzag >>> 1) ^ -(zigzag & 1));
+        return new WriteTimestamp(source, micros, writerId, new IssueTime(latestMicros, reader.readVarInt()), false);
     }
 }

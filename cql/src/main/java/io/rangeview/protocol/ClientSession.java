@@ -22,14 +22,12 @@ import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.system.SystemTables;
 import java.net.InetSocketAddress;
-import java.net.SocketAddress;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,19 +61,22 @@ final class ClientSession {
 
     private final ServerContext server;
     private final EventExecutor loop;
-    private final SocketAddress clientAddress;
+    private final RequestTracker requests;
     private final ResponseWriter responses;
     private final InFlightUsage usage;
     private final Set<String> registeredEventTypes = new HashSet<>();
     private State state = State.NEW;
     private boolean isShell;
-    private ClientState client =
-            new ClientState(null, toWriterId(ThreadLocalRandom.current().nextLong()), null);
+    private ClientState client;
 
     ClientSession(ServerContext server, Channel channel, ResponseWriter responses, InFlightUsage usage) {
         this.server = server;
         this.loop = channel.eventLoop();
-        this.clientAddress = channel.remoteAddress();
+        this.requests = new RequestTracker(server.database());
+        this.client = createClient(
+                channel.remoteAddress() instanceof InetSocketAddress address
+                        ? address.getAddress().getHostAddress()
+                        : "");
         this.responses = responses;
         this.usage = usage;
     }
@@ -127,18 +128,21 @@ final class ClientSession {
             usage.removeRequest(header.bodyLength());
             return;
         }
-        server.statements().dispatchRequest(request, client).whenComplete((result, failure) -> {
-            if (loop.inEventLoop()) {
-                finishStatement(header, request, result, failure);
-            } else {
-                loop.execute(() -> finishStatement(header, request, result, failure));
-            }
-        });
+        server.statements()
+                .dispatchRequest(request, requests.startRequest(request, client))
+                .whenComplete((result, failure) -> {
+                    if (loop.inEventLoop()) {
+                        finishStatement(header, request, result, failure);
+                    } else {
+                        loop.execute(() -> finishStatement(header, request, result, failure));
+                    }
+                });
     }
 
     private void finishStatement(
             FrameHeader header, Message request, @Nullable Object result, @Nullable Throwable failure) {
         int streamId = header.streamId();
+        requests.finishRequest(request);
         try {
             if (failure != null) {
                 writeFailure(streamId, request, failure);
@@ -183,12 +187,10 @@ final class ClientSession {
         isShell = CqlServer.SHELL_APPLICATION_NAME.equals(options.get("APPLICATION_NAME"));
         String clientId = options.get("CLIENT_ID");
         if (clientId != null) {
-            client = new ClientState(null, toWriterId(Hashing.komihash5_0().hashCharsToLong(clientId)), null);
+            client = createClient(clientId);
         }
-        if (options.getOrDefault("DRIVER_NAME", "").contains("Python Driver")
-                && clientAddress instanceof InetSocketAddress address) {
-            client = client.withResendingHost(toWriterId(
-                    Hashing.komihash5_0().hashBytesToLong(address.getAddress().getAddress())));
+        if (options.getOrDefault("DRIVER_NAME", "").contains("Python Driver")) {
+            requests.expectResends();
         }
         client = client.withDriverName(options.getOrDefault("DRIVER_NAME", ""));
         state = server.options().isLoginRequired() ? State.AWAITING_LOGIN : State.READY;
@@ -244,8 +246,9 @@ final class ClientSession {
         responses.writeMessage(header.streamId(), ErrorResponses.createProtocolError(cause));
     }
 
-    /** Writer id 0 means no writer. */
-    private static long toWriterId(long hash) {
-        return hash == 0 ? 1 : hash;
+    /** All connections with one {@code writerName} are one writer. Writer id 0 means no writer. */
+    private static ClientState createClient(String writerName) {
+        long hash = Hashing.komihash5_0().hashCharsToLong(writerName);
+        return new ClientState(null, hash == 0 ? 1 : hash, null);
     }
 }

@@ -152,7 +152,7 @@ final class StatementDispatcher {
         };
     }
 
-    private static List<byte @Nullable []> convertValues(Collection<ByteBuffer> buffers) {
+    static List<byte @Nullable []> convertValues(Collection<ByteBuffer> buffers) {
         List<byte @Nullable []> values = new ArrayList<>(buffers.size());
         for (ByteBuffer buffer : buffers) {
             values.add(convertValue(buffer));

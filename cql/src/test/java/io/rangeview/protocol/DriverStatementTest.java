@@ -91,7 +91,7 @@ class DriverStatementTest {
             session.execute(SimpleStatement.newInstance(INSERT).setNode(node).setQueryTimestamp(1234));
         }
         assertThat(database.writes.stream()
-                        .map(write -> write.write().timestamp())
+                        .map(write -> write.write().timestamp().writerId())
                         .distinct())
                 .hasSize(1);
         assertThat(getLastWrite().timestamp().micros()).isEqualTo(1234);

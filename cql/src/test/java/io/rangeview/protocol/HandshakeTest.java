@@ -72,7 +72,7 @@ class HandshakeTest {
     }
 
     @Test
-    void givesConnectionsWithoutAClientIdDifferentWriterIds() throws IOException {
+    void givesConnectionsFromOneAddressWithoutAClientIdOneWriterId() throws IOException {
         QueryOptions options = new QueryOptions(
                 1, List.of(), Map.of(), false, -1, null, 8, 1234, null, QueryOptions.NO_NOW_IN_SECONDS);
         for (int connection = 0; connection < 2; connection++) {
@@ -83,7 +83,8 @@ class HandshakeTest {
         assertThat(cluster.database.writes)
                 .extracting(write -> write.write().timestamp().writerId())
                 .hasSize(2)
-                .doesNotHaveDuplicates()
+                .containsOnly(
+                        cluster.database.writes.getFirst().write().timestamp().writerId())
                 .doesNotContain(0L);
     }
 }

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.query.api.QueryException.Kind;
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.api.QueryOptions;
+import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
@@ -81,7 +82,7 @@ class WriteTest {
                 .extracting(PartitionWrite::timestamp)
                 .containsExactly(
                         WriteTimestamp.ofExplicit(-5),
-                        WriteTimestamp.ofDriver(9, QueryFixture.WRITER_ID),
+                        WriteTimestamp.ofDriver(9, QueryFixture.WRITER_ID).withIssueTime(IssueTime.UNKNOWN),
                         WriteTimestamp.NONE);
     }
 

@@ -101,7 +101,7 @@ final class ElementEditor {
         }
         if (order.beats(deletion)) {
             long micros = Math.max(Long.MIN_VALUE + 1, tombstone.micros()) - 1;
-            deletion = new Stamp(micros, tombstone.writerId(), tombstone.expiresAtSeconds(), true);
+            deletion = new Stamp(micros, tombstone.origin(), tombstone.expiresAtSeconds(), true);
         }
         elements.values().removeIf(element -> order.beats(element.stamp()));
         addElements(value, order, valueStamp);

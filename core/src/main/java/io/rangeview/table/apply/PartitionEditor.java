@@ -3,7 +3,6 @@ package io.rangeview.table.apply;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteKind;
-import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.row.Cell;
@@ -72,7 +71,7 @@ final class PartitionEditor {
      */
     void applyWrite(PartitionWrite write, WriteKind writeKind) {
         kind = writeKind;
-        WriteOrder order = new WriteOrder(write.timestamp(), leaderTimeMicros, write.isRefusable());
+        WriteOrder order = WriteOrder.ofWrite(write, leaderTimeMicros, writeKind.isBatchPart());
         for (RowOperation operation : write.operations()) {
             // As in Cassandra, a conditional batch can replace a partition or range: its other writes survive the
             // delete.
@@ -186,10 +185,7 @@ final class PartitionEditor {
             case RowOperation.DeleteRange(KeyRange keys) ->
                 applyRangeDelete(keys.intersect(RowKeys.getClusteredRowKeys(partitionPrefix)), order);
             case RowOperation.Timestamped(long micros, RowOperation statement) ->
-                applyOperation(
-                        partitionKey,
-                        statement,
-                        new WriteOrder(WriteTimestamp.ofExplicit(micros), leaderTimeMicros, false));
+                applyOperation(partitionKey, statement, order.toExplicit(micros));
         }
     }
 

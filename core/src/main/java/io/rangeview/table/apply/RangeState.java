@@ -201,6 +201,10 @@ public final class RangeState {
         return sessions;
     }
 
+    void advanceResendTime() {
+        needsCheckpoint |= sessions.getAppliedHashes().advanceTime(leaderTimeMicros);
+    }
+
     void setSweep(int tableId, @Nullable KeyRange remainingKeys) {
         pendingWork.setSweep(tableId, remainingKeys);
         needsCheckpoint = true;

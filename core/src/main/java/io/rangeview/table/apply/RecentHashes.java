@@ -4,42 +4,86 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
+import io.rangeview.request.ResendHash;
 import org.agrona.collections.LongArrayQueue;
 import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 
-/** The resend hashes of a range's latest applied writes, oldest first. No hash is 0. */
+/**
+ * The resend hashes of a range's latest applied writes, oldest first. No hash is 0.
+ *
+ * <pre>
+ * format 1   count (varint), hashes (8 bytes each)
+ * format 2   {@link #FORMAT_2_MARKER} (varint), {@link EvictedHashes}, and then as format 1
+ * </pre>
+ *
+ * <p>The hashes of format 1 are not {@link ResendHash}es, so the first {@link #advanceTime} discards them.
+ */
 final class RecentHashes implements Encodable {
     static final int MAX_HASH_COUNT = 2048;
+
+    /** No count of format 1. */
+    private static final int FORMAT_2_MARKER = MAX_HASH_COUNT + 1;
 
     private final LongArrayQueue queue = new LongArrayQueue(0L);
     private final LongHashSet hashes = new LongHashSet();
 
-    boolean containsHash(long hash) {
-        return hashes.contains(hash);
+    /** Null in format 1. */
+    private @Nullable EvictedHashes evictedHashes;
+
+    /** Returns false only if no write with {@code hash} was applied recently. */
+    boolean mayContainHash(long hash) {
+        return hashes.contains(hash) || (evictedHashes != null && evictedHashes.mayContainHash(hash));
     }
 
     void addHash(long hash) {
         if (hashes.add(hash)) {
             if (queue.size() == MAX_HASH_COUNT) {
-                hashes.remove(queue.pollLong());
+                evictOldestHash();
             }
             queue.offerLong(hash);
         }
     }
 
+    /** Call this for each write of format 2 with a hash. Returns whether it changed the state. */
+    boolean advanceTime(long leaderTimeMicros) {
+        if (evictedHashes == null) {
+            queue.clear();
+            hashes.clear();
+            evictedHashes = new EvictedHashes();
+        }
+        return evictedHashes.advanceTime(leaderTimeMicros);
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
+        if (evictedHashes != null) {
+            evictedHashes.writeTo(writer.writeVarLong(FORMAT_2_MARKER));
+        }
         writer.writeVarLong(queue.size());
         queue.forEachLong(writer::writeLong);
     }
 
     void readHashes(ByteReader reader) {
-        for (int count = reader.readCount(); count > 0; count--) {
+        int count = reader.readVarInt();
+        if (count == FORMAT_2_MARKER) {
+            evictedHashes = EvictedHashes.readFrom(reader);
+            count = reader.readCount();
+        }
+        for (; count > 0; count--) {
             long hash = reader.readLong();
             if (hash == 0) {
                 throw new DecodingException("a resend hash must not be 0");
             }
             addHash(hash);
+        }
+    }
+
+    private void evictOldestHash() {
+        long hash = queue.pollLong();
+        hashes.remove(hash);
+        if (evictedHashes != null) {
+            evictedHashes.addHash(hash);
         }
     }
 }

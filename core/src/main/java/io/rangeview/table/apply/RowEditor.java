@@ -216,7 +216,7 @@ final class RowEditor implements ValueLoader {
     private void markLive(WriteOrder order, Stamp valueStamp) {
         Cell tombstone = Cell.find(cells, LIVENESS_COLUMN_ID);
         if (tombstone != null) {
-            if (!order.beats(tombstone.stamp())) {
+            if (!order.overridesTombstone(tombstone.stamp(), valueStamp)) {
                 return;
             }
             cells.removeLast();

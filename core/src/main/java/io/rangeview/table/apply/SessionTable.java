@@ -37,13 +37,13 @@ final class SessionTable implements Encodable {
         return session == null ? null : session.findOutcome(id);
     }
 
-    boolean hasAppliedHash(long resendHash) {
-        return appliedHashes.containsHash(resendHash);
+    RecentHashes getAppliedHashes() {
+        return appliedHashes;
     }
 
     void addOutcome(WriteOutcome outcome) {
         WriteId id = outcome.id();
-        if (id.resendHash() != 0 && outcome.failure() == null) {
+        if (id.resendHash() != 0 && outcome.failure() == null && outcome.currentRows() == null) {
             appliedHashes.addHash(id.resendHash());
         }
         Session session = getSessions(id).get(id.sessionId());

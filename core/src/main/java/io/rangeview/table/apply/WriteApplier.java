@@ -6,6 +6,7 @@ import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteKind;
+import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.changelog.WriteId;
@@ -26,6 +27,7 @@ final class WriteApplier {
     private final ChangeRecorder recorder;
     private final FaultInjector faults;
     private final Counters counters;
+    private final ResendCheck resends;
     private final List<WriteOutcome> unrecordedOutcomes;
 
     /** Creates an applier that adds to {@code unrecordedOutcomes} the answers that the session table must not get. */
@@ -41,6 +43,7 @@ final class WriteApplier {
         this.recorder = recorder;
         this.faults = faults;
         this.counters = counters;
+        this.resends = new ResendCheck(state);
         this.unrecordedOutcomes = unrecordedOutcomes;
     }
 
@@ -50,13 +53,17 @@ final class WriteApplier {
         if (isRetry(command.id())) {
             return null;
         }
-        WriteOutcome resendOutcome = findResendOutcome(command.id());
-        if (resendOutcome != null) {
-            return resendOutcome;
+        WriteTimestamp timestamp = command.write().timestamp();
+        boolean isPossibleResend = resends.isPossibleResend(command.id(), timestamp);
+        if (isPossibleResend && !resends.needsEvaluation(command.id(), command.write())) {
+            return resends.createOutcome(command.id(), timestamp);
         }
         try {
-            return editPartition(command);
+            return editPartition(command, isPossibleResend);
         } catch (RequestException refusal) {
+            if (isPossibleResend && refusal.getKind() != RequestException.Kind.STALE_SCHEMA) {
+                return resends.createOutcome(command.id(), timestamp);
+            }
             return command.kind().isBatchPart()
                     ? refusePart(command, refusal)
                     : new WriteOutcome(command.id(), refusal);
@@ -85,9 +92,9 @@ final class WriteApplier {
         if (isRetry(command.id())) {
             return null;
         }
-        WriteOutcome resendOutcome = findResendOutcome(command.id());
-        if (resendOutcome != null) {
-            return resendOutcome;
+        WriteTimestamp timestamp = command.batch().parts().getFirst().timestamp();
+        if (resends.isPossibleResend(command.id(), timestamp)) {
+            return resends.createOutcome(command.id(), timestamp);
         }
         if (state.getPendingWork().getBatchCount() >= MAX_PENDING_BATCHES) {
             String message = "The batch was not applied: range "
@@ -125,21 +132,7 @@ final class WriteApplier {
         return state.getPendingWork().hasWrite(id);
     }
 
-    /** Returns null unless the driver has sent this write before, and that attempt is applied or being applied. */
-    private @Nullable WriteOutcome findResendOutcome(WriteId id) {
-        if (id.resendHash() == 0) {
-            return null;
-        }
-        if (state.getPendingWork().hasResendHash(id.resendHash())) {
-            return new WriteOutcome(
-                    id,
-                    new RequestException(
-                            RequestException.Kind.TIMEOUT, "an earlier attempt of the write is being applied"));
-        }
-        return state.getSessions().hasAppliedHash(id.resendHash()) ? new WriteOutcome(id, null) : null;
-    }
-
-    private @Nullable WriteOutcome editPartition(Command.Write command) {
+    private @Nullable WriteOutcome editPartition(Command.Write command, boolean isPossibleResend) {
         PartitionWrite write = command.write();
         BaseTable table = state.getSchema().findBaseTable(write.tableId());
         boolean isLoggedPart = command.kind().isBatchPart();
@@ -164,7 +157,9 @@ final class WriteApplier {
             checkOwnDeletes(table, partition, command.kind());
         }
         checkPendingDeletes(table, partition);
-        if (isRefusedForViewLag(command, partition)) {
+        if (isPossibleResend) {
+            ResendCheck.checkUnchanged(partition);
+        } else if (isRefusedForViewLag(command, partition)) {
             return null;
         }
         if (command.kind() == WriteKind.BATCH_CHECK) {

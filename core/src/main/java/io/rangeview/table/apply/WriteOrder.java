@@ -3,8 +3,10 @@ package io.rangeview.table.apply;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
+import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.runtime.ClusterClock;
 import io.rangeview.table.row.Stamp;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -17,34 +19,55 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>without a timestamp, it wins by log order;
- *   <li>with {@code USING TIMESTAMP}, or with a driver timestamp from the same writer, it loses;
+ *   <li>with {@code USING TIMESTAMP}, it loses;
+ *   <li>with a driver timestamp from the same writer, it loses if it was issued before the stored write was proposed.
+ *       Otherwise the writer's clock fell, or the writer has several, and the whole write is refused;
  *   <li>with a recent driver timestamp from another writer, it wins, because two clocks are not comparable;
  *   <li>with an old driver timestamp from another writer, the whole write is refused.
  * </ul>
  *
- * <p>Among the operations of one write only timestamps count, as in Cassandra.
+ * <p>Where its {@link Refusals} forbid a refusal, it wins instead. Among the operations of one write only timestamps
+ * count, as in Cassandra.
  */
-record WriteOrder(WriteTimestamp timestamp, long leaderTimeMicros, boolean isRefusable) implements Encodable {
-    private static final long CLOCK_TOLERANCE_MICROS = TimeUnit.SECONDS.toMicros(2);
+record WriteOrder(WriteTimestamp timestamp, long leaderTimeMicros, Refusals refusals) implements Encodable {
+    private static final Refusals[] ALL_REFUSALS = Refusals.values();
+
+    /** Whose higher timestamps can refuse the write. The ordinals are stored. */
+    enum Refusals {
+        /** For a write that is partly applied. */
+        NONE,
+        ANY_WRITER,
+        /** For a statement on several partitions. */
+        SAME_WRITER
+    }
+
+    /** @param isLoggedPart whether {@code write} belongs to a batch that was checked and logged */
+    static WriteOrder ofWrite(PartitionWrite write, long leaderTimeMicros, boolean isLoggedPart) {
+        Refusals refusals = write.isRefusable() ? Refusals.ANY_WRITER : Refusals.SAME_WRITER;
+        boolean isFinal = isLoggedPart || (write.timestamp().isFormat1() && !write.isRefusable());
+        return new WriteOrder(write.timestamp(), leaderTimeMicros, isFinal ? Refusals.NONE : refusals);
+    }
 
     /** Returns the stamp of a value that expires after {@code ttlSeconds}, or never if that is 0. */
     Stamp createValueStamp(int ttlSeconds) {
-        return createStamp(ttlSeconds);
+        return createStamp(ttlSeconds, ttlSeconds != 0);
     }
 
     Stamp createTombstoneStamp() {
-        return createStamp(Stamp.TOMBSTONE_LIFETIME_SECONDS);
+        return createStamp(Stamp.TOMBSTONE_LIFETIME_SECONDS, false);
     }
 
     WriteOrder toPreviousMicrosecond() {
-        return new WriteOrder(
-                new WriteTimestamp(timestamp.source(), getMicros() - 1, timestamp.writerId()),
-                leaderTimeMicros,
-                isRefusable);
+        return new WriteOrder(timestamp.withMicros(getMicros() - 1), leaderTimeMicros, refusals);
+    }
+
+    /** Returns the order of one of the write's statements that has {@code USING TIMESTAMP}. */
+    WriteOrder toExplicit(long micros) {
+        return new WriteOrder(timestamp.toExplicit(micros), leaderTimeMicros, Refusals.NONE);
     }
 
     WriteOrder withoutRefusal() {
-        return new WriteOrder(timestamp, leaderTimeMicros, false);
+        return new WriteOrder(timestamp, leaderTimeMicros, Refusals.NONE);
     }
 
     /**
@@ -62,7 +85,7 @@ record WriteOrder(WriteTimestamp timestamp, long leaderTimeMicros, boolean isRef
         return switch (timestamp.source()) {
             case NONE -> true;
             case EXPLICIT -> false;
-            case DRIVER -> overridesWithDriverTimestamp(stored);
+            case DRIVER -> isOfSameWriter(stored) ? overridesSameWriter(stored) : overridesOtherWriter(stored);
         };
     }
 
@@ -78,7 +101,8 @@ record WriteOrder(WriteTimestamp timestamp, long leaderTimeMicros, boolean isRef
 
     /**
      * Returns whether {@code value}, or a tombstone if it is null, replaces a stored cell or element. Cassandra's tie
-     * rule is that a tombstone wins, then an expiring value, then the later expiry, then the greater value.
+     * rule is that a deletion wins, then an expiring value, then the later expiry, then the lower TTL, then the greater
+     * value.
      *
      * @param storedValue supplies null for a tombstone
      */
@@ -89,11 +113,24 @@ record WriteOrder(WriteTimestamp timestamp, long leaderTimeMicros, boolean isRef
         }
         byte[] otherValue = storedValue.get();
         if (otherValue == null) {
-            return false;
+            return overridesTombstone(stored, valueStamp);
         }
-        return valueStamp.expiresAtSeconds() == stored.expiresAtSeconds()
-                ? Arrays.compareUnsigned(value, otherValue) > 0
-                : valueStamp.expiresAtSeconds() > stored.expiresAtSeconds();
+        if (valueStamp.expiresAtSeconds() != stored.expiresAtSeconds()) {
+            return valueStamp.expiresAtSeconds() > stored.expiresAtSeconds();
+        }
+        return hasLowerTtl(stored) || Arrays.compareUnsigned(value, otherValue) > 0;
+    }
+
+    /** Returns whether a value replaces the tombstone of a cell. In a tie, its expiry is later than an expired value's. */
+    boolean overridesTombstone(Stamp tombstone, Stamp valueStamp) {
+        if (!isTieDecidedByContent(tombstone)) {
+            return overrides(tombstone);
+        }
+        long deletionSeconds = tombstone.expiresAtSeconds() - Stamp.TOMBSTONE_LIFETIME_SECONDS;
+        return !timestamp.isFormat1()
+                && valueStamp.expiresAtSeconds() != 0
+                && tombstone.origin() != StampOrigin.NONE
+                && !StampOrigin.isLoggedInSecond(tombstone.origin(), deletionSeconds);
     }
 
     /** Returns whether an INSERT's liveness marker replaces a stored one. Ties are settled as for a cell. */
@@ -106,27 +143,48 @@ record WriteOrder(WriteTimestamp timestamp, long leaderTimeMicros, boolean isRef
     @Override
     public void writeTo(ByteWriter writer) {
         timestamp.writeTo(writer);
-        writer.writeLong(leaderTimeMicros).writeBoolean(isRefusable);
+        writer.writeLong(leaderTimeMicros).writeEnum(refusals);
     }
 
     static WriteOrder readFrom(ByteReader reader) {
-        return new WriteOrder(WriteTimestamp.readFrom(reader), reader.readLong(), reader.readBoolean());
+        return new WriteOrder(WriteTimestamp.readFrom(reader), reader.readLong(), reader.readEnum(ALL_REFUSALS));
     }
 
-    private boolean overridesWithDriverTimestamp(Stamp stored) {
-        if (stored.writerId() == timestamp.writerId()) {
+    private boolean isOfSameWriter(Stamp stored) {
+        return timestamp.isFormat1()
+                ? stored.origin() == timestamp.writerId()
+                : StampOrigin.hasWriter(stored.origin(), timestamp.writerId());
+    }
+
+    private boolean overridesSameWriter(Stamp stored) {
+        long logMicros = StampOrigin.getLogMicros(stored.origin(), leaderTimeMicros);
+        if (timestamp.isFormat1()
+                || timestamp.issueTime().isConcurrentWith(logMicros, stored.micros() - timestamp.micros())) {
             return false;
         }
-        if (isRefusable && timestamp.micros() < leaderTimeMicros - CLOCK_TOLERANCE_MICROS) {
-            throw new RequestException(
-                    RequestException.Kind.INVALID,
-                    "The write was not applied: its timestamp " + timestamp.micros()
-                            + " is more than 2 s behind the server's clock, and another client stored timestamp "
-                            + stored.micros()
-                            + " in the same row. Correct the client's clock and retry, or state the order"
-                            + " with USING TIMESTAMP");
+        if (refusals != Refusals.NONE) {
+            throw createRefusal(" is below timestamp " + stored.micros()
+                    + ", which the same client or address may have had acknowledged in the same row before. The"
+                    + " client's clock went back, the hosts behind its address have different clocks, or the write"
+                    + " was delayed. Retry to replace that value, or state the order with USING TIMESTAMP");
         }
         return true;
+    }
+
+    private boolean overridesOtherWriter(Stamp stored) {
+        if (refusals == Refusals.ANY_WRITER && timestamp.micros() < leaderTimeMicros - ClusterClock.TOLERANCE_MICROS) {
+            throw createRefusal(" is more than 2 s behind the server's clock, and another client stored timestamp "
+                    + stored.micros()
+                    + " in the same row. Correct the client's clock and retry, or state the order"
+                    + " with USING TIMESTAMP");
+        }
+        return true;
+    }
+
+    private RequestException createRefusal(String predicate) {
+        return new RequestException(
+                RequestException.Kind.INVALID,
+                "The write was not applied: its timestamp " + timestamp.micros() + predicate);
     }
 
     private long getMicros() {
@@ -141,9 +199,28 @@ record WriteOrder(WriteTimestamp timestamp, long leaderTimeMicros, boolean isRef
                 && !stored.isExpired(leaderTimeMicros);
     }
 
-    private Stamp createStamp(long lifetimeSeconds) {
-        long expiresAtSeconds =
-                lifetimeSeconds == 0 ? 0 : TimeUnit.MICROSECONDS.toSeconds(leaderTimeMicros) + lifetimeSeconds;
-        return new Stamp(getMicros(), timestamp.writerId(), expiresAtSeconds, true);
+    /** Of two values that expire in the same second, the one that was written in a later second has the lower TTL. */
+    private boolean hasLowerTtl(Stamp stored) {
+        return !timestamp.isFormat1()
+                && stored.expiresAtSeconds() != 0
+                && !StampOrigin.isLoggedInSecond(stored.origin(), getLeaderSeconds());
+    }
+
+    private long getLeaderSeconds() {
+        return TimeUnit.MICROSECONDS.toSeconds(leaderTimeMicros);
+    }
+
+    private Stamp createStamp(long lifetimeSeconds, boolean hasTtl) {
+        long expiresAtSeconds = lifetimeSeconds == 0 ? 0 : getLeaderSeconds() + lifetimeSeconds;
+        return new Stamp(getMicros(), createOrigin(hasTtl), expiresAtSeconds, true);
+    }
+
+    private long createOrigin(boolean hasTtl) {
+        if (timestamp.isFormat1()) {
+            return timestamp.writerId();
+        }
+        return hasTtl || timestamp.source() == WriteTimestamp.Source.DRIVER
+                ? StampOrigin.createOrigin(timestamp.writerId(), leaderTimeMicros)
+                : StampOrigin.NONE;
     }
 }

@@ -6,14 +6,14 @@ import io.rangeview.codec.Encodable;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The timestamp, writer and expiry of a cell or tombstone.
+ * The timestamp, origin and expiry of a cell or tombstone.
  *
- * @param writerId 0 unless the timestamp came from a driver
- * @param expiresAtSeconds Unix time on the leader's clock from which a value is expired, or a tombstone may be purged; 0
+ * @param origin who wrote it and when, in a form that only apply interprets
+ * @param expiresAtSeconds Unix time from which a value is expired, or a tombstone may be purged; 0
  *     for never
  * @param isOfCurrentWrite whether the write that is being applied created the stamp; not stored
  */
-public record Stamp(long micros, long writerId, long expiresAtSeconds, boolean isOfCurrentWrite) implements Encodable {
+public record Stamp(long micros, long origin, long expiresAtSeconds, boolean isOfCurrentWrite) implements Encodable {
     /** The stamp of a key cell, which takes part in no conflict. */
     public static final Stamp NONE = new Stamp(0, 0, 0, false);
 
@@ -26,17 +26,17 @@ public record Stamp(long micros, long writerId, long expiresAtSeconds, boolean i
 
     /** Returns this stamp as later writes see it. */
     public Stamp toStored() {
-        return new Stamp(micros, writerId, expiresAtSeconds, false);
+        return new Stamp(micros, origin, expiresAtSeconds, false);
     }
 
     /** Returns the stamp of the tombstone that replaces a value with this stamp when it expires. */
     public Stamp toExpiryTombstone() {
-        return new Stamp(micros, writerId, expiresAtSeconds + TOMBSTONE_LIFETIME_SECONDS, false);
+        return new Stamp(micros, origin, expiresAtSeconds + TOMBSTONE_LIFETIME_SECONDS, false);
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeLong(micros).writeLong(writerId).writeVarLong(expiresAtSeconds);
+        writer.writeLong(micros).writeLong(origin).writeVarLong(expiresAtSeconds);
     }
 
     public static Stamp readFrom(ByteReader reader) {

@@ -5,38 +5,57 @@ import static io.rangeview.table.apply.TestRange.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.request.EncodedWrite;
+import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
+import io.rangeview.request.ResendHash;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class ResentWriteTest {
-    private static final long HASH = -1;
+    private static final long HOST = 7;
+    private static final long HASH = ResendHash.createHash(HOST, TestRange.NOW_MICROS, -1);
 
     private final TestRange range = new TestRange();
     private long sequence;
+    private long nowMicros = TestRange.NOW_MICROS;
+    private boolean isFormat1;
 
     @Test
-    void ignoresAResendAcrossRestartsUntilItsHashIsEvicted() {
+    void acknowledgesAResendOnlyIfItChangesNoValue() {
+        sendWrite(HASH, update(1, DEPOT, "first"));
+        assertThat(findFailureKind(HASH, update(1, DEPOT, "first"))).isNull();
+
+        // A generator that repeats its timestamp makes the third statement equal to a resend of the first.
+        sendWrite(HASH - 1, update(1, DEPOT, "second"));
+        assertThat(findFailureKind(HASH, update(1, DEPOT, "first"))).isEqualTo(RequestException.Kind.TIMEOUT);
+        assertThat(range.readValue(1, DEPOT)).isEqualTo("second");
+    }
+
+    @Test
+    void doesNotApplyAResendAfterItsHashIsEvictedAndTheReplicaRestarts() {
         sendWrite(HASH, update(1, DEPOT, "first"));
         range.write(WriteTimestamp.NONE, update(1, DEPOT, "second"));
-        for (int hash = 1; hash < RecentHashes.MAX_HASH_COUNT; hash++) {
-            sendWrite(hash, update(2, DEPOT, "other"));
+        for (int content = 1; content <= RecentHashes.MAX_HASH_COUNT; content++) {
+            sendWrite(ResendHash.createHash(HOST + 1, nowMicros, content), update(2, DEPOT, "other"));
         }
-        range.state = RangeState.load(range.baseStore, TestRange.KEYSPACE);
-
-        assertThat(sendWrite(HASH, update(1, DEPOT, "first")).getFirst().failure())
-                .isNull();
+        restartReplica();
+        nowMicros += TimeUnit.MINUTES.toMicros(3);
+        assertThat(findFailureKind(HASH, update(1, DEPOT, "first"))).isEqualTo(RequestException.Kind.TIMEOUT);
+        restartReplica();
+        assertThat(findFailureKind(HASH, update(1, DEPOT, "first"))).isEqualTo(RequestException.Kind.TIMEOUT);
         assertThat(range.readValue(1, DEPOT)).isEqualTo("second");
 
-        sendWrite(RecentHashes.MAX_HASH_COUNT, update(2, DEPOT, "other"));
-        sendWrite(HASH, update(1, DEPOT, "first"));
-        assertThat(range.readValue(1, DEPOT)).isEqualTo("first");
+        long laterHash = ResendHash.createHash(HOST, TestRange.NOW_MICROS + 1_000, 1);
+        assertThat(findFailureKind(laterHash, update(3, DEPOT, "third"))).isNull();
+        long otherHostHash = ResendHash.createHash(HOST + 2, TestRange.NOW_MICROS - 1_000, 1);
+        assertThat(findFailureKind(otherHostHash, update(4, DEPOT, "fourth"))).isNull();
     }
 
     @Test
@@ -47,24 +66,51 @@ class ResentWriteTest {
         }
         RowOperation delete = TestRange.deleteStops(0, lastStop + 1);
         assertThat(sendWrite(1, delete)).isEmpty();
-        assertThat(sendWrite(1, delete).getFirst().failure().getKind()).isEqualTo(RequestException.Kind.TIMEOUT);
-        assertThat(sendWrite(HASH, update(lastStop, DEPOT, "new")).getFirst().failure())
-                .isNotNull();
+        assertThat(findFailureKind(1, delete)).isEqualTo(RequestException.Kind.TIMEOUT);
+        assertThat(findFailureKind(HASH, update(lastStop, DEPOT, "new"))).isNotNull();
+
         range.apply(Command.encodeContinueDelete(TestRange.NOW_MICROS));
-
         sendWrite(HASH, update(lastStop, DEPOT, "new"));
-        assertThat(sendWrite(1, delete).getFirst().failure()).isNull();
-
+        assertThat(findFailureKind(1, delete)).isEqualTo(RequestException.Kind.TIMEOUT);
         assertThat(range.readValue(lastStop, DEPOT)).isEqualTo("new");
     }
 
-    /** Each attempt has another id and another writer, as it has on a new connection. */
+    @Test
+    void replaysAResendOfFormat1AsItsReleaseDid() {
+        isFormat1 = true;
+        sendWrite(HASH, update(1, DEPOT, "first"));
+        range.write(WriteTimestamp.NONE, update(1, DEPOT, "second"));
+        restartReplica();
+        assertThat(findFailureKind(HASH, update(1, DEPOT, "first"))).isNull();
+        assertThat(range.readValue(1, DEPOT)).isEqualTo("second");
+
+        for (int hash = 1; hash <= RecentHashes.MAX_HASH_COUNT; hash++) {
+            sendWrite(hash, update(2, DEPOT, "other"));
+        }
+        sendWrite(HASH, update(1, DEPOT, "first"));
+        assertThat(range.readValue(1, DEPOT)).isEqualTo("first");
+    }
+
+    private void restartReplica() {
+        byte[] expectedCheckpoint = range.state.encodeCheckpoint();
+        range.state = RangeState.load(range.baseStore, TestRange.KEYSPACE);
+        assertThat(range.state.encodeCheckpoint()).isEqualTo(expectedCheckpoint);
+    }
+
+    private RequestException.Kind findFailureKind(long resendHash, RowOperation operation) {
+        RequestException failure = sendWrite(resendHash, operation).getFirst().failure();
+        return failure == null ? null : failure.getKind();
+    }
+
+    /** Each attempt has another id, as it has through another coordinator. */
     private List<WriteOutcome> sendWrite(long resendHash, RowOperation operation) {
         sequence++;
-        WriteTimestamp timestamp = WriteTimestamp.ofDriver(TestRange.NOW_MICROS - 1, sequence);
-        var write = new PartitionWrite(TestRange.TABLE_ID, 1, TestRange.ROUTE, List.of(operation), timestamp, true);
+        var timestamp = new WriteTimestamp(
+                WriteTimestamp.Source.DRIVER, TestRange.NOW_MICROS - 1, HOST, IssueTime.EARLIEST, isFormat1);
+        var write = new PartitionWrite(
+                TestRange.TABLE_ID, TestRange.PLANNED_VERSION, TestRange.ROUTE, List.of(operation), timestamp, true);
         return range.apply(Command.encodeWrite(
-                TestRange.NOW_MICROS,
+                nowMicros,
                 new WriteId(2, sequence, sequence, resendHash),
                 EncodedWrite.create(WriteKind.PLAIN, write)));
     }

@@ -8,13 +8,18 @@ import static io.rangeview.table.apply.TestRange.deleteStops;
 import static io.rangeview.table.apply.TestRange.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.request.IssueTime;
+import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
+import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.storage.Family;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each row of the conflict table of invariant I3. */
 class WriteOrderTest {
@@ -34,11 +39,39 @@ class WriteOrderTest {
     @Test
     void olderWriteOfSameWriterLosesOnlyTheConflictingCell() {
         range.write(AHEAD, update(1, DEPOT, "issued last"));
-        WriteTimestamp older = WriteTimestamp.ofDriver(AHEAD.micros() - 1, WRITER);
+        WriteTimestamp older =
+                WriteTimestamp.ofDriver(AHEAD.micros() - 1, WRITER).withIssueTime(new IssueTime(NOW_MICROS, 0));
         assertThat(range.write(older, update(1, DEPOT, "issued first"), update(1, NOTE, "kept")))
                 .isNull();
         assertThat(range.readValue(1, DEPOT)).isEqualTo("issued last");
         assertThat(range.readValue(1, NOTE)).isEqualTo("kept");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0, true", "1, 2000, false", "1500, 2000, true", "60000000, 2000, true"})
+    void olderWriteOfSameWriterThatWasIssuedLaterIsRefused(long gapMicros, int uncertaintyMicros, boolean isRefused) {
+        range.write(AHEAD, update(1, DEPOT, "acknowledged"));
+        WriteTimestamp fallen = AHEAD.withMicros(AHEAD.micros() - gapMicros)
+                .withIssueTime(new IssueTime(NOW_MICROS + 1_000, uncertaintyMicros));
+        RequestException failure = range.write(fallen, update(1, NOTE, "no conflict"), update(1, DEPOT, "conflict"));
+
+        assertThat(failure == null ? null : failure.getKind())
+                .isEqualTo(isRefused ? RequestException.Kind.INVALID : null);
+        assertThat(range.readValue(1, DEPOT)).isEqualTo("acknowledged");
+        assertThat(range.readValue(1, NOTE)).isEqualTo(isRefused ? null : "no conflict");
+    }
+
+    @Test
+    void fallenTimestampRefusesAStatementOnSeveralPartitionsButNotALoggedPart() {
+        ExtendedRange extended = new ExtendedRange();
+        extended.write(WriteKind.PLAIN, extended.createWrite(AHEAD, update(1, DEPOT, "acknowledged")));
+        WriteTimestamp fallen = AHEAD.withMicros(NOW_MICROS).withIssueTime(IssueTime.UNKNOWN);
+        PartitionWrite part =
+                extended.createWrite(fallen, update(1, DEPOT, "later")).toBatchPart(fallen);
+
+        assertThat(extended.write(WriteKind.BATCH_CHECK, part).failure()).hasMessageContaining("clock went back");
+        assertThat(extended.write(WriteKind.BATCH_PART, part).failure()).isNull();
+        assertThat(extended.range.readValue(1, DEPOT)).isEqualTo("later");
     }
 
     @Test

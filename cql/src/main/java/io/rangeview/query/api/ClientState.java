@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
  * The state of one client connection.
  *
  * @param keyspace the keyspace of unqualified table names, or null before {@code USE}
- * @param writerId a non-zero hash of the driver's {@code CLIENT_ID}, else of the connection
+ * @param writerId a non-zero hash of the driver's {@code CLIENT_ID}, else of the client's address
  * @param roleName the role that logged in, or null if none did
  * @param isSuperuser whether the client logged in with the cluster's generated credentials, which allow everything
- * @param resendingHostHash a hash of the client's address if its driver resends writes after a broken connection, else 0
+ * @param origin of the request that is being executed
  * @param readsResultMetadata whether the driver is known to decode rows by the columns that each result states
  */
 public record ClientState(
@@ -19,26 +19,26 @@ public record ClientState(
         long writerId,
         @Nullable String roleName,
         boolean isSuperuser,
-        long resendingHostHash,
+        RequestOrigin origin,
         boolean readsResultMetadata) {
     public ClientState(@Nullable String keyspace, long writerId, @Nullable String roleName) {
-        this(keyspace, writerId, roleName, false, 0, false);
+        this(keyspace, writerId, roleName, false, RequestOrigin.UNKNOWN, false);
     }
 
     public ClientState withKeyspace(String newKeyspace) {
-        return new ClientState(newKeyspace, writerId, roleName, isSuperuser, resendingHostHash, readsResultMetadata);
+        return new ClientState(newKeyspace, writerId, roleName, isSuperuser, origin, readsResultMetadata);
     }
 
     public ClientState withRoleName(String newRoleName) {
-        return new ClientState(keyspace, writerId, newRoleName, false, resendingHostHash, readsResultMetadata);
+        return new ClientState(keyspace, writerId, newRoleName, false, origin, readsResultMetadata);
     }
 
     public ClientState withSuperuser(String superuserName) {
-        return new ClientState(keyspace, writerId, superuserName, true, resendingHostHash, readsResultMetadata);
+        return new ClientState(keyspace, writerId, superuserName, true, origin, readsResultMetadata);
     }
 
-    public ClientState withResendingHost(long hostHash) {
-        return new ClientState(keyspace, writerId, roleName, isSuperuser, hostHash, readsResultMetadata);
+    public ClientState withOrigin(RequestOrigin newOrigin) {
+        return new ClientState(keyspace, writerId, roleName, isSuperuser, newOrigin, readsResultMetadata);
     }
 
     /** Returns this state for the {@code DRIVER_NAME} of a connection, which may be empty. */
@@ -46,6 +46,6 @@ public record ClientState(
         String name = driverName.toLowerCase(Locale.ROOT);
         boolean isKnownDriver =
                 Stream.of("java driver", "node.js driver", "python driver").anyMatch(name::contains);
-        return new ClientState(keyspace, writerId, roleName, isSuperuser, resendingHostHash, isKnownDriver);
+        return new ClientState(keyspace, writerId, roleName, isSuperuser, origin, isKnownDriver);
     }
 }

@@ -115,24 +115,31 @@ public final class BatchPlan implements Plan {
         }
         List<PartitionWrite> partitionWrites = mutations.createWrites(
                 execution.schemaVersion(), using.evaluateTimestamp(execution), conditionalWriter != null);
+        return new ResendGuard(execution, writes, scopes)
+                .sendWrites(
+                        partitionWrites, hashedWrites -> dispatchWrites(execution.database(), hashedWrites, mutations));
+    }
+
+    private CompletableFuture<QueryResult> dispatchWrites(
+            Database database, List<PartitionWrite> partitionWrites, BatchMutations mutations) {
         if (conditionalWriter != null) {
             if (partitionWrites.size() > 1) {
                 throw createInvalid(
                         "a batch with an IF condition must write to one partition, got " + partitionWrites.size());
             }
-            return conditionalWriter.sendWrite(
-                    execution.database(), partitionWrites.getFirst(), mutations.getConditions());
+            return conditionalWriter.sendWrite(database, partitionWrites.getFirst(), mutations.getConditions());
         }
-        List<PartitionWrite> hashedWrites = ResendHashes.addHashes(partitionWrites, execution);
-        Database database = execution.database();
-        if (hashedWrites.size() <= 1) {
-            return WriteDispatcher.sendWrites(database, hashedWrites);
+        if (partitionWrites.size() <= 1) {
+            return WriteDispatcher.sendWrites(database, partitionWrites);
         }
         if (isLogged) {
-            ListIndexCheck.refuseIndexes(hashedWrites, mutations::getTable);
-            return database.writeBatch(hashedWrites).thenApply(_ -> QueryResult.Empty.INSTANCE);
+            ListIndexCheck.refuseIndexes(partitionWrites, mutations::getTable);
+            return database.writeBatch(partitionWrites).thenApply(_ -> QueryResult.Empty.INSTANCE);
         }
         return ListIndexCheck.checkAndSend(
-                database, hashedWrites, mutations::getTable, () -> WriteDispatcher.sendWrites(database, hashedWrites));
+                database,
+                partitionWrites,
+                mutations::getTable,
+                () -> WriteDispatcher.sendWrites(database, partitionWrites));
     }
 }

@@ -63,6 +63,10 @@ record CompiledWrite(
         return mutations;
     }
 
+    List<List<byte[]>> evaluatePartitionKeys(Scope boundScope) {
+        return restrictions.evaluatePartitionKeys(json == null ? boundScope : json.decodeRow(boundScope));
+    }
+
     private void checkPartitionKey(List<byte[]> key) {
         if (key.size() == 1 && key.getFirst().length == 0) {
             throw createInvalid("the value of partition key "

@@ -49,7 +49,8 @@ record UsingClause(@Nullable Term timestamp, @Nullable Term ttl) {
         long driverMicros = execution.options().timestampMicros();
         return driverMicros == QueryOptions.NO_TIMESTAMP
                 ? WriteTimestamp.NONE
-                : WriteTimestamp.ofDriver(driverMicros, execution.client().writerId());
+                : WriteTimestamp.ofDriver(driverMicros, execution.client().writerId())
+                        .withIssueTime(execution.client().origin().issueTime());
     }
 
     /** Returns 0 for no expiry, which a null operand also means. */

@@ -1,5 +1,6 @@
 package io.rangeview.query.write;
 
+import io.rangeview.coordinator.Database;
 import io.rangeview.query.api.ColumnSpecification;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.plan.Execution;
@@ -55,18 +56,19 @@ public final class WritePlan implements Plan {
                         mutations.size() == 1));
             }
         }
+        return new ResendGuard(execution, List.of(write), _ -> execution.scope())
+                .sendWrites(writes, hashedWrites -> sendWrites(execution.database(), hashedWrites, mutations));
+    }
+
+    private CompletableFuture<QueryResult> sendWrites(
+            Database database, List<PartitionWrite> writes, List<CompiledWrite.Mutation> mutations) {
         if (writes.size() > 1) {
             return ListIndexCheck.checkAndSend(
-                    execution.database(),
-                    writes,
-                    _ -> write.table(),
-                    () -> WriteDispatcher.sendWrites(execution.database(), ResendHashes.addHashes(writes, execution)));
+                    database, writes, _ -> write.table(), () -> WriteDispatcher.sendWrites(database, writes));
         }
         return conditionalWriter == null
-                ? WriteDispatcher.sendWrites(execution.database(), ResendHashes.addHashes(writes, execution))
+                ? WriteDispatcher.sendWrites(database, writes)
                 : conditionalWriter.sendWrite(
-                        execution.database(),
-                        writes.getFirst(),
-                        mutations.getFirst().conditions());
+                        database, writes.getFirst(), mutations.getFirst().conditions());
     }
 }

@@ -1,0 +1,27 @@
+package io.rangeview.request;
+
+/**
+ * The coordinator's estimate of when a client issued a write.
+ *
+ * @param latestMicros the cluster time by which it was issued
+ * @param uncertaintyMicros how much too late that may be, because a connection's least latency is measured, not known
+ */
+public record IssueTime(long latestMicros, int uncertaintyMicros) {
+    /** Before every stored write. */
+    public static final IssueTime EARLIEST = new IssueTime(0, 0);
+
+    /** Possibly after every stored write. */
+    public static final IssueTime UNKNOWN = new IssueTime(Long.MAX_VALUE, 0);
+
+    /**
+     * Returns whether the write was issued before another one of its writer could have been acknowledged.
+     *
+     * @param otherLogMicros the cluster time at which the other write was proposed
+     * @param timestampGapMicros by how much the other write's timestamp is higher. A gap above the uncertainty cannot be
+     *     latency, so it gets no allowance
+     */
+    public boolean isConcurrentWith(long otherLogMicros, long timestampGapMicros) {
+        long allowanceMicros = timestampGapMicros < 0 ? 0 : Math.max(0, uncertaintyMicros - timestampGapMicros);
+        return latestMicros - allowanceMicros <= otherLogMicros;
+    }
+}

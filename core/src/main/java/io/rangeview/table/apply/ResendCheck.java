@@ -1,0 +1,73 @@
+package io.rangeview.table.apply;
+
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RequestException;
+import io.rangeview.request.WriteTimestamp;
+import io.rangeview.table.changelog.WriteId;
+import io.rangeview.table.changelog.WriteOutcome;
+import io.rangeview.table.row.BaseRow;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides writes that may be a driver's resend of an applied one. Such a write cannot be told from a new one with the same
+ * statement and timestamp, so it is applied only if that changes no value, which is right for both. Otherwise it times out.
+ */
+record ResendCheck(RangeState state) {
+    /** Returns whether an earlier attempt of the write with {@code id} may have been applied. */
+    boolean isPossibleResend(WriteId id, WriteTimestamp timestamp) {
+        if (id.resendHash() == 0) {
+            return false;
+        }
+        if (!timestamp.isFormat1()) {
+            state.advanceResendTime();
+        }
+        return isBeingApplied(id) || state.getSessions().getAppliedHashes().mayContainHash(id.resendHash());
+    }
+
+    /** Returns the outcome of a possible resend that is not applied. Release 0.1.0 acknowledged a finished one. */
+    WriteOutcome createOutcome(WriteId id, WriteTimestamp timestamp) {
+        if (isBeingApplied(id)) {
+            String message = "an earlier attempt of the write is being applied";
+            return new WriteOutcome(id, new RequestException(RequestException.Kind.TIMEOUT, message));
+        }
+        return new WriteOutcome(id, timestamp.isFormat1() ? null : createTimeout());
+    }
+
+    /** Returns whether only the stored rows can show that a possible resend changes no value. */
+    boolean needsEvaluation(WriteId id, PartitionWrite write) {
+        return !write.timestamp().isFormat1()
+                && write.conditions() == null
+                && !write.operations().isEmpty()
+                && !isBeingApplied(id);
+    }
+
+    /** @throws RequestException if the edit changes a value or an expiry */
+    static void checkUnchanged(PartitionEditor partition) {
+        boolean isChanged = !partition.getUnfinishedDeletes().isEmpty()
+                || partition.getRows().stream().anyMatch(row -> isChanged(row.getOldRow(), row.buildRow()));
+        if (isChanged) {
+            throw createTimeout();
+        }
+    }
+
+    private boolean isBeingApplied(WriteId id) {
+        return state.getPendingWork().hasResendHash(id.resendHash());
+    }
+
+    private static boolean isChanged(BaseRow oldRow, BaseRow newRow) {
+        return !newRow.findChangedColumns(oldRow).isEmpty()
+                || (oldRow.liveness() == null) != (newRow.liveness() == null)
+                || !Arrays.equals(encodeExpiry(oldRow), encodeExpiry(newRow));
+    }
+
+    private static byte @Nullable [] encodeExpiry(BaseRow row) {
+        return row.expiry() == null ? null : row.expiry().toBytes();
+    }
+
+    private static RequestException createTimeout() {
+        return new RequestException(
+                RequestException.Kind.TIMEOUT,
+                "This attempt of the write was not applied, because an earlier one with the same timestamp may have been");
+    }
+}

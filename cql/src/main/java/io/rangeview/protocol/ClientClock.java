@@ -1,0 +1,85 @@
+package io.rangeview.protocol;
+
+import io.rangeview.request.IssueTime;
+import io.rangeview.runtime.ClusterClock;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Estimates from the timestamps of one connection when its requests were issued. Confined to its event loop.
+ *
+ * <p>A request's arrival time minus its timestamp is the offset of the client's clock plus a latency. The least recent
+ * value stands for the offset, and a request's excess over it is the time for which it was delayed. A backward step of the
+ * client's clock also looks like a delay, so no delay is assumed if the timestamp is below one that was already
+ * answered, or if the delay would exceed a limit. The limit is low for a client that waits for each answer.
+ */
+final class ClientClock {
+    private static final long MIN_WINDOW_MICROS = TimeUnit.SECONDS.toMicros(10);
+    private static final int MIN_WINDOW_SAMPLE_COUNT = 8;
+
+    /** The requests of one burst share their delay, so they count as one sample. */
+    private static final long SAMPLE_INTERVAL_MICROS = TimeUnit.MILLISECONDS.toMicros(10);
+
+    /** Below the smallest step of ntpd, which is 128 ms. */
+    private static final long MAX_SEQUENTIAL_DELAY_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
+
+    /** The uncertainty of a new connection that pipelines. It halves with each sample. */
+    private static final int MAX_UNCERTAINTY_MICROS = 64_000;
+
+    /** Covers the error of the cluster time, and is less than a commit and the two hops to and from a client. */
+    private static final int MIN_UNCERTAINTY_MICROS = 500;
+
+    private Window currentWindow = new Window();
+    private Window previousWindow = new Window();
+    private long nextSampleMicros = Long.MIN_VALUE;
+    private int uncertaintyMicros = 2 * MAX_UNCERTAINTY_MICROS;
+    private int unansweredCount;
+
+    private static final class Window {
+        long minOffsetMicros = Long.MAX_VALUE;
+        long maxAnsweredTimestampMicros = Long.MIN_VALUE;
+        long startMicros;
+        int sampleCount;
+        boolean hasPipelined;
+    }
+
+    /** Records a request that arrived at {@code monotonicMicros} of this node. */
+    void addRequest(long timestampMicros, long monotonicMicros) {
+        if (monotonicMicros >= nextSampleMicros) {
+            countSample(monotonicMicros);
+        }
+        currentWindow.minOffsetMicros = Math.min(currentWindow.minOffsetMicros, monotonicMicros - timestampMicros);
+        currentWindow.hasPipelined |= unansweredCount++ > 0;
+    }
+
+    void addAnswer(long timestampMicros) {
+        unansweredCount--;
+        currentWindow.maxAnsweredTimestampMicros = Math.max(currentWindow.maxAnsweredTimestampMicros, timestampMicros);
+    }
+
+    /** Returns the issue time of the request that was just added, which arrived at {@code clusterMicros}. */
+    IssueTime estimateIssueTime(long timestampMicros, long monotonicMicros, long clusterMicros) {
+        long offsetMicros = Math.min(currentWindow.minOffsetMicros, previousWindow.minOffsetMicros);
+        long delayMicros = monotonicMicros - timestampMicros - offsetMicros;
+        boolean hasFallen = timestampMicros
+                < Math.max(currentWindow.maxAnsweredTimestampMicros, previousWindow.maxAnsweredTimestampMicros);
+        boolean hasPipelined = currentWindow.hasPipelined || previousWindow.hasPipelined;
+        long maxDelayMicros = hasPipelined ? ClusterClock.TOLERANCE_MICROS : MAX_SEQUENTIAL_DELAY_MICROS;
+        if (hasFallen || delayMicros < 0 || delayMicros > maxDelayMicros) {
+            return new IssueTime(clusterMicros, 0);
+        }
+        return new IssueTime(clusterMicros - delayMicros, hasPipelined ? uncertaintyMicros : MIN_UNCERTAINTY_MICROS);
+    }
+
+    private void countSample(long monotonicMicros) {
+        nextSampleMicros = monotonicMicros + SAMPLE_INTERVAL_MICROS;
+        uncertaintyMicros = Math.max(MIN_UNCERTAINTY_MICROS, uncertaintyMicros / 2);
+        if (currentWindow.sampleCount >= MIN_WINDOW_SAMPLE_COUNT
+                && monotonicMicros - currentWindow.startMicros >= MIN_WINDOW_MICROS) {
+            previousWindow = currentWindow;
+            currentWindow = new Window();
+        }
+        if (currentWindow.sampleCount++ == 0) {
+            currentWindow.startMicros = monotonicMicros;
+        }
+    }
+}

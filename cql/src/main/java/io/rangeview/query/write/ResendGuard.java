@@ -1,0 +1,100 @@
+package io.rangeview.query.write;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.rangeview.query.api.QueryException;
+import io.rangeview.query.api.QueryResult;
+import io.rangeview.query.plan.Execution;
+import io.rangeview.query.plan.Failures;
+import io.rangeview.query.term.Scope;
+import io.rangeview.query.term.ValueGenerator;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RequestException;
+import io.rangeview.request.ResendHash;
+import io.rangeview.request.WriteTimestamp;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a request that a driver resends from being applied twice. Each write gets a {@link ResendHash}, by which its range
+ * recognizes a later attempt.
+ *
+ * <p>A claim is a write without operations. It records a hash, and times out if the range knows the hash already. A request
+ * needs one if its attempts write to different partitions, and if it is refused before any range has seen its hashes.
+ */
+record ResendGuard(Execution execution, List<CompiledWrite> statements, IntFunction<Scope> scopes) {
+    /** Passes the {@code writes} of the statements to {@code sender}, unchanged for a driver that does not resend. */
+    CompletableFuture<QueryResult> sendWrites(
+            List<PartitionWrite> writes, Function<List<PartitionWrite>, CompletableFuture<QueryResult>> sender) {
+        if (getRequestHash() == 0 || writes.isEmpty()) {
+            return sender.apply(writes);
+        }
+        List<PartitionWrite> hashedWrites = writes.stream()
+                .map(write -> write.withResendHash(computeHash(write.tableId(), write.partitionKey())))
+                .toList();
+        PartitionWrite claim = findClaimOfGeneratedKey(hashedWrites);
+        CompletableFuture<QueryResult> result = claim == null
+                ? sender.apply(hashedWrites)
+                : execution.database().write(claim).thenCompose(_ -> sender.apply(hashedWrites));
+        return writes.size() == 1 ? result : result.exceptionallyCompose(failure -> confirmRefusal(failure, writes));
+    }
+
+    /** The checks of a write to several partitions can fail because its first attempt was applied. */
+    private CompletableFuture<QueryResult> confirmRefusal(Throwable failure, List<PartitionWrite> writes) {
+        Throwable cause = Failures.getCause(failure);
+        boolean isInvalid =
+                (cause instanceof RequestException refusal && refusal.getKind() == RequestException.Kind.INVALID)
+                        || (cause instanceof QueryException error && error.getKind() == QueryException.Kind.INVALID);
+        if (!isInvalid) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        PartitionWrite claim =
+                createClaim(writes.getFirst().tableId(), writes.getFirst().partitionKey());
+        return execution.database().write(claim).thenCompose(_ -> CompletableFuture.failedFuture(failure));
+    }
+
+    /**
+     * Returns null unless a partition key comes from a function such as {@code uuid()}. The claim goes to the key that the
+     * statement has when the request alone determines the time and the random numbers.
+     */
+    private @Nullable PartitionWrite findClaimOfGeneratedKey(List<PartitionWrite> hashedWrites) {
+        Set<Long> hashes = hashedWrites.stream().map(PartitionWrite::resendHash).collect(Collectors.toSet());
+        ValueGenerator generator = new ValueGenerator(
+                () -> OptionalLong.of(execution.options().timestampMicros()), new SplittableRandom(getRequestHash()));
+        for (int index = 0; index < statements.size(); index++) {
+            CompiledWrite statement = statements.get(index);
+            Scope scope = new Scope(scopes.apply(index).variables(), List.of(), generator);
+            for (List<byte[]> key : statement.evaluatePartitionKeys(scope)) {
+                if (!hashes.contains(computeHash(statement.table().id(), key))) {
+                    return createClaim(statement.table().id(), key);
+                }
+            }
+        }
+        return null;
+    }
+
+    private PartitionWrite createClaim(int tableId, List<byte[]> partitionKey) {
+        return new PartitionWrite(
+                        tableId, execution.schemaVersion(), partitionKey, List.of(), WriteTimestamp.NONE, true)
+                .withResendHash(computeHash(tableId, partitionKey));
+    }
+
+    private long computeHash(int tableId, List<byte[]> partitionKey) {
+        HashStream64 content =
+                Hashing.komihash5_0().hashStream().putLong(getRequestHash()).putInt(tableId);
+        partitionKey.forEach(content::putByteArray);
+        return ResendHash.createHash(
+                execution.client().writerId(), execution.options().timestampMicros(), content.getAsLong());
+    }
+
+    private long getRequestHash() {
+        return execution.client().origin().requestHash();
+    }
+}

@@ -1,0 +1,71 @@
+package io.rangeview.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.query.api.QueryException;
+import io.rangeview.query.api.QueryOptions;
+import io.rangeview.query.api.RequestOrigin;
+import io.rangeview.request.IssueTime;
+import io.rangeview.request.PartitionWrite;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ResendGuardTest {
+    private static final String KEY = "00000000-0000-1000-8000-000000000001";
+    private static final String OTHER_KEY = "00000000-0000-1000-8000-000000000002";
+    private static final long MICROS = QueryFixture.NOW.toEpochMilli() * 1000;
+
+    private final QueryFixture fixture =
+            new QueryFixture("CREATE TABLE t (id uuid PRIMARY KEY, event timeuuid, stops list<int>)");
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE t SET stops = stops + [1] WHERE id = " + KEY,
+                "UPDATE t USING TIMESTAMP 5 SET stops = stops + [1] WHERE id = " + KEY,
+                "UPDATE t SET stops = stops + [1] WHERE id IN (" + KEY + ", " + OTHER_KEY + ")",
+                "INSERT INTO t (id) VALUES (" + KEY + ") IF NOT EXISTS",
+                "INSERT INTO t (id, event) VALUES (" + KEY + ", now())",
+                "INSERT INTO t (id) VALUES (uuid())",
+                "INSERT INTO t (id) VALUES (now()) IF NOT EXISTS",
+                "BEGIN BATCH INSERT INTO t (id) VALUES (uuid()); INSERT INTO t (id) VALUES (uuid()); APPLY BATCH"
+            })
+    void resendThatWouldChangeAValueTimesOut(String statement) {
+        sendRequest(statement, 1);
+        List<List<Object>> expectedRows = fixture.selectRows("SELECT * FROM t");
+        assertThat(expectedRows).isNotEmpty();
+
+        QueryFixture.assertRefused(() -> sendRequest(statement, 1), QueryException.Kind.WRITE_TIMEOUT, "earlier one");
+        assertThat(fixture.selectRows("SELECT * FROM t")).isEqualTo(expectedRows);
+    }
+
+    @Test
+    void resendDoesNotReportAnErrorThatItsFirstAttemptCaused() {
+        String condition = " WHERE id IN (" + KEY + ", " + OTHER_KEY + ")";
+        fixture.executeQuery("UPDATE t SET stops = [1]" + condition);
+        String deletion = "DELETE stops[0] FROM t" + condition;
+        sendRequest(deletion, 1);
+
+        QueryFixture.assertRefused(() -> sendRequest(deletion, 1), QueryException.Kind.WRITE_TIMEOUT, "earlier one");
+        QueryFixture.assertRefused(() -> sendRequest(deletion, 2), QueryException.Kind.INVALID, "index");
+    }
+
+    @Test
+    void differentRequestsAndThoseOfOtherDriversAreAllApplied() {
+        for (long requestHash : new long[] {1, 2, 0, 0}) {
+            sendRequest("UPDATE t SET stops = stops + [1] WHERE id = " + KEY, requestHash);
+        }
+        assertThat(fixture.selectValues("SELECT stops FROM t")).containsExactly(List.of(1, 1, 1, 1));
+        assertThat(fixture.database.writes)
+                .extracting(PartitionWrite::resendHash)
+                .hasSize(4)
+                .endsWith(0L, 0L);
+    }
+
+    private void sendRequest(String statement, long requestHash) {
+        fixture.client = QueryFixture.SUPERUSER.withOrigin(new RequestOrigin(IssueTime.UNKNOWN, requestHash));
+        fixture.executeQuery(statement, new QueryOptions(List.of(), null, false, 0, null, MICROS));
+    }
+}
