@@ -40,3 +40,6 @@ The options were compared by reasoning, not measured.
 
 `scripts/simulate --scenario timing --workload ledger --first-seed 1 --count 40` passes, with 208 clock jumps. With the wall
 clock in place of the cluster time, 5 of the 40 seeds fail. The checker now allows 2 s unless half of the clocks were wrong at once.
+
+A starting node first took the earliest time that a peer's reply allowed, and so ran behind by one network latency. Two seeds
+without any clock fault found that at a second's boundary. It now takes the allowed time that is nearest to its own wall clock.

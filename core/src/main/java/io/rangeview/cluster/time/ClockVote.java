@@ -1,5 +1,6 @@
 package io.rangeview.cluster.time;
 
+import java.util.stream.LongStream;
 import io.rangeview.runtime.ClusterClock;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ClockVote {
     private final int majorityCount;
     private final List<ClockSample> wallClocks = new ArrayList<>();
-    private OptionalLong latestPeerOffsetMicros = OptionalLong.empty();
+    private final List<ClockSample> peerTimes = new ArrayList<>();
 
     /** @param voterCount the number of wall clocks that count, whether or not they answer */
     ClockVote(int voterCount) {
@@ -33,7 +34,7 @@ final class ClockVote {
     }
 
     void addSynchronizedPeer(ClockSample clusterTime) {
-        latestPeerOffsetMicros = selectLater(latestPeerOffsetMicros, clusterTime.minOffsetMicros());
+        peerTimes.add(clusterTime);
     }
 
     /**
@@ -43,11 +44,11 @@ final class ClockVote {
      */
     OptionalLong computeOffsetMicros(OptionalLong currentOffsetMicros, long wallOffsetMicros) {
         ClockSample bounds = findMajorityBounds();
-        OptionalLong startMicros = latestPeerOffsetMicros.isPresent()
-                ? selectLater(currentOffsetMicros, latestPeerOffsetMicros.getAsLong())
-                : currentOffsetMicros;
+        // A peer's time is known only within a round trip, so a first offset takes the point nearest to the wall clock.
+        long preferredMicros = currentOffsetMicros.orElse(wallOffsetMicros);
+        OptionalLong startMicros = LongStream.concat(currentOffsetMicros.stream(), peerTimes.stream().mapToLong(time -> time.clampOffset(preferredMicros))).max();
         if (bounds == null) {
-            return latestPeerOffsetMicros.isPresent() ? startMicros : OptionalLong.empty();
+            return peerTimes.isEmpty() ? OptionalLong.empty() : startMicros;
         }
         boolean doesMajorityAgree =
                 bounds.maxOffsetMicros() - bounds.minOffsetMicros() <= ClusterClock.TOLERANCE_MICROS;
@@ -70,9 +71,5 @@ final class ClockVote {
                 .sorted()
                 .toArray();
         return new ClockSample(minOffsets[minOffsets.length - majorityCount], maxOffsets[majorityCount - 1]);
-    }
-
-    private static OptionalLong selectLater(OptionalLong offsetMicros, long otherOffsetMicros) {
-        return OptionalLong.of(Math.max(offsetMicros.orElse(Long.MIN_VALUE), otherOffsetMicros));
     }
 }

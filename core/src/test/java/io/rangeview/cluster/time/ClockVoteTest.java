@@ -34,6 +34,14 @@ final class ClockVoteTest {
     }
 
     @Test
+    void startsFromItsWallClockIfThatFitsAPeersTime() {
+        ClockVote vote = createVote(3, 0);
+        vote.addSynchronizedPeer(new ClockSample(-5_000, 5_000));
+        assertThat(vote.computeOffsetMicros(OptionalLong.empty(), 0)).hasValue(0);
+        assertThat(vote.computeOffsetMicros(OptionalLong.empty(), HOUR)).hasValue(5_000);
+    }
+
+    @Test
     void takesThePeersTimeAfterBothLocalClocksStopped() {
         ClockVote vote = createVote(3, 0, HOUR);
         vote.addSynchronizedPeer(new ClockSample(HOUR, HOUR));

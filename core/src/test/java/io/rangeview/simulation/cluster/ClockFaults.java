@@ -10,7 +10,10 @@ final class ClockFaults {
     /** A round of the clock synchronization still uses a sample for this long. */
     private static final Duration SAMPLE_LIFETIME = Duration.ofSeconds(2);
 
-    private final SimulatedCluster cluster;
+    /** An offset is the difference of two clocks that are each rounded to a microsecond. */
+ private static final long ROUNDING_MICROS = 2;
+
+ private final SimulatedCluster cluster;
 
     /** One element for each fault that is active or ended within {@link #SAMPLE_LIFETIME}. */
     private final List<Machine> wrongMachines = new ArrayList<>();
@@ -38,7 +41,7 @@ final class ClockFaults {
 
     /** Returns the most by which a node's cluster time may have been wrong. */
     long getAllowedErrorMicros() {
-        return wasHalfWrong ? maxOffsetMicros : Math.min(maxOffsetMicros, ClusterClock.TOLERANCE_MICROS);
+        return ROUNDING_MICROS + (wasHalfWrong ? maxOffsetMicros : Math.min(maxOffsetMicros, ClusterClock.TOLERANCE_MICROS));
     }
 
     private void checkMinority() {
