@@ -7,6 +7,7 @@ import io.rangeview.cluster.role.Grant;
 import io.rangeview.cluster.role.PasswordHash;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.schema.Schema;
+import org.jspecify.annotations.Nullable;
 
 /** A change of the {@link ClusterMetadata}. Commands are stored as JSON, so record and component names are a format. */
 public sealed interface MetadataCommand
@@ -70,7 +71,12 @@ public sealed interface MetadataCommand
 
     record CreateRole(Role role) implements MetadataCommand {}
 
-    record AlterRole(String name, PasswordHash passwordHash) implements MetadataCommand {}
+    /** Changes each option that is not null. Refused if it leaves no superuser that can log in, but one existed. */
+    record AlterRole(
+            String name,
+            @Nullable PasswordHash passwordHash,
+            @Nullable Boolean canLogin,
+            @Nullable Boolean isSuperuser) implements MetadataCommand {}
 
     /** Refused for the last role with {@link Grant#CLUSTER_ADMIN}. */
     record DropRole(String name) implements MetadataCommand {}

@@ -72,12 +72,13 @@ final class Authenticator implements AutoCloseable {
     private Outcome checkRole(Credentials credentials) {
         boolean isSuperuserName = superuser != null && superuser.name().equals(credentials.name());
         Role role = isSuperuserName ? null : database.getMetadata().findRole(credentials.name());
-        if (role == null) {
+        PasswordHash hash = role == null ? null : role.findLoginHash();
+        if (hash == null) {
             // Takes as long as a wrong password, so that the delay does not reveal which names exist.
             PasswordHash.create(credentials.password(), new SecureRandom());
             return Outcome.REFUSED;
         }
-        return role.passwordHash().matchesPassword(credentials.password()) ? Outcome.ROLE : Outcome.REFUSED;
+        return hash.matchesPassword(credentials.password()) ? Outcome.ROLE : Outcome.REFUSED;
     }
 
     private static byte[] encodePassword(Credentials credentials) {

@@ -48,6 +48,8 @@ class LoginTest {
     private static final Role DISPATCHER = new Role(
             "dispatcher", PasswordHash.create("secret", new Random(1)), List.of(new Grant(Permission.READ, "shop")));
 
+    private static final Role DISABLED = new Role("disabled", DISPATCHER.passwordHash(), List.of(), true);
+
     private TestCluster cluster;
 
     @AfterEach
@@ -90,6 +92,7 @@ class LoginTest {
                 "|dispatcher|wrong",
                 "|dispatcher|",
                 "|stranger|secret",
+                "|disabled|secret",
                 "|admin|secret",
                 "|admin|",
                 "admin|dispatcher|secret",
@@ -153,7 +156,7 @@ class LoginTest {
                 options -> options.withLoginRequired(true)
                         .withSuperuser("admin", "generated")
                         .withSslContext(sslContext));
-        cluster.setRoles(List.of(DISPATCHER));
+        cluster.setRoles(List.of(DISPATCHER, DISABLED));
     }
 
     private RawClient connectUntilLogin() throws IOException {

@@ -174,7 +174,9 @@ final class InMemoryDatabase implements Database {
         boolean isAccepted = switch (command) {
             case MetadataCommand.CreateRole(Role role) -> roles.putIfAbsent(role.name(), role) == null;
             case MetadataCommand.AlterRole alter ->
-                updateRole(alter.name(), role -> new Role(role.name(), alter.passwordHash(), role.grants()));
+                updateRole(
+                        alter.name(),
+                        role -> role.withOptions(alter.passwordHash(), alter.canLogin(), alter.isSuperuser()));
             case MetadataCommand.DropRole(String name) -> roles.remove(name) != null;
             case MetadataCommand.GrantPermission(String name, Grant grant) ->
                 updateGrants(name, grants -> grants.add(grant));
@@ -191,7 +193,7 @@ final class InMemoryDatabase implements Database {
         return updateRole(roleName, role -> {
             List<Grant> grants = new ArrayList<>(role.grants());
             update.accept(grants);
-            return new Role(roleName, role.passwordHash(), grants);
+            return role.withGrants(grants);
         });
     }
 

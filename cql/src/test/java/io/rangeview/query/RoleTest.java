@@ -41,7 +41,8 @@ class RoleTest {
             TRUNCATE books                    | READ ON KEYSPACE library       | WRITE ON KEYSPACE library
             DROP TABLE books                  | READ, WRITE ON ALL KEYSPACES   | ALL PERMISSIONS ON KEYSPACE library
             LIST ROLES                        | ADMIN ON KEYSPACE library      | ADMIN ON ALL KEYSPACES
-            GRANT READ ON ALL KEYSPACES TO clerk | ADMIN ON KEYSPACE library   | ALL ON ALL KEYSPACES
+            GRANT READ ON ALL KEYSPACES TO clerk | ALL ON ALL KEYSPACES   | ADMIN ON ALL KEYSPACES
+            DROP KEYSPACE other               | SCHEMA ON KEYSPACE library     | SCHEMA ON ALL KEYSPACES
             """)
     void executesStatementOnlyWithSufficientGrant(String text, String insufficientGrant, String sufficientGrant) {
         executeAs(QueryFixture.SUPERUSER, "GRANT " + insufficientGrant + " TO clerk");
@@ -92,6 +93,42 @@ class RoleTest {
                 .isTrue();
         assertThat(fixture.database.roleCommands.toString()).doesNotContain("hunter2");
         assertRefused(() -> executeAs(CLERK, "ALTER ROLE other WITH PASSWORD = 'x'"), Kind.UNAUTHORIZED, "ADMIN");
+    }
+
+    @Test
+    void grantOfAllPermissionsMakesNoSuperuserAndCanBeRevokedInPart() {
+        fixture.executeQuery("GRANT ALL ON ALL KEYSPACES TO clerk");
+        fixture.executeQuery("REVOKE SELECT ON ALL KEYSPACES FROM clerk");
+
+        assertThat(fixture.selectRows("LIST ROLES"))
+                .containsExactly(
+                        createRow("clerk", false, true, List.of("SCHEMA ON ALL KEYSPACES", "WRITE ON ALL KEYSPACES")));
+        assertRefused(() -> executeAs(CLERK, "SELECT * FROM books"), Kind.UNAUTHORIZED, "READ");
+        assertRefused(() -> executeAs(CLERK, "ALTER ROLE clerk WITH SUPERUSER = true"), Kind.UNAUTHORIZED, "ADMIN");
+        assertRefused(() -> executeAs(CLERK, "ALTER ROLE clerk WITH LOGIN = true"), Kind.UNAUTHORIZED, "ADMIN");
+    }
+
+    @Test
+    void roleCanLogInOnlyWithTheLoginOptionAndAPassword() {
+        fixture.executeQuery("CREATE ROLE porter WITH PASSWORD = 'x'");
+        assertThat(fixture.database.getMetadata().findRole("porter").findLoginHash())
+                .isNull();
+        fixture.executeQuery("ALTER ROLE porter WITH LOGIN = TRUE AND SUPERUSER = true");
+        assertThat(fixture.database
+                        .getMetadata()
+                        .findRole("porter")
+                        .findLoginHash()
+                        .matchesPassword("x"))
+                .isTrue();
+
+        fixture.executeQuery("ALTER ROLE porter WITH SUPERUSER = false");
+        fixture.executeQuery("ALTER ROLE clerk WITH LOGIN = false");
+        fixture.executeQuery("CREATE ROLE staff");
+        assertThat(fixture.selectRows("LIST ROLES"))
+                .containsExactly(
+                        createRow("clerk", false, false, List.of()),
+                        createRow("porter", false, true, List.of()),
+                        createRow("staff", false, false, List.of()));
     }
 
     @Test

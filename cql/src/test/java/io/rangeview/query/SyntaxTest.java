@@ -75,7 +75,6 @@ class SyntaxTest {
             CREATE OR REPLACE FUNCTION f (a int)                        | user-defined functions
             GRANT SELECT ON TABLE t TO clerk                            | permissions on tables
             GRANT chief TO clerk                                        | granting roles
-            CREATE ROLE r WITH PASSWORD = 'x' AND LOGIN = false         | roles with LOGIN = false
             """)
     void namesUnsupportedFeature(String text, String feature) {
         fixture.assertInvalid(text, "unsupported feature: " + feature);

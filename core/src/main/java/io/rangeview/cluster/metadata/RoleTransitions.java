@@ -34,7 +34,8 @@ record RoleTransitions(MetadataDraft draft) {
     CommandResult alterRole(AlterRole command) {
         return changeRole(
                 command.name(),
-                role -> replaceRole(role, new Role(role.name(), command.passwordHash(), role.grants())));
+                role -> replaceRole(
+                        role, role.withOptions(command.passwordHash(), command.canLogin(), command.isSuperuser())));
     }
 
     CommandResult dropRole(String name) {
@@ -85,14 +86,14 @@ record RoleTransitions(MetadataDraft draft) {
         }
         List<Role> newRoles = computeRoles.apply(role);
         if (hasAdministrator(draft.roles) && !hasAdministrator(newRoles)) {
-            return CommandResult.createRefusal("role " + name + " is the last one with ADMIN on all keyspaces");
+            return CommandResult.createRefusal("role " + name + " is the last superuser that can log in");
         }
         draft.roles = newRoles;
         return CommandResult.ACCEPTED;
     }
 
     private List<Role> replaceGrants(Role role, List<Grant> grants) {
-        return replaceRole(role, new Role(role.name(), role.passwordHash(), grants));
+        return replaceRole(role, role.withGrants(grants));
     }
 
     private List<Role> replaceRole(Role role, Role replacement) {
@@ -100,6 +101,6 @@ record RoleTransitions(MetadataDraft draft) {
     }
 
     private static boolean hasAdministrator(List<Role> roles) {
-        return roles.stream().anyMatch(role -> role.grants().contains(Grant.CLUSTER_ADMIN));
+        return roles.stream().anyMatch(role -> role.isSuperuser() && role.findLoginHash() != null);
     }
 }

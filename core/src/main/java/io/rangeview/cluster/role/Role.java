@@ -1,12 +1,32 @@
 package io.rangeview.cluster.role;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A login and its grants. */
-public record Role(String name, PasswordHash passwordHash, List<Grant> grants) {
+/**
+ * A role and its grants. A superuser is a role with {@link Grant#CLUSTER_ADMIN}.
+ *
+ * @param passwordHash null if it has no password
+ * @param isLoginDisabled negated, because the stored roles of release 0.1.0 lack it and can log in
+ */
+public record Role(String name, @Nullable PasswordHash passwordHash, List<Grant> grants, boolean isLoginDisabled) {
     public Role {
         grants = List.copyOf(grants);
+    }
+
+    /** Creates a role that can log in. */
+    public Role(String name, PasswordHash passwordHash, List<Grant> grants) {
+        this(name, passwordHash, grants, false);
+    }
+
+    /** Returns the hash that a login must match, or null if this role cannot log in. */
+    public @Nullable PasswordHash findLoginHash() {
+        return isLoginDisabled ? null : passwordHash;
+    }
+
+    public boolean isSuperuser() {
+        return grants.contains(Grant.CLUSTER_ADMIN);
     }
 
     /** Returns whether this role has {@code permission} on {@code keyspace}, or on all keyspaces if that is null. */
@@ -20,5 +40,25 @@ public record Role(String name, PasswordHash passwordHash, List<Grant> grants) {
             }
         }
         return false;
+    }
+
+    public Role withGrants(List<Grant> newGrants) {
+        return new Role(name, passwordHash, newGrants, isLoginDisabled);
+    }
+
+    /** Returns this role with each option that is not null. */
+    public Role withOptions(@Nullable PasswordHash newHash, @Nullable Boolean canLogin, @Nullable Boolean isSuperuser) {
+        List<Grant> newGrants = new ArrayList<>(grants);
+        if (isSuperuser != null) {
+            newGrants.remove(Grant.CLUSTER_ADMIN);
+            if (isSuperuser) {
+                newGrants.add(Grant.CLUSTER_ADMIN);
+            }
+        }
+        return new Role(
+                name,
+                newHash == null ? passwordHash : newHash,
+                newGrants,
+                canLogin == null ? isLoginDisabled : !canLogin);
     }
 }

@@ -1,10 +1,10 @@
 package io.rangeview.cluster.time;
 
-import java.util.stream.LongStream;
 import io.rangeview.runtime.ClusterClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +46,10 @@ final class ClockVote {
         ClockSample bounds = findMajorityBounds();
         // A peer's time is known only within a round trip, so a first offset takes the point nearest to the wall clock.
         long preferredMicros = currentOffsetMicros.orElse(wallOffsetMicros);
-        OptionalLong startMicros = LongStream.concat(currentOffsetMicros.stream(), peerTimes.stream().mapToLong(time -> time.clampOffset(preferredMicros))).max();
+        OptionalLong startMicros = LongStream.concat(
+                        currentOffsetMicros.stream(),
+                        peerTimes.stream().mapToLong(time -> time.clampOffset(preferredMicros)))
+                .max();
         if (bounds == null) {
             return peerTimes.isEmpty() ? OptionalLong.empty() : startMicros;
         }

@@ -1,5 +1,6 @@
 package io.rangeview.cluster.metadata;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cluster.ClusterMetadata;
@@ -25,6 +26,7 @@ import io.rangeview.cluster.role.PasswordHash;
 import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.Json;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Membership;
 import io.rangeview.schema.Schema;
@@ -124,6 +126,10 @@ class MetadataStateTest {
         assertThat(cluster.submit(new RevokePermission("admin", Grant.CLUSTER_ADMIN))
                         .isAccepted())
                 .isFalse();
+        assertThat(cluster.submit(new AlterRole("admin", null, false, null)).isAccepted())
+                .isFalse();
+        assertThat(cluster.submit(new AlterRole("admin", null, null, false)).isAccepted())
+                .isFalse();
         cluster.submit(new CreateRole(new Role("successor", PASSWORD, List.of())));
         cluster.submit(new GrantPermission("successor", Grant.CLUSTER_ADMIN));
         assertThat(cluster.submit(new DropRole("admin")).isAccepted()).isTrue();
@@ -145,9 +151,22 @@ class MetadataStateTest {
     }
 
     @Test
+    void storedRoleWithoutALoginOptionCanLogIn() {
+        String json = """
+                {"name": "old", "password_hash": %s, "grants": [{"permission": "ADMIN", "keyspace": null}]}""".formatted(new String(Json.encode(PASSWORD), UTF_8));
+        Role role = Json.decode(json.getBytes(UTF_8), Role.class);
+        assertThat(role.findLoginHash()).isEqualTo(PASSWORD);
+        assertThat(role.isSuperuser()).isTrue();
+
+        Role disabledRole = role.withOptions(null, false, null);
+        assertThat(Json.decode(Json.encode(disabledRole), Role.class).findLoginHash())
+                .isNull();
+    }
+
+    @Test
     void acceptsOnlyTheAlteredPassword() {
         cluster.submit(new CreateRole(new Role("dispatcher", PASSWORD, List.of())));
-        cluster.submit(new AlterRole("dispatcher", PasswordHash.create("secret", new Random(1))));
+        cluster.submit(new AlterRole("dispatcher", PasswordHash.create("secret", new Random(1)), null, null));
         PasswordHash stored = cluster.getMetadata().findRole("dispatcher").passwordHash();
         assertThat(stored.matchesPassword("secret")).isTrue();
         assertThat(stored.matchesPassword("")).isFalse();

@@ -11,9 +11,9 @@ final class ClockFaults {
     private static final Duration SAMPLE_LIFETIME = Duration.ofSeconds(2);
 
     /** An offset is the difference of two clocks that are each rounded to a microsecond. */
- private static final long ROUNDING_MICROS = 2;
+    private static final long ROUNDING_MICROS = 2;
 
- private final SimulatedCluster cluster;
+    private final SimulatedCluster cluster;
 
     /** One element for each fault that is active or ended within {@link #SAMPLE_LIFETIME}. */
     private final List<Machine> wrongMachines = new ArrayList<>();
@@ -41,7 +41,8 @@ final class ClockFaults {
 
     /** Returns the most by which a node's cluster time may have been wrong. */
     long getAllowedErrorMicros() {
-        return ROUNDING_MICROS + (wasHalfWrong ? maxOffsetMicros : Math.min(maxOffsetMicros, ClusterClock.TOLERANCE_MICROS));
+        return ROUNDING_MICROS
+                + (wasHalfWrong ? maxOffsetMicros : Math.min(maxOffsetMicros, ClusterClock.TOLERANCE_MICROS));
     }
 
     private void checkMinority() {

@@ -100,7 +100,7 @@ createRole : CREATE ROLE ifNotExists? roleName (WITH properties)? ;
 alterRole : ALTER ROLE ifExists? roleName WITH properties ;
 dropRole : DROP ROLE ifExists? roleName ;
 changeGrant : (GRANT | REVOKE) permission (',' permission)* (ON resource)? (TO | FROM) roleName ;
-permission : (SELECT | MODIFY | CREATE | ALTER | DROP | DESCRIBE | roleName) PERMISSIONS? ;
+permission : (SELECT | MODIFY | CREATE | ALTER | DROP | DESCRIBE | SCHEMA | roleName) PERMISSIONS? ;
 resource : ALL KEYSPACES | (KEYSPACE | SCHEMA) keyspace=identifier | TABLE? tableName ;
 listRoles : LIST ROLES ;
 roleName : identifier | STRING ;

@@ -2,6 +2,7 @@ package io.rangeview.query.parse;
 
 import io.rangeview.cluster.role.Grant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A statement about roles. {@code isConditional} means {@code IF EXISTS} or {@code IF NOT EXISTS}. */
 public sealed interface RoleStatement extends Statement {
@@ -13,10 +14,19 @@ public sealed interface RoleStatement extends Statement {
         }
     }
 
-    record CreateRole(String roleName, boolean isConditional, Password password, boolean isSuperuser)
-            implements RoleStatement {}
+    /** The {@code WITH} clause. An absent option is null. */
+    record Options(
+            @Nullable Password password,
+            @Nullable Boolean canLogin,
+            @Nullable Boolean isSuperuser) {
+        public boolean isPasswordOnly() {
+            return canLogin == null && isSuperuser == null;
+        }
+    }
 
-    record AlterRole(String roleName, boolean isConditional, Password password) implements RoleStatement {}
+    record CreateRole(String roleName, boolean isConditional, Options options) implements RoleStatement {}
+
+    record AlterRole(String roleName, boolean isConditional, Options options) implements RoleStatement {}
 
     record DropRole(String roleName, boolean isConditional) implements RoleStatement {}
 

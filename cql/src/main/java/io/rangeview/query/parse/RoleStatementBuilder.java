@@ -28,21 +28,13 @@ final class RoleStatementBuilder {
     private RoleStatementBuilder() {}
 
     static RoleStatement buildCreateRole(CqlParser.CreateRoleContext context) {
-        Map<String, Literal> options = buildOptions(context.properties());
         return new RoleStatement.CreateRole(
-                buildRoleName(context.roleName()),
-                context.ifNotExists() != null,
-                getPassword(options),
-                TRUE.equals(options.get("superuser")));
+                buildRoleName(context.roleName()), context.ifNotExists() != null, buildOptions(context.properties()));
     }
 
     static RoleStatement buildAlterRole(CqlParser.AlterRoleContext context) {
-        Map<String, Literal> options = buildOptions(context.properties());
-        if (options.containsKey("superuser")) {
-            throw createUnsupported("ALTER ROLE with SUPERUSER; grant or revoke ADMIN ON ALL KEYSPACES");
-        }
         return new RoleStatement.AlterRole(
-                buildRoleName(context.roleName()), context.ifExists() != null, getPassword(options));
+                buildRoleName(context.roleName()), context.ifExists() != null, buildOptions(context.properties()));
     }
 
     static RoleStatement buildDropRole(CqlParser.DropRoleContext context) {
@@ -77,9 +69,13 @@ final class RoleStatementBuilder {
         return switch (name) {
             case "READ", "SELECT" -> EnumSet.of(Permission.READ);
             case "WRITE", "MODIFY" -> EnumSet.of(Permission.WRITE);
+            case "SCHEMA" -> EnumSet.of(Permission.SCHEMA);
             case "ADMIN" -> EnumSet.of(Permission.ADMIN);
-            case "ALL" -> isRevocation ? EnumSet.allOf(Permission.class) : EnumSet.of(Permission.ADMIN);
-            default -> throw createUnsupported("permission " + name + "; use SELECT, MODIFY or ALL");
+            case "ALL" ->
+                isRevocation
+                        ? EnumSet.allOf(Permission.class)
+                        : EnumSet.of(Permission.READ, Permission.WRITE, Permission.SCHEMA);
+            default -> throw createUnsupported("permission " + name + "; use SELECT, MODIFY, SCHEMA or ALL");
         };
     }
 
@@ -95,7 +91,7 @@ final class RoleStatementBuilder {
         return name;
     }
 
-    private static Map<String, Literal> buildOptions(CqlParser.@Nullable PropertiesContext context) {
+    private static RoleStatement.Options buildOptions(CqlParser.@Nullable PropertiesContext context) {
         Map<String, Literal> options = new HashMap<>();
         List<CqlParser.PropertyContext> properties = context == null ? List.of() : context.property();
         for (CqlParser.PropertyContext property : properties) {
@@ -103,20 +99,26 @@ final class RoleStatementBuilder {
             Literal value = property.constant() == null ? null : ExpressionBuilder.buildLiteral(property.constant());
             if (value == null || value.kind() != OPTION_KINDS.get(name) || options.put(name, value) != null) {
                 throw createInvalid(
-                        "the options of a role are PASSWORD = 'string', LOGIN = true and SUPERUSER = boolean, once each");
+                        "the options of a role are PASSWORD = 'string', LOGIN = boolean and SUPERUSER = boolean, once each");
             }
         }
-        if (!TRUE.equals(options.getOrDefault("login", TRUE))) {
-            throw createUnsupported("roles with LOGIN = false");
-        }
-        return options;
+        return new RoleStatement.Options(
+                buildPassword(options.get("password")),
+                buildBoolean(options.get("login")),
+                buildBoolean(options.get("superuser")));
     }
 
-    private static Password getPassword(Map<String, Literal> options) {
-        Literal password = options.get("password");
-        String text = password == null ? "" : password.text();
+    private static @Nullable Boolean buildBoolean(@Nullable Literal literal) {
+        return literal == null ? null : TRUE.equals(literal);
+    }
+
+    private static @Nullable Password buildPassword(@Nullable Literal literal) {
+        if (literal == null) {
+            return null;
+        }
+        String text = literal.text();
         if (text.isEmpty() || text.length() > MAX_PASSWORD_LENGTH || text.indexOf('\0') >= 0) {
-            throw createInvalid("a role needs a PASSWORD of 1 to " + MAX_PASSWORD_LENGTH + " characters except U+0000");
+            throw createInvalid("a PASSWORD must have 1 to " + MAX_PASSWORD_LENGTH + " characters except U+0000");
         }
         return new Password(text);
     }

@@ -35,8 +35,9 @@ public record Authorizer(boolean isLoginRequired, Set<String> publicKeyspaces) {
             case WriteStatement write -> checkWrite(role, write);
             case BatchStatement batch -> batch.statements().forEach(write -> checkWrite(role, write));
             case SchemaStatement.Truncate truncate -> checkPermission(role, Permission.WRITE, truncate.keyspace());
-            case SchemaStatement change -> checkPermission(role, Permission.ADMIN, change.keyspace());
-            case RoleStatement.AlterRole alter when alter.roleName().equals(role.name()) -> {}
+            case SchemaStatement change -> checkPermission(role, Permission.SCHEMA, change.keyspace());
+            case RoleStatement.AlterRole alter
+            when alter.roleName().equals(role.name()) && alter.options().isPasswordOnly() -> {}
             case RoleStatement _ -> checkPermission(role, Permission.ADMIN, null);
         }
     }

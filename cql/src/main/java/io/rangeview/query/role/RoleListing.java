@@ -1,7 +1,6 @@
 package io.rangeview.query.role;
 
 import io.rangeview.cluster.role.Grant;
-import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.query.api.ColumnSpecification;
@@ -39,8 +38,8 @@ final class RoleListing {
                 .toList();
         List<byte[]> values = List.of(
                 Values.encodeText(role.name()),
-                Values.encodeBoolean(role.hasPermission(Permission.ADMIN, null)),
-                Values.encodeBoolean(true),
+                Values.encodeBoolean(role.isSuperuser()),
+                Values.encodeBoolean(!role.isLoginDisabled()),
                 Values.encodeElements(grants));
         ByteWriter writer = new ByteWriter();
         for (byte[] value : values) {

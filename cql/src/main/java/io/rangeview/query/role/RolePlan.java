@@ -3,6 +3,7 @@ package io.rangeview.query.role;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.role.Grant;
+import io.rangeview.cluster.role.PasswordHash;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.coordinator.Database;
 import io.rangeview.query.api.ColumnSpecification;
@@ -13,6 +14,7 @@ import io.rangeview.query.plan.Execution;
 import io.rangeview.query.plan.Plan;
 import io.rangeview.query.plan.SchemaLookup;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -29,10 +31,14 @@ public record RolePlan(RoleStatement statement, PasswordHasher hasher) implement
         return switch (statement) {
             case RoleStatement.CreateRole create -> createRole(database, create);
             case RoleStatement.AlterRole alter ->
-                hasher.hashPassword(alter.password())
+                hashPassword(alter.options())
                         .thenCompose(hash -> submitCommand(
                                 database,
-                                new MetadataCommand.AlterRole(alter.roleName(), hash),
+                                new MetadataCommand.AlterRole(
+                                        alter.roleName(),
+                                        hash.orElse(null),
+                                        alter.options().canLogin(),
+                                        alter.options().isSuperuser()),
                                 metadata -> alter.isConditional() && metadata.findRole(alter.roleName()) == null));
             case RoleStatement.DropRole drop ->
                 submitCommand(
@@ -46,12 +52,20 @@ public record RolePlan(RoleStatement statement, PasswordHasher hasher) implement
     }
 
     private CompletableFuture<QueryResult> createRole(Database database, RoleStatement.CreateRole create) {
-        List<Grant> grants = create.isSuperuser() ? List.of(Grant.CLUSTER_ADMIN) : List.of();
-        return hasher.hashPassword(create.password())
+        RoleStatement.Options options = create.options();
+        Role defaultRole = new Role(create.roleName(), null, List.of(), true);
+        return hashPassword(options)
                 .thenCompose(hash -> submitCommand(
                         database,
-                        new MetadataCommand.CreateRole(new Role(create.roleName(), hash, grants)),
+                        new MetadataCommand.CreateRole(
+                                defaultRole.withOptions(hash.orElse(null), options.canLogin(), options.isSuperuser())),
                         metadata -> create.isConditional() && metadata.findRole(create.roleName()) != null));
+    }
+
+    private CompletableFuture<Optional<PasswordHash>> hashPassword(RoleStatement.Options options) {
+        return options.password() == null
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : hasher.hashPassword(options.password()).thenApply(Optional::of);
     }
 
     private static CompletableFuture<QueryResult> changeGrants(Database database, RoleStatement.ChangeGrants change) {

@@ -8,7 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.Headers;
 import io.rangeview.admin.AdminException;
 import io.rangeview.cluster.MetadataService;
-import io.rangeview.cluster.role.Permission;
+import io.rangeview.cluster.role.PasswordHash;
 import io.rangeview.cluster.role.Role;
 import java.security.MessageDigest;
 import java.util.Base64;
@@ -80,10 +80,11 @@ final class RequestGuard {
             return;
         }
         Role role = metadataService.getMetadata().findRole(userName);
-        if (role == null || !passwords.matchesPassword(role.passwordHash(), password)) {
+        PasswordHash hash = role == null ? null : role.findLoginHash();
+        if (role == null || hash == null || !passwords.matchesPassword(hash, password)) {
             throw createLoginFailure();
         }
-        if (!role.hasPermission(Permission.ADMIN, null)) {
+        if (!role.isSuperuser()) {
             throw new AdminException(HTTP_FORBIDDEN, "role " + userName + " needs ADMIN on all keyspaces");
         }
     }

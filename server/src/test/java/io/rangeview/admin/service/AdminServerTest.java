@@ -186,6 +186,8 @@ class AdminServerTest {
         node.roles.set(
                 0, new Role("operator", PasswordHash.create("new", new Random(2)), List.of(Grant.CLUSTER_ADMIN)));
         assertFailure(() -> logInAs(superuser, "operator", "role password").listJobs(), 401, "credentials");
+        node.roles.set(0, new Role("operator", hash, List.of(Grant.CLUSTER_ADMIN), true));
+        assertFailure(() -> logInAs(superuser, "operator", "role password").listJobs(), 401, "credentials");
         assertFailure(plainClient::getStatus, AdminException.NO_RESPONSE, "no valid response");
         assertThat(node.commands).isEmpty();
     }
