@@ -22,7 +22,8 @@ None of the rejected options was built.
 - **The log entry is the commit point**, so no part may be refused afterwards. Parts can be refused, though: by a size limit,
   a list index, or a view key that is too long. So each range first applies its part and discards the result. That takes one
   more round and a second copy of the data in the log. Rows can change between check and delivery, so a delivered part skips a
-  list index that has gone and gets half as much again of each limit. Beyond that it is dropped and counted.
+  list index that has gone and gets half as much again of each limit. Beyond that it was dropped and counted, which
+  [broke the promise](schema-changes.md#parts-of-a-logged-batch).
 - **A part's id is (home range, epoch, log index, part number)**, so every leader sends the same id and the existing session
   table removes duplicates. Those sessions are exempt from eviction, because a retry can come hours later.
 - **The low-water mark is per target range.** With one mark for all, a batch that waits for a dead range would make the
