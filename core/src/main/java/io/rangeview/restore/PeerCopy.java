@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fills one new view replica, for all shards of the node, with the rows of one peer that a second peer confirms. The
- * segments then catch up from the peer's positions. Those that were not confirmed are rebuilt from the base, and so are
+ * segments then take the live rows that were staged meanwhile. Those that were not confirmed are rebuilt from the base, and so are
  * all if two peers are not to be had.
  *
  * <p>The checkpoint is deleted before any segment gets a feed, so a stored checkpoint always describes the stored rows.
@@ -124,6 +124,10 @@ final class PeerCopy implements PeerTransfer.Listener {
             handleFailure(false);
         } else {
             Collections.rotate(peerIds, nextSlot++);
+            environment
+                    .views()
+                    .<Boolean>callAllShards(
+                            (host, _) -> host.getTargetSegments().startStaging(id), _ -> {});
             transfer = new PeerTransfer(
                     endpoint,
                     peerIds,
@@ -265,7 +269,7 @@ final class PeerCopy implements PeerTransfer.Listener {
             context.getCounters().increment(Counters.Counter.PEER_COPIES);
             runOnWorker(
                     () -> PeerCopyCheckpoint.deleteCheckpoint(environment.viewStore(), keys),
-                    () -> adoptSegments(checkpoint.segments()));
+                    () -> installCopiedSegments(checkpoint.segments()));
             stage = Stage.BUSY;
         }
     }
@@ -277,17 +281,15 @@ final class PeerCopy implements PeerTransfer.Listener {
     }
 
     private void rejectAllSegments() {
-        adoptSegments(Collections.nCopies(context.getLayout().rangeCount(), CopiedSegment.REJECTED));
+        installCopiedSegments(Collections.nCopies(context.getLayout().rangeCount(), CopiedSegment.REJECTED));
     }
 
-    private void adoptSegments(List<CopiedSegment> segments) {
+    private void installCopiedSegments(List<CopiedSegment> segments) {
         environment
                 .views()
                 .<Boolean>callAllShards(
-                        (host, done) -> {
-                            host.getTargetSegments().adoptSegments(id, segments);
-                            done.accept(true);
-                        },
+                        (host, done) ->
+                                host.getTargetSegments().installCopiedSegments(id, segments, () -> done.accept(true)),
                         _ -> releaseRange());
     }
 

@@ -98,7 +98,15 @@ final class PeerCopyHost {
                 context.getMaintenanceBudget(),
                 context.getFaults(),
                 environment.viewStore(),
-                context.getLayout());
+                context.getLayout(),
+                this::storeCurrentCursors);
         return new PeerCopySource(sourceEnvironment, request);
+    }
+
+    private void storeCurrentCursors(Runnable callback) {
+        environment
+                .views()
+                .<Boolean>callAllShards(
+                        (host, done) -> host.storeCurrentCursors(() -> done.accept(true)), _ -> callback.run());
     }
 }

@@ -30,9 +30,18 @@ final class PeerCopySource implements ChunkSource {
     /** The base ranges whose rows are sent; null until all rows are hashed. */
     private @Nullable BitSet exactBaseRanges;
 
-    /** What all sources of a shard share. */
+    /**
+     * What all sources of a shard share.
+     *
+     * @param cursorWriter runs its argument once the store's cursors are current, so that the receiver needs no catch-up
+     */
     record Environment(
-            ShardRuntime runtime, MaintenanceBudget budget, FaultInjector faults, Store store, RangeLayout layout) {}
+            ShardRuntime runtime,
+            MaintenanceBudget budget,
+            FaultInjector faults,
+            Store store,
+            RangeLayout layout,
+            Consumer<Runnable> cursorWriter) {}
 
     /** A chunk, and the cost of reading it. */
     private record Read(Chunk chunk, long scannedBytes, int rowCount) {}
@@ -45,7 +54,9 @@ final class PeerCopySource implements ChunkSource {
     @Override
     public void readChunk(Consumer<@Nullable Chunk> callback) {
         long delayNanos = exactBaseRanges == null ? 0 : environment.faults().getCopyChunkDelayNanos();
-        if (delayNanos == 0) {
+        if (snapshot == null) {
+            environment.cursorWriter().accept(() -> startRead(callback));
+        } else if (delayNanos == 0) {
             startRead(callback);
         } else {
             environment.runtime().loop().schedule(delayNanos, () -> startRead(callback));

@@ -10,12 +10,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param baseRange the base range of a segment with that condition, or with the oldest proof
  * @param oldestProof null if the condition is not {@code READY}, or if there are no segments
- * @param isFlushed whether each segment's completion survives a crash
  */
 public record GateStatus(
-        Condition condition, int baseRange, @Nullable ProbeStamp oldestProof, boolean isFlushed) {
-    public static final GateStatus NO_SEGMENTS = new GateStatus(Condition.READY, 0, null, true);
-    public static final GateStatus NOT_HELD = new GateStatus(Condition.NOT_HELD, 0, null, false);
+        Condition condition, int baseRange, @Nullable ProbeStamp oldestProof) {
+    public static final GateStatus NO_SEGMENTS = new GateStatus(Condition.READY, 0, null);
+    public static final GateStatus NOT_HELD = new GateStatus(Condition.NOT_HELD, 0, null);
 
     /** From best to worst. Only {@code READY} lets a read pass (invariant I8). */
     public enum Condition {
@@ -34,20 +33,19 @@ public record GateStatus(
     }
 
     public GateStatus combine(GateStatus other) {
-        boolean areBothFlushed = isFlushed && other.isFlushed;
         if (!isReady() || !other.isReady()) {
             GateStatus worse = condition.compareTo(other.condition) >= 0 ? this : other;
-            return new GateStatus(worse.condition, worse.baseRange, null, areBothFlushed);
+            return new GateStatus(worse.condition, worse.baseRange, null);
         }
         if (oldestProof == null || other.oldestProof == null) {
             return oldestProof == null ? other : this;
         }
         int oldestRange = oldestProof.isAfter(other.oldestProof) ? other.baseRange : baseRange;
-        return new GateStatus(condition, oldestRange, oldestProof.combineOldest(other.oldestProof), areBothFlushed);
+        return new GateStatus(condition, oldestRange, oldestProof.combineOldest(other.oldestProof));
     }
 
     public GateStatus withProof(ProbeStamp proof) {
-        return new GateStatus(condition, baseRange, proof, isFlushed);
+        return new GateStatus(condition, baseRange, proof);
     }
 
     public long computeProofAgeNanos(Clock clock) {

@@ -141,13 +141,14 @@ public final class FeedSource implements ReplicaObserver {
                 }
             }
             case StreamRequest.Credit credit -> stream.getSender().addCredit(credit);
-            case StreamRequest.Probe probe -> proofRounds.addProbe(stream.getSender(), probe);
+            case StreamRequest.Probe probe -> proofRounds.addProbe(stream, probe);
         }
     }
 
     private OutgoingStream openStream(long subscriberId, long streamId) {
         var sender = new StreamSender(runtime, transport, subscriberId, streamId, queuePool, this::requestDispatch);
-        OutgoingStream stream = new OutgoingStream(sender, runtime.getNowNanos());
+        OutgoingStream stream = new OutgoingStream(
+                sender, baseRange -> getSource(baseRange).getReleasedPosition(), runtime.getNowNanos());
         streamsById.put(streamId, stream);
         return stream;
     }
@@ -209,7 +210,7 @@ public final class FeedSource implements ReplicaObserver {
         for (OutgoingStream stream : streamsById.values()) {
             stream.getSender().checkBulkLane();
             if (stream.areCursorsDue(nowNanos)) {
-                stream.sendCursors(baseRange -> getSource(baseRange).getReleasedPosition(), nowNanos);
+                stream.sendCursors(nowNanos);
             }
         }
         recentDeltas.removeExpiredBatches();
@@ -234,6 +235,11 @@ public final class FeedSource implements ReplicaObserver {
             if (feed.getStage() == OutgoingFeed.Stage.CLOSED) {
                 return;
             }
+            RangeSource source = getSource(feed.getReplica().getRange());
+            if (feed.getPosition().state() == SegmentState.AWAITING_PEER) {
+                source.startAtReleasedPosition(feed);
+                return;
+            }
             if (feed.getPosition().state() != SegmentState.COMPLETE) {
                 feed.advanceStage(OutgoingFeed.Stage.COPYING);
                 copyScheduler.addFeed(feed);
@@ -242,7 +248,6 @@ public final class FeedSource implements ReplicaObserver {
             if (feed.getStage() == OutgoingFeed.Stage.COPYING) {
                 feed.advanceStage(OutgoingFeed.Stage.CATCHING_UP);
             }
-            RangeSource source = getSource(feed.getReplica().getRange());
             source.awaitHighWaterMark(feed, () -> {
                 if (!source.canStartLiveFrames(feed)) {
                     feed.advanceStage(OutgoingFeed.Stage.CATCHING_UP);

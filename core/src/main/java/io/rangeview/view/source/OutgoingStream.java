@@ -12,13 +12,16 @@ import org.jspecify.annotations.Nullable;
 /** One stream at its source: its feeds, and how many of its requests have arrived. */
 final class OutgoingStream {
     private final StreamSender sender;
+    private final IntFunction<FeedPosition> releasedPositions;
     private final Map<Integer, OutgoingFeed> feedsByNumber = new LinkedHashMap<>();
     private long requestSequence;
     private long lastRequestNanos;
     private long lastCursorsNanos;
 
-    OutgoingStream(StreamSender sender, long nowNanos) {
+    /** {@code releasedPositions} takes the base range of a feed. */
+    OutgoingStream(StreamSender sender, IntFunction<FeedPosition> releasedPositions, long nowNanos) {
         this.sender = sender;
+        this.releasedPositions = releasedPositions;
         this.lastCursorsNanos = nowNanos;
     }
 
@@ -61,8 +64,8 @@ final class OutgoingStream {
         return nowNanos - lastCursorsNanos >= StreamTiming.CURSOR_INTERVAL_NANOS;
     }
 
-    /** Advances each live feed to the position that {@code releasedPositions} returns for its base range. */
-    void sendCursors(IntFunction<FeedPosition> releasedPositions, long nowNanos) {
+    /** Advances each live feed to the released position of its base range. */
+    void sendCursors(long nowNanos) {
         lastCursorsNanos = nowNanos;
         Map<Integer, StreamEvent.RangeCursor> cursors = new LinkedHashMap<>();
         for (OutgoingFeed feed : feedsByNumber.values()) {

@@ -30,20 +30,20 @@ final class ProofRounds {
     private final ShardRuntime runtime;
     private final Collection<RangeSource> ranges;
     private final CoalescedTask urgentRound;
-    private Map<StreamSender, ProbeStamp> unansweredStamps = new LinkedHashMap<>();
+    private Map<OutgoingStream, StreamRequest.Probe> unansweredProbes = new LinkedHashMap<>();
     private long roundCount;
     private long lastRoundNanos;
     private boolean isRoundScheduled;
 
     private static final class Round {
         final long number;
-        final Map<StreamSender, ProbeStamp> stamps;
+        final Map<OutgoingStream, StreamRequest.Probe> probes;
         int pendingCount = 1;
         boolean hasUnsentResult = true;
 
-        Round(long number, Map<StreamSender, ProbeStamp> stamps) {
+        Round(long number, Map<OutgoingStream, StreamRequest.Probe> probes) {
             this.number = number;
-            this.stamps = stamps;
+            this.probes = probes;
         }
     }
 
@@ -55,8 +55,12 @@ final class ProofRounds {
         this.lastRoundNanos = runtime.getNowNanos();
     }
 
-    void addProbe(StreamSender sender, StreamRequest.Probe probe) {
-        unansweredStamps.put(sender, probe.stamp());
+    void addProbe(OutgoingStream stream, StreamRequest.Probe probe) {
+        unansweredProbes.merge(
+                stream,
+                probe,
+                (earlier, later) -> new StreamRequest.Probe(
+                        later.stamp(), later.isUrgent(), earlier.needsCursors() || later.needsCursors()));
         if (probe.isUrgent()) {
             urgentRound.requestRun();
         } else if (!isRoundScheduled) {
@@ -73,11 +77,11 @@ final class ProofRounds {
     }
 
     private void startRound() {
-        if (unansweredStamps.isEmpty()) {
+        if (unansweredProbes.isEmpty()) {
             return;
         }
-        Round round = new Round(++roundCount, unansweredStamps);
-        unansweredStamps = new LinkedHashMap<>();
+        Round round = new Round(++roundCount, unansweredProbes);
+        unansweredProbes = new LinkedHashMap<>();
         lastRoundNanos = runtime.getNowNanos();
         for (RangeSource range : ranges) {
             if (range.hasLiveFeeds()) {
@@ -124,10 +128,13 @@ final class ProofRounds {
             Schema schema = range.getReplica().getSchema().getSchema();
             newestSchema = schema.version() > newestSchema.version() ? schema : newestSchema;
         }
-        for (Map.Entry<StreamSender, ProbeStamp> probe : round.stamps.entrySet()) {
-            List<Integer> alteredViewIds =
-                    listAlteredViews(newestSchema, probe.getValue().schemaVersion());
-            probe.getKey().sendNow(new StreamEvent.Proof(probe.getValue(), exceptedRanges, alteredViewIds));
+        for (Map.Entry<OutgoingStream, StreamRequest.Probe> probe : round.probes.entrySet()) {
+            if (probe.getValue().needsCursors()) {
+                probe.getKey().sendCursors(runtime.getNowNanos());
+            }
+            ProbeStamp stamp = probe.getValue().stamp();
+            List<Integer> alteredViewIds = listAlteredViews(newestSchema, stamp.schemaVersion());
+            probe.getKey().getSender().sendNow(new StreamEvent.Proof(stamp, exceptedRanges, alteredViewIds));
         }
     }
 

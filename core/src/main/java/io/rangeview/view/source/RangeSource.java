@@ -6,6 +6,7 @@ import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.RejectionCause;
 import io.rangeview.view.stream.SegmentState;
+import io.rangeview.view.stream.StreamEvent;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -101,6 +102,20 @@ final class RangeSource {
                 control.rejectFeed(feed, RejectionCause.UNAVAILABLE);
             } else if (feed.getStage() != OutgoingFeed.Stage.CLOSED) {
                 action.run();
+            }
+        });
+    }
+
+    /** Gives a feed that has no rows a position, once this replica has released one. */
+    void startAtReleasedPosition(OutgoingFeed feed) {
+        long index = released.chain() == null ? replica.getAppliedIndex() : released.cursor();
+        replica.getVerifier().awaitVerified(index, isVerified -> {
+            if (!isVerified || released.chain() == null) {
+                control.rejectFeed(feed, RejectionCause.UNAVAILABLE);
+            } else if (feed.getStage() != OutgoingFeed.Stage.CLOSED) {
+                feed.getSender().sendDeferrable(new StreamEvent.Start(feed.getNumber(), released));
+                feed.recordSentPosition(released);
+                control.advanceFeed(feed);
             }
         });
     }

@@ -19,6 +19,7 @@ public sealed interface StreamEvent extends Encodable {
     int REJECTION_TAG = 3;
     int CURSORS_TAG = 4;
     int PROOF_TAG = 5;
+    int START_TAG = 6;
 
     /** The estimated memory of an event or mutation, without its keys and values. */
     int OVERHEAD_BYTES = 96;
@@ -62,6 +63,14 @@ public sealed interface StreamEvent extends Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(QUEUED_TAG).writeVarLong(feedNumber);
+        }
+    }
+
+    /** Gives a feed that has joined without a position the one from which its frames continue. */
+    record Start(int feedNumber, FeedPosition position) implements StreamEvent {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            position.writeTo(writer.writeByte(START_TAG).writeVarLong(feedNumber));
         }
     }
 
@@ -136,6 +145,7 @@ public sealed interface StreamEvent extends Encodable {
                         FeedPosition.readFrom(reader),
                         reader.readList(RowMutation::readFrom));
             case QUEUED_TAG -> new Queued(reader.readVarInt());
+            case START_TAG -> new Start(reader.readVarInt(), FeedPosition.readFrom(reader));
             case LIVE_TAG -> new Live(reader.readVarInt());
             case REJECTION_TAG -> new Rejection(reader.readVarInt(), reader.readEnum(RejectionCause.values()));
             case CURSORS_TAG -> new Cursors(reader.readList(RangeCursor::readFrom));

@@ -24,7 +24,7 @@ public sealed interface StreamRequest extends Encodable {
         }
     }
 
-    /** One feed of a {@link Join}. */
+    /** One feed of a {@link Join}. In the state {@code AWAITING_PEER} it has no rows, and starts wherever the source is. */
     record FeedStart(int feedNumber, int baseRange, int epoch, FeedPosition position) implements Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
@@ -68,13 +68,14 @@ public sealed interface StreamRequest extends Encodable {
     /**
      * Asks for a {@link StreamEvent.Proof}.
      *
-     * @param isUrgent whether a read waits for it
+     * @param isUrgent whether anything waits for it
+     * @param needsCursors whether {@link StreamEvent.Cursors} must precede it
      */
-    record Probe(ProbeStamp stamp, boolean isUrgent) implements StreamRequest {
+    record Probe(ProbeStamp stamp, boolean isUrgent, boolean needsCursors) implements StreamRequest {
         @Override
         public void writeTo(ByteWriter writer) {
             stamp.writeTo(writer.writeByte(PROBE_TAG));
-            writer.writeBoolean(isUrgent);
+            writer.writeBoolean(isUrgent).writeBoolean(needsCursors);
         }
     }
 
@@ -86,7 +87,7 @@ public sealed interface StreamRequest extends Encodable {
             case LEAVE_TAG -> new Leave(reader.readVarInt());
             case ACKNOWLEDGEMENT_TAG -> new Acknowledgement(reader.readVarInt());
             case CREDIT_TAG -> new Credit(reader.readEnum(Lane.values()), reader.readVarLong(), reader.readVarLong());
-            case PROBE_TAG -> new Probe(ProbeStamp.readFrom(reader), reader.readBoolean());
+            case PROBE_TAG -> new Probe(ProbeStamp.readFrom(reader), reader.readBoolean(), reader.readBoolean());
             default -> throw new DecodingException("unknown stream request tag " + tag);
         };
     }

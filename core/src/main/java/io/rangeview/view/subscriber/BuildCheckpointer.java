@@ -4,6 +4,7 @@ import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.Store;
 import io.rangeview.table.replica.StoreFlusher;
 import io.rangeview.view.stream.SegmentState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -20,6 +21,7 @@ final class BuildCheckpointer {
     private final ShardRuntime runtime;
     private final ViewWriter writer;
     private final StoreFlusher flusher;
+    private List<Runnable> flushCallbacks = new ArrayList<>();
     private long lastFlushNanos;
     private boolean hasUnflushedProgress;
     private boolean isFlushing;
@@ -33,6 +35,12 @@ final class BuildCheckpointer {
 
     void recordProgress() {
         hasUnflushedProgress = true;
+    }
+
+    /** As {@link #flushStore}, but with the next timed flush. */
+    void flushSoon(Runnable callback) {
+        recordProgress();
+        flushCallbacks.add(callback);
     }
 
     /** Runs {@code callback} once everything that the writer has been given is durable. */
@@ -55,12 +63,12 @@ final class BuildCheckpointer {
         List<SegmentGroup> completedGroups = groups.get().stream()
                 .filter(group -> group.getState() == SegmentState.COMPLETE && !group.isCompletionFlushed())
                 .toList();
+        List<Runnable> callbacks = flushCallbacks;
+        flushCallbacks = new ArrayList<>();
         flushStore(() -> {
             isFlushing = false;
-            for (SegmentGroup group : completedGroups) {
-                group.markCompletionFlushed();
-                writer.markGateChanged(group.getFeed().getViewId());
-            }
+            callbacks.forEach(Runnable::run);
+            completedGroups.forEach(SegmentGroup::markCompletionFlushed);
         });
     }
 }

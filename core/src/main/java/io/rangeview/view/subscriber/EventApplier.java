@@ -6,6 +6,7 @@ import io.rangeview.view.stream.FrameKind;
 import io.rangeview.view.stream.Lane;
 import io.rangeview.view.stream.ProbeStamp;
 import io.rangeview.view.stream.RejectionCause;
+import io.rangeview.view.stream.SegmentState;
 import io.rangeview.view.stream.StreamEvent;
 import io.rangeview.view.stream.StreamRequest;
 import io.rangeview.view.stream.SubscriberMessage;
@@ -76,6 +77,7 @@ final class EventApplier {
         return switch (event) {
             case StreamEvent.Frame frame -> applyLiveFrame(stream, frame, queuedNanos);
             case StreamEvent.Queued(int feedNumber) -> markQueued(stream, feedNumber);
+            case StreamEvent.Start start -> applyStart(stream, start);
             case StreamEvent.Live(int feedNumber) -> markLive(stream, feedNumber);
             case StreamEvent.Rejection(int feedNumber, RejectionCause cause) -> {
                 SegmentGroup group = stream.findGroup(feedNumber);
@@ -113,6 +115,19 @@ final class EventApplier {
         boolean isValid = !group.getSubscription().isLive();
         if (isValid) {
             group.getSubscription().markQueued();
+        }
+        return isValid;
+    }
+
+    private static boolean applyStart(IncomingStream stream, StreamEvent.Start start) {
+        SegmentGroup group = stream.findGroup(start.feedNumber());
+        if (group == null) {
+            return true;
+        }
+        boolean isValid = group.getState() == SegmentState.AWAITING_PEER
+                && start.position().isExact();
+        if (isValid) {
+            group.skipTo(start.position());
         }
         return isValid;
     }

@@ -11,6 +11,7 @@ import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.stream.FrameKind;
 import io.rangeview.view.stream.SegmentState;
 import io.rangeview.view.stream.StreamEvent;
+import java.util.List;
 
 /** Gives a frame's rows and its group's new position to the same batch of the {@link ViewWriter}, and counts them. */
 final class FrameWriter {
@@ -44,9 +45,11 @@ final class FrameWriter {
 
     /** Writes a live frame that {@link SegmentGroup#canApply} allows, and that has waited {@code queuedNanos} at its source. */
     void writeLiveFrame(SegmentGroup group, StreamEvent.Frame frame, long queuedNanos) {
-        writeFrame(group, frame);
+        List<RowMutation> rows = group.divertStagedRows(frame.mutations());
+        group.setPosition(frame.position());
+        writeRows(group, rows);
         writer.recordLiveRows(queuedNanos);
-        statistics.recordViewWrites(frame.mutations(), RowMutation::key);
+        statistics.recordViewWrites(rows, RowMutation::key);
     }
 
     /** Writes a copy or catch-up frame, and runs {@code acknowledgement} once the shard is ready for its successor. */
@@ -58,7 +61,8 @@ final class FrameWriter {
                 || frame.position().isExact()) {
             writer.markGateOutdated(viewId);
         }
-        writeFrame(group, frame);
+        writeRows(group, group.divertStagedRows(frame.mutations()));
+        group.skipTo(frame.position());
         int rowCount = frame.mutations().size();
         if (frame.kind() == FrameKind.CATCH_UP) {
             counters.add(Counters.Counter.CATCH_UP_ROWS, rowCount);
@@ -71,10 +75,9 @@ final class FrameWriter {
                 () -> budget.paceWrite(MaintenancePriority.REBUILD, store, byteCount, rowCount, acknowledgement));
     }
 
-    private void writeFrame(SegmentGroup group, StreamEvent.Frame frame) {
-        group.setPosition(frame.position());
+    private void writeRows(SegmentGroup group, List<RowMutation> rows) {
         writer.markFeedChanged(group.getFeed());
-        writer.addMutations(group.getFeed(), frame.mutations());
+        writer.addMutations(group.getFeed(), rows);
     }
 
     private void recordCopyProgress(SegmentGroup group, int rowCount, long byteCount) {

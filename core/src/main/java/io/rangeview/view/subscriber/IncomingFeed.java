@@ -11,6 +11,7 @@ import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.view.segment.FeedGenerations;
 import io.rangeview.view.stream.FeedPosition;
+import io.rangeview.view.stream.SegmentState;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -102,6 +103,22 @@ public final class IncomingFeed {
         return groups;
     }
 
+    /** Returns the group that has the {@link StagingArea}. It is the first, and the only one that may have no segments. */
+    @Nullable
+    SegmentGroup findStagingGroup() {
+        return groups.isEmpty() || groups.getFirst().getStaging() == null ? null : groups.getFirst();
+    }
+
+    BitSet computeAwaitingRanges() {
+        BitSet viewRanges = new BitSet();
+        for (SegmentGroup group : groups) {
+            if (group.getState() == SegmentState.AWAITING_PEER) {
+                viewRanges.or(group.getViewRanges());
+            }
+        }
+        return viewRanges;
+    }
+
     BitSet computeViewRanges() {
         BitSet viewRanges = new BitSet();
         groups.forEach(group -> viewRanges.or(group.getViewRanges()));
@@ -148,13 +165,18 @@ public final class IncomingFeed {
     }
 
     void writeRecord(WriteSet writes) {
-        if (groups.isEmpty()) {
+        SegmentGroup stagingGroup = findStagingGroup();
+        boolean isFirstEmpty =
+                stagingGroup != null && stagingGroup.getViewRanges().isEmpty();
+        List<SegmentGroup> storedGroups = isFirstEmpty ? groups.subList(1, groups.size()) : groups;
+        if (storedGroups.isEmpty()) {
             writes.delete(Family.STATE, key);
             return;
         }
         ByteWriter writer = new ByteWriter().writeVarLong(epoch).writeVarLong(rebuildNumber);
         writer.writeList(
-                groups, (group, output) -> group.getPosition().writeTo(writeRanges(group.getViewRanges(), output)));
+                storedGroups,
+                (group, output) -> group.getPosition().writeTo(writeRanges(group.getViewRanges(), output)));
         writes.put(Family.STATE, key, writer.toByteArray());
     }
 

@@ -73,6 +73,11 @@ final class IncomingStream {
         return proof == null ? null : proof.getStamp();
     }
 
+    /** Returns whether the probe with {@code stamp}, or a later one, has been answered or never will be. */
+    boolean hasAnswered(ProbeStamp stamp) {
+        return isClosed || (proof != null && !stamp.isAfter(proof.getStamp()));
+    }
+
     /** Returns how many periodic probes were sent since the last proof while the source had credit to answer. */
     int getUnprovenProbeCount() {
         return unprovenProbeCount;
@@ -143,7 +148,7 @@ final class IncomingStream {
         unprovenProbeCount += receiver.isWithholdingCredit() ? 0 : 1;
         sendRequest(receiver.createCredit(Lane.LIVE));
         sendRequest(receiver.createCredit(Lane.BULK));
-        sendRequest(new StreamRequest.Probe(stamp, false));
+        sendRequest(new StreamRequest.Probe(stamp, false, false));
     }
 
     /** Returns the credit of a message that no longer takes memory. */
@@ -194,7 +199,8 @@ final class IncomingStream {
             IncomingFeed feed = group.getFeed();
             int feedNumber = group.getSubscription().getFeedNumber();
             startsByInterest
-                    .computeIfAbsent(new Interest(feed.getViewId(), group.getViewRanges()), _ -> new ArrayList<>())
+                    .computeIfAbsent(
+                            new Interest(feed.getViewId(), group.computeSubscribedRanges()), _ -> new ArrayList<>())
                     .add(new StreamRequest.FeedStart(
                             feedNumber, feed.getBaseRange(), feed.getEpoch(), group.getPosition()));
         }

@@ -2,13 +2,16 @@ package io.rangeview.view.subscriber;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.gate.GateStatus;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.ProbeStamp;
 import io.rangeview.view.stream.SegmentState;
 import io.rangeview.view.stream.StreamEvent;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The segments of one {@link IncomingFeed} that share a position, and so one subscription. {@link SegmentState} lists the
@@ -19,6 +22,7 @@ final class SegmentGroup {
     private final BitSet viewRanges;
     private final Subscription subscription = new Subscription();
     private FeedPosition position;
+    private @Nullable StagingArea staging;
     private boolean isCompletionFlushed;
     private boolean isRemoved;
     private boolean hasUnreportedDrift;
@@ -38,6 +42,48 @@ final class SegmentGroup {
     /** Returns the group's own set. Whoever changes it must renew the subscription. */
     BitSet getViewRanges() {
         return viewRanges;
+    }
+
+    /** Returns the group's own view ranges and those that it stages. The caller must not change the set. */
+    BitSet computeSubscribedRanges() {
+        if (staging == null) {
+            return viewRanges;
+        }
+        BitSet ranges = (BitSet) viewRanges.clone();
+        ranges.or(staging.getViewRanges());
+        return ranges;
+    }
+
+    /** Returns null unless this group receives the rows of its feed's awaiting segments. */
+    @Nullable
+    StagingArea getStaging() {
+        return staging;
+    }
+
+    void setStaging(@Nullable StagingArea newStaging) {
+        if (staging != null) {
+            staging.setViewRanges(new BitSet());
+        }
+        staging = newStaging;
+    }
+
+    /** Returns those of a frame's rows that belong to the group's own segments. */
+    List<RowMutation> divertStagedRows(List<RowMutation> rows) {
+        return staging == null ? rows : staging.divertRows(rows);
+    }
+
+    /**
+     * Takes over the segment of {@code viewRange}, which a peer copy has left at {@code copied}, and returns the rows to write with
+     * the group's position. Returns null if it cannot. A proof from before the group subscribed to the range would not hold for it.
+     */
+    @Nullable
+    List<RowMutation> takeCopiedSegment(int viewRange, FeedPosition copied) {
+        if (staging == null || subscription.getStage() != Subscription.Stage.COVERED) {
+            return null;
+        }
+        List<RowMutation> rows = staging.takeRows(viewRange, copied, position);
+        viewRanges.set(viewRange, rows != null);
+        return rows;
     }
 
     Subscription getSubscription() {
@@ -94,6 +140,14 @@ final class SegmentGroup {
         position = newPosition;
     }
 
+    /** As {@link #setPosition}, for a position that the group reaches without the deltas of each index before it. */
+    void skipTo(FeedPosition newPosition) {
+        setPosition(newPosition);
+        if (staging != null) {
+            staging.restartSegments(newPosition);
+        }
+    }
+
     /** Returns whether {@code frame} may be applied: invariants I5 and I6. */
     boolean canApply(StreamEvent.Frame frame) {
         FeedPosition next = frame.position();
@@ -133,11 +187,7 @@ final class SegmentGroup {
         } else {
             condition = proof == null ? GateStatus.Condition.UNPROVEN : GateStatus.Condition.READY;
         }
-        return new GateStatus(
-                condition,
-                feed.getBaseRange(),
-                condition == GateStatus.Condition.READY ? proof : null,
-                isCompletionFlushed);
+        return new GateStatus(condition, feed.getBaseRange(), condition == GateStatus.Condition.READY ? proof : null);
     }
 
     private boolean isProvenAndFlushed() {

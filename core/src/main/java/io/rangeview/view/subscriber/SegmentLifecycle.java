@@ -3,6 +3,7 @@ package io.rangeview.view.subscriber;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.metrics.Counters;
+import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.SegmentState;
 import java.util.BitSet;
@@ -16,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Moves one shard's segment groups through their states: clear, copy, catch up, and merge with the feed's other groups.
  * A new view, an operator's rebuild and a repair all take that path. A new replica waits for a peer copy, and then
- * only catches up.
+ * joins the group that has staged its rows meanwhile.
  */
 final class SegmentLifecycle implements FeedConsumer {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentLifecycle.class);
@@ -26,6 +27,7 @@ final class SegmentLifecycle implements FeedConsumer {
     private final FeedRegistry registry;
     private final ViewWriter writer;
     private final BuildCheckpointer checkpointer;
+    private final StagingArea.Pool stagingPool;
     private final SubscriptionManager subscriptions;
 
     SegmentLifecycle(
@@ -34,12 +36,14 @@ final class SegmentLifecycle implements FeedConsumer {
             FeedRegistry registry,
             ViewWriter writer,
             BuildCheckpointer checkpointer,
+            StagingArea.Pool stagingPool,
             Function<FeedConsumer, SubscriptionManager> subscriptionsFactory) {
         this.random = random;
         this.counters = counters;
         this.registry = registry;
         this.writer = writer;
         this.checkpointer = checkpointer;
+        this.stagingPool = stagingPool;
         this.subscriptions = subscriptionsFactory.apply(this);
     }
 
@@ -60,7 +64,8 @@ final class SegmentLifecycle implements FeedConsumer {
     public boolean needsSource(SegmentGroup group) {
         return !group.isRemoved()
                 && switch (group.getState()) {
-                    case AWAITING_PEER, CLEARING -> false;
+                    case AWAITING_PEER -> group.getStaging() != null;
+                    case CLEARING -> false;
                     case COPYING ->
                         !registry.getOrCreateView(group.getFeed().getViewId()).isPaused(group.getViewRanges());
                     case COMPLETE -> true;
@@ -88,6 +93,9 @@ final class SegmentLifecycle implements FeedConsumer {
 
     @Override
     public void rebuildDriftedGroup(SegmentGroup group) {
+        if (replaceIfEmpty(group)) {
+            return;
+        }
         IncomingFeed feed = group.getFeed();
         LOGGER.warn(
                 "View {}: the segments from base range {} came from a drifted replica; rebuilding them",
@@ -99,6 +107,9 @@ final class SegmentLifecycle implements FeedConsumer {
 
     @Override
     public void rebuildOutdatedGroup(SegmentGroup group) {
+        if (replaceIfEmpty(group)) {
+            return;
+        }
         IncomingFeed feed = group.getFeed();
         LOGGER.warn(
                 "View {}: no change log of base range {} reaches back to index {}; rebuilding its segments",
@@ -113,8 +124,9 @@ final class SegmentLifecycle implements FeedConsumer {
     SegmentGroup startRebuild(IncomingFeed feed, BitSet viewRanges) {
         BitSet rebuiltRanges = feed.computeViewRanges();
         rebuiltRanges.and(viewRanges);
-        rebuiltRanges.andNot(findAwaitingRanges(feed));
+        rebuiltRanges.andNot(feed.computeAwaitingRanges());
         removeSegments(feed, rebuiltRanges);
+        updateStaging(feed);
         return addClearingGroup(feed, rebuiltRanges);
     }
 
@@ -144,29 +156,56 @@ final class SegmentLifecycle implements FeedConsumer {
         }
     }
 
-    static BitSet findAwaitingRanges(IncomingFeed feed) {
-        BitSet viewRanges = new BitSet();
-        addAwaitingRanges(feed, viewRanges);
-        return viewRanges;
-    }
-
-    static void addAwaitingRanges(IncomingFeed feed, BitSet viewRanges) {
-        for (SegmentGroup group : feed.getGroups()) {
-            if (group.getState() == SegmentState.AWAITING_PEER) {
-                viewRanges.or(group.getViewRanges());
-            }
-        }
-    }
-
-    /** Moves an awaiting segment to {@code position}, from which it catches up or, if that is incomplete, is rebuilt. */
-    void adoptSegment(IncomingFeed feed, BitSet viewRange, FeedPosition position) {
-        removeSegments(feed, viewRange);
-        if (position.state() == SegmentState.COMPLETE) {
-            SegmentGroup group = addGroup(feed, viewRange, FeedPosition.createUnbuilt(SegmentState.AWAITING_PEER, 0));
-            group.setPosition(position);
-            subscriptions.renewSubscription(group);
+    /** Makes one of the feed's groups receive the rows of exactly its awaiting segments. Call it after those have changed. */
+    void updateStaging(IncomingFeed feed) {
+        BitSet awaitingRanges = feed.computeAwaitingRanges();
+        SegmentGroup group = feed.findStagingGroup();
+        if (group == null && awaitingRanges.isEmpty()) {
             return;
         }
+        group = group == null ? createStagingGroup(feed) : group;
+        StagingArea staging = requireNonNull(group.getStaging());
+        boolean isChanged = !staging.getViewRanges().equals(awaitingRanges);
+        staging.setViewRanges(awaitingRanges);
+        if (awaitingRanges.isEmpty()) {
+            group.setStaging(null);
+        }
+        if (group.computeSubscribedRanges().isEmpty()) {
+            removeGroup(group);
+        } else if (isChanged) {
+            subscriptions.renewSubscription(group);
+        }
+    }
+
+    /**
+     * Ends the wait of a segment that a peer copy has left at {@code position}. It joins the group that has staged its rows. If it
+     * cannot, it catches up in a group of its own or, if the position is incomplete, is rebuilt.
+     */
+    void installCopiedSegment(IncomingFeed feed, ViewRangeId id, FeedPosition position) {
+        removeSegments(feed, id.toRangeSet());
+        SegmentGroup stagingGroup = feed.findStagingGroup();
+        List<RowMutation> stagedRows =
+                stagingGroup == null ? null : stagingGroup.takeCopiedSegment(id.range(), position);
+        if (stagedRows != null) {
+            writer.addMutations(feed, stagedRows);
+        } else if (position.state() == SegmentState.COMPLETE) {
+            SegmentGroup group =
+                    addGroup(feed, id.toRangeSet(), FeedPosition.createUnbuilt(SegmentState.AWAITING_PEER, 0));
+            group.setPosition(position);
+            subscriptions.renewSubscription(group);
+        } else {
+            rebuildRejectedSegment(feed, id.toRangeSet(), position);
+        }
+        updateStaging(feed);
+    }
+
+    /** Removes all of the feed's groups, because its base range has a new epoch. */
+    void removeAllGroups(IncomingFeed feed) {
+        removeSegments(feed, feed.computeViewRanges());
+        updateStaging(feed);
+    }
+
+    private void rebuildRejectedSegment(IncomingFeed feed, BitSet viewRange, FeedPosition position) {
         // Joining the segments that were rejected just before spares the source a subscription for each view range.
         for (SegmentGroup group : List.copyOf(feed.getGroups())) {
             if (group.getState() == SegmentState.CLEARING && !group.hasUnreportedDrift()) {
@@ -224,7 +263,31 @@ final class SegmentLifecycle implements FeedConsumer {
         return group;
     }
 
+    /** Takes a complete group, or else adds one without segments, which starts wherever its source is. */
+    private SegmentGroup createStagingGroup(IncomingFeed feed) {
+        SegmentGroup group = feed.getGroups().stream()
+                .filter(candidate -> candidate.getState() == SegmentState.COMPLETE)
+                .findFirst()
+                .orElseGet(
+                        () -> addGroup(feed, new BitSet(), FeedPosition.createUnbuilt(SegmentState.AWAITING_PEER, 0)));
+        feed.getGroups().remove(group);
+        feed.getGroups().addFirst(group);
+        group.setStaging(new StagingArea(stagingPool));
+        return group;
+    }
+
+    /** Returns whether {@code group} only staged rows, and so has been replaced instead of rebuilt. */
+    private boolean replaceIfEmpty(SegmentGroup group) {
+        boolean isEmpty = group.getViewRanges().isEmpty();
+        if (isEmpty) {
+            removeGroup(group);
+            updateStaging(group.getFeed());
+        }
+        return isEmpty;
+    }
+
     private void removeGroup(SegmentGroup group) {
+        group.setStaging(null);
         group.markRemoved();
         group.getFeed().removeGroup(group);
         subscriptions.endSubscription(group);

@@ -87,7 +87,7 @@ final class SourceSelector {
                 ? localSlot
                 : metadata.get()
                         .ranges()
-                        .get(group.getViewRanges().nextSetBit(0))
+                        .get(group.computeSubscribedRanges().nextSetBit(0))
                         .getSlot(nodeId);
     }
 

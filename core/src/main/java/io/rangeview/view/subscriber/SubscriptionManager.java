@@ -35,6 +35,7 @@ final class SubscriptionManager {
             StreamTiming.PROOF_TIMEOUT_NANOS / StreamTiming.PROBE_INTERVAL_NANOS;
     private static final long MIN_URGENT_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
     private static final long URGENT_PROBE_INTERVAL_NANOS_PER_STREAM = TimeUnit.MICROSECONDS.toNanos(500);
+    private static final long SYNCHRONIZATION_TIMEOUT_NANOS = 2 * StreamTiming.PROBE_INTERVAL_NANOS;
     private static final long MIN_WINDOW_BYTES = 64 << 10;
     /** More would wait in the connection's queue, in front of Raft's messages. */
     private static final long MAX_WINDOW_BYTES = 4 << 20;
@@ -117,6 +118,26 @@ final class SubscriptionManager {
         scheduleUrgentProbes();
     }
 
+    /**
+     * Runs {@code callback} once the cursor of each live feed is past all writes that were acknowledged before this call. It gives
+     * up on a source that does not answer in time, so the caller must check the cursors on which it depends.
+     */
+    void synchronizeCursors(Runnable callback) {
+        ProbeStamp stamp = readStamp();
+        List<IncomingStream> streams = List.copyOf(streamsBySourceId.values());
+        streams.forEach(stream -> stream.sendRequest(new StreamRequest.Probe(stamp, true, true)));
+        awaitProofs(streams, stamp, callback);
+    }
+
+    private void awaitProofs(List<IncomingStream> streams, ProbeStamp stamp, Runnable callback) {
+        if (streams.stream().allMatch(stream -> stream.hasAnswered(stamp))
+                || stamp.computeAgeNanos(runtime.clock()) >= SYNCHRONIZATION_TIMEOUT_NANOS) {
+            callback.run();
+        } else {
+            runtime.loop().schedule(MIN_URGENT_PROBE_INTERVAL_NANOS, () -> awaitProofs(streams, stamp, callback));
+        }
+    }
+
     private void scheduleUrgentProbes() {
         if (isUrgentProbeScheduled) {
             return;
@@ -126,7 +147,7 @@ final class SubscriptionManager {
             isUrgentProbeScheduled = false;
             long intervalNanos = streamsBySourceId.size() * URGENT_PROBE_INTERVAL_NANOS_PER_STREAM;
             nextUrgentProbeNanos = runtime.getNowNanos() + Math.max(MIN_URGENT_PROBE_INTERVAL_NANOS, intervalNanos);
-            StreamRequest probe = new StreamRequest.Probe(readStamp(), true);
+            StreamRequest probe = new StreamRequest.Probe(readStamp(), true, false);
             streamsBySourceId.values().forEach(stream -> stream.sendRequest(probe));
         });
     }

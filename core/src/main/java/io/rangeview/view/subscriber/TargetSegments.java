@@ -1,5 +1,7 @@
 package io.rangeview.view.subscriber;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaMove;
 import io.rangeview.cluster.job.JobKind;
@@ -15,7 +17,7 @@ import java.util.function.Consumer;
 /**
  * One shard's segments of the view ranges that replica moves bring to this node.
  *
- * <p>They start as {@code AWAITING_PEER}, and only {@link #adoptSegments} or the range's release ends that state. So
+ * <p>They start as {@code AWAITING_PEER}, and only {@link #installCopiedSegments} or the range's release ends that state. So
  * while all shards' segments of a view range are in it, the peer copy is the range's only writer.
  */
 public final class TargetSegments {
@@ -27,6 +29,8 @@ public final class TargetSegments {
     private final SegmentLifecycle segments;
     private final ViewWriter writer;
     private final BuildCheckpointer checkpointer;
+    /** Their segments may have joined groups that count as flushed. */
+    private final List<ViewRangeId> unflushedCopies = new ArrayList<>();
 
     /** Whether a peer copy may write to a view range, from best to worst. */
     public enum Access {
@@ -75,7 +79,7 @@ public final class TargetSegments {
         List<ViewRangeId> ids = new ArrayList<>();
         for (ViewFeeds view : registry.listViews()) {
             BitSet ranges = new BitSet();
-            view.getFeeds().forEach(feed -> SegmentLifecycle.addAwaitingRanges(feed, ranges));
+            view.getFeeds().forEach(feed -> ranges.or(feed.computeAwaitingRanges()));
             ranges.stream().forEach(range -> ids.add(new ViewRangeId(view.getViewId(), range)));
         }
         return ids;
@@ -91,7 +95,14 @@ public final class TargetSegments {
             isShared |= position != null && position.state() != SegmentState.AWAITING_PEER;
         }
         Access access = isShared ? Access.SHARED : isPending ? Access.PENDING : Access.EXCLUSIVE;
-        writer.runAfterWrite(() -> callback.accept(access));
+        Runnable reply = () -> writer.runAfterWrite(() -> callback.accept(access));
+        if (access == Access.EXCLUSIVE) {
+            // A group that was added to stage the range then has its first position, which the peers' snapshots must
+            // not precede.
+            segments.getSubscriptions().synchronizeCursors(reply);
+        } else {
+            reply.run();
+        }
     }
 
     /** Keeps the range's rows from being deleted until {@link #releaseRange}, even if its move is cancelled. */
@@ -104,20 +115,38 @@ public final class TargetSegments {
         storage.releaseRanges(id.viewId(), id.toRangeSet());
     }
 
+    /** Keeps the range's live rows from now on. Call it before the peers open their snapshots. */
+    public void startStaging(ViewRangeId id) {
+        for (IncomingFeed feed : registry.listFeeds(id.viewId(), _ -> true)) {
+            SegmentGroup group = feed.findStagingGroup();
+            if (group != null) {
+                requireNonNull(group.getStaging()).startSegment(id.range(), group.getPosition());
+            }
+        }
+    }
+
     /** Makes the copied rows durable within seconds. */
     public void recordProgress() {
         checkpointer.recordProgress();
     }
 
-    /** Gives the range's awaiting segments a feed. {@code copiedSegments} has one element for each base range. */
-    public void adoptSegments(ViewRangeId id, List<CopiedSegment> copiedSegments) {
-        for (IncomingFeed feed : registry.listFeeds(id.viewId(), _ -> true)) {
-            if (SegmentLifecycle.findAwaitingRanges(feed).get(id.range())) {
-                CopiedSegment segment = copiedSegments.get(feed.getBaseRange());
-                CopiedSegment current = segment.epoch() == feed.getEpoch() ? segment : CopiedSegment.REJECTED;
-                segments.adoptSegment(feed, id.toRangeSet(), current.position());
+    /**
+     * Gives the range's awaiting segments a feed, and then runs {@code callback}. {@code copiedSegments} has one element for each
+     * base range. The feeds' cursors are first advanced, because staged rows must reach past the peers' snapshots.
+     */
+    public void installCopiedSegments(ViewRangeId id, List<CopiedSegment> copiedSegments, Runnable callback) {
+        segments.getSubscriptions().synchronizeCursors(() -> {
+            for (IncomingFeed feed : registry.listFeeds(id.viewId(), _ -> true)) {
+                if (feed.computeAwaitingRanges().get(id.range())) {
+                    CopiedSegment segment = copiedSegments.get(feed.getBaseRange());
+                    CopiedSegment current = segment.epoch() == feed.getEpoch() ? segment : CopiedSegment.REJECTED;
+                    segments.installCopiedSegment(feed, id, current.position());
+                }
             }
-        }
+            unflushedCopies.add(id);
+            checkpointer.flushSoon(() -> unflushedCopies.remove(id));
+            callback.run();
+        });
     }
 
     /** Leaves out the views whose first build is paused, because nobody expects them to answer. */
@@ -128,6 +157,7 @@ public final class TargetSegments {
                 view.getFeeds().forEach(feed -> feed.getGroups().forEach(group -> addGroup(group, readiness)));
             }
         }
+        unflushedCopies.forEach(id -> readiness.busyRanges().set(id.range()));
         return readiness;
     }
 

@@ -63,6 +63,7 @@ public final class ViewHost {
                 registry,
                 writer,
                 checkpointer,
+                new StagingArea.Pool(storage.getLayout(), maxQueuedBytes),
                 consumer -> createSubscriptions(consumer, isSlow, maxQueuedBytes));
         this.subscriptions = segments.getSubscriptions();
         this.targetSegments = new TargetSegments(context, storage, registry, segments, writer, checkpointer);
@@ -135,7 +136,7 @@ public final class ViewHost {
     public void rebuildSegmentsOnce(int viewId, BitSet viewRanges, IntPredicate baseRanges, long rebuildNumber) {
         for (IncomingFeed feed : registry.listFeeds(viewId, baseRanges)) {
             if (feed.getRebuildNumber() < rebuildNumber
-                    && !SegmentLifecycle.findAwaitingRanges(feed).intersects(viewRanges)) {
+                    && !feed.computeAwaitingRanges().intersects(viewRanges)) {
                 feed.setRebuildNumber(rebuildNumber);
                 segments.startRebuild(feed, viewRanges);
             }
@@ -159,6 +160,17 @@ public final class ViewHost {
             census.addFeed(feed, context.getRuntime().clock(), maxAgeNanos);
         }
         return census;
+    }
+
+    /**
+     * Runs {@code callback} once the stored cursors of live feeds are past the writes that were acknowledged before this call, as far
+     * as their sources answer in time. A snapshot for a peer copy then lies within the rows that its receiver stages.
+     */
+    public void storeCurrentCursors(Runnable callback) {
+        subscriptions.synchronizeCursors(() -> {
+            writer.storeAdvancedFeeds(Integer.MAX_VALUE);
+            writer.runAfterWrite(callback);
+        });
     }
 
     /** Runs {@code callback} once the current state of this shard's segments is durable. */
@@ -200,7 +212,7 @@ public final class ViewHost {
         int epoch = context.getMetadata().ranges().get(feed.getBaseRange()).epoch();
         if (feed.getEpoch() != epoch) {
             // Indexes of different epochs are not comparable, so no high-water mark carries over.
-            segments.removeSegments(feed, feed.computeViewRanges());
+            segments.removeAllGroups(feed);
             feed.setEpoch(epoch);
         }
         BitSet currentRanges = feed.computeViewRanges();
@@ -213,6 +225,7 @@ public final class ViewHost {
         } else {
             segments.addClearingGroup(feed, builtRanges);
         }
+        segments.updateStaging(feed);
     }
 
     private SubscriptionManager createSubscriptions(FeedConsumer consumer, LongPredicate isSlow, long maxQueuedBytes) {

@@ -3,6 +3,7 @@ package io.rangeview.simulation.cluster;
 import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static io.rangeview.simulation.cluster.ShipmentCluster.LARGE_LOG_OPTIONS;
 import static io.rangeview.simulation.cluster.ShipmentCluster.RANGE_COUNT;
+import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -12,6 +13,7 @@ import io.rangeview.node.NodeStatus;
 import io.rangeview.view.stream.FrameKind;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The costs of the feed protocol, and the locality of its faults. {@link ProofChecker} watches every gate. */
 final class FeedStreamTest {
     private static final int NODE_COUNT = 6;
+    private static final int ROW_COUNT = 100;
+    private static final long WRITE_INTERVAL_NANOS = 20_000_000;
 
     @Test
     void sendsAsManyIdleMessagesAndBytesWithManyRangesAsWithFew() {
@@ -116,6 +120,51 @@ final class FeedStreamTest {
                 .filteredOn(frame -> frame.mutations().isEmpty())
                 .hasSizeLessThanOrEqualTo(NODE_COUNT * RANGE_COUNT);
         cluster.assertConvergence(400);
+    }
+
+    /** A new node has no feed yet, and the nodes that take over from a removed one add view ranges to theirs. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void movesReplicasUnderWritesWithoutCatchUp(boolean isNodeAdded) {
+        int rangeCount = 16;
+        ShipmentCluster cluster = createCluster(rangeCount);
+        cluster.getMachines().forEach(FeedStreamTest::delayCopies);
+        AtomicBoolean isWriting = new AtomicBoolean(true);
+        moveRowsRepeatedly(cluster, 0, isWriting);
+        cluster.runFor(Duration.ofSeconds(2));
+        FeedTraffic traffic = new FeedTraffic(cluster);
+
+        if (isNodeAdded) {
+            cluster.getCluster().addMachine().start();
+        } else {
+            cluster.getMachine(5).retire();
+            cluster.runFor(Duration.ofMinutes(1));
+        }
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.waitUntilHealthy();
+        isWriting.set(false);
+
+        cluster.assertConvergence(ROW_COUNT);
+        assertThat(cluster.sumCounter(Counter.PEER_COPIES)).isGreaterThan(1);
+        assertThat(cluster.sumCounter(Counter.CATCH_UP_ROWS)).isZero();
+        assertThat(traffic.listFrames(FrameKind.CATCH_UP)).isEmpty();
+        assertThat(traffic.listFrames(FrameKind.COPY)).isEmpty();
+    }
+
+    /** Makes a peer copy take seconds, during which its rows change. */
+    private static void delayCopies(Machine machine) {
+        machine.callNode(node -> {
+            node.getFaultInjector().setChunkDivisor(1_000);
+            node.getFaultInjector().setCopyChunkDelay(Duration.ofMillis(200));
+        });
+    }
+
+    private static void moveRowsRepeatedly(ShipmentCluster cluster, int number, AtomicBoolean isEnabled) {
+        if (isEnabled.get()) {
+            cluster.startWrite(cluster.getMachine(0), number % ROW_COUNT, List.of(createUpsert(0, number, 2_000)));
+            cluster.getSimulator()
+                    .schedule(WRITE_INTERVAL_NANOS, () -> moveRowsRepeatedly(cluster, number + 1, isEnabled));
+        }
     }
 
     private static ShipmentCluster createCluster(int rangeCount) {

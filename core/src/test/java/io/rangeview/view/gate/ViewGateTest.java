@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class ViewGateTest {
     private static final int VIEW_ID = 5;
-    private static final GateStatus BUILDING = new GateStatus(GateStatus.Condition.BUILDING, 3, null, false);
+    private static final GateStatus BUILDING = new GateStatus(GateStatus.Condition.BUILDING, 3, null);
 
     private final ViewGate gate = new ViewGate(2);
 
@@ -35,7 +35,7 @@ class ViewGateTest {
     }
 
     private static GateState createState(long proofTime, Map<Integer, GateStatus> exceptions) {
-        GateStatus ready = new GateStatus(GateStatus.Condition.READY, 0, new ProbeStamp(proofTime, proofTime), true);
+        GateStatus ready = new GateStatus(GateStatus.Condition.READY, 0, new ProbeStamp(proofTime, proofTime));
         return new GateState(BitSet.valueOf(new long[] {0b11}), ready, exceptions);
     }
 }
