@@ -23,6 +23,7 @@ import io.rangeview.table.replica.ShardContext;
 import io.rangeview.transport.Transport;
 import io.rangeview.view.gate.ViewGate;
 import io.rangeview.view.gate.ViewReplicaControl;
+import io.rangeview.view.subscriber.ViewRangeId;
 import io.rangeview.view.subscriber.ViewStorage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -74,9 +75,10 @@ final class NodeAssembler implements ViewReplicaControl {
     }
 
     @Override
-    public void rebuildViewRange(int viewId, int viewRange) {
-        shards.forEach(shard ->
-                shard.getLoop().execute(() -> shard.getViews().rebuildSegments(viewId, viewRange, _ -> true)));
+    public void replaceViewRange(int viewId, int viewRange, String cause) {
+        Shard owner = shards.get(viewRange % shards.size());
+        var id = new ViewRangeId(viewId, viewRange);
+        owner.getLoop().execute(() -> owner.getRestoreShard().replaceViewRange(id, cause));
     }
 
     private void addShard(ShardContext context, RaftHost raftHost, ReplicatedMetadataService metadataService) {

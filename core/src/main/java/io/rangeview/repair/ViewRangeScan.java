@@ -228,7 +228,7 @@ public final class ViewRangeScan implements AutoCloseable {
     private void skipUnreferencedCells(byte[] endKey) {
         while (cellKey != null && Arrays.compareUnsigned(cellKey, endKey) < 0) {
             garbage.add(new HiddenRowCollector.Candidate(Family.LARGE_CELLS, cellKey));
-            scannedBytes += requireNonNull(cells).borrowValue().getRemaining();
+            scannedBytes += cellKey.length;
             advanceCell();
         }
     }

@@ -1,5 +1,6 @@
 package io.rangeview.restore;
 
+import io.rangeview.cluster.RangePlacement;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.transport.Channel;
@@ -14,12 +15,15 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One shard's peer copies in both directions. The shard that owns base range r copies view range r of every view. It
  * has no timer while there is nothing to copy.
  */
 final class PeerCopyHost {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerCopyHost.class);
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int MAX_INCOMING_TRANSFERS = 4;
     private static final int MAX_SOURCES = 16;
@@ -63,6 +67,31 @@ final class PeerCopyHost {
             copies.get(id).handleTick();
             scheduleTick();
         }
+    }
+
+    /**
+     * Replaces a damaged view range with a peer copy. While a peer is down, the replica goes on serving its other rows, and
+     * a later read asks again. Only a range that has no two peers is rebuilt from the whole base table.
+     */
+    void replaceRange(ViewRangeId id, String cause) {
+        List<Long> replicaIds = context.getReplicas(id.range());
+        if (copies.containsKey(id) || !replicaIds.stream().allMatch(context.getTransport()::isReachable)) {
+            return;
+        }
+        LOGGER.warn("View {} range {} has drifted and will be replaced: {}", id.viewId(), id.range(), cause);
+        boolean hasTwoPeers = replicaIds.size() == RangePlacement.REPLICA_COUNT;
+        environment
+                .views()
+                .<Boolean>callAllShards(
+                        (host, done) -> {
+                            if (hasTwoPeers) {
+                                host.getTargetSegments().awaitPeerCopy(id);
+                            } else {
+                                host.rebuildSegments(id.viewId(), id.range(), _ -> true);
+                            }
+                            done.accept(true);
+                        },
+                        _ -> scheduleTick());
     }
 
     private void handleTick() {

@@ -31,6 +31,13 @@ public final class RestoreShard {
         return promotionMonitor != null && promotionMonitor.areViewsReady(range);
     }
 
+    /** Replaces this node's damaged replica of a view range that this shard owns. */
+    public void replaceViewRange(ViewRangeId id, String cause) {
+        if (peerCopies != null) {
+            peerCopies.replaceRange(id, cause);
+        }
+    }
+
     private void requestPeerCopy(ViewRangeId id) {
         if (peerCopies != null) {
             peerCopies.requestCopy(id);

@@ -20,12 +20,9 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Answers view reads from this node's replicas, each page through the gate (invariant I8). One per shard. */
 public final class ViewReader {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ViewReader.class);
     private static final long WARNING_PROOF_AGE_NANOS = TimeUnit.SECONDS.toNanos(8);
     /** The coordinator asks other replicas meanwhile, but each of those has to wait for a new proof from the start. */
     private static final long SERIAL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1300);
@@ -142,8 +139,8 @@ public final class ViewReader {
         throttledRead.submit(() -> CheckedRead.run(() -> readSnapshot(read, throttledRead)), result -> {
             Reply reply = result.value();
             if (reply == null) {
-                LOGGER.warn("View range {} has drifted and will be rebuilt: {}", read.viewRange(), result.driftCause());
-                control.rebuildViewRange(read.request().tableId(), read.viewRange());
+                control.replaceViewRange(
+                        read.request().tableId(), read.viewRange(), String.valueOf(result.driftCause()));
                 reply = Reply.createUnavailable("its replica has a damaged row");
             }
             read.callback().accept(reply);

@@ -5,6 +5,6 @@ public interface ViewReplicaControl {
     /** Obtains proofs for the view that are stamped after this call. */
     void requestProofs(int viewId);
 
-    /** Rebuilds a view range in which a read found a damaged row. */
-    void rebuildViewRange(int viewId, int viewRange);
+    /** Replaces the rows of a view range in which a read found a damaged row, which {@code cause} describes. */
+    void replaceViewRange(int viewId, int viewRange, String cause);
 }

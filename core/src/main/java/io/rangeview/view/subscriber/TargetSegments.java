@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * One shard's segments of the view ranges that replica moves bring to this node.
+ * One shard's segments of the view ranges that replica moves bring to this node, or that were found damaged.
  *
  * <p>They start as {@code AWAITING_PEER}, and only {@link #installCopiedSegments} or the range's release ends that state. So
  * while all shards' segments of a view range are in it, the peer copy is the range's only writer.
@@ -83,6 +83,17 @@ public final class TargetSegments {
             ranges.stream().forEach(range -> ids.add(new ViewRangeId(view.getViewId(), range)));
         }
         return ids;
+    }
+
+    /** Returns the range's segments to {@code AWAITING_PEER}, so that a peer copy replaces their rows. */
+    public void awaitPeerCopy(ViewRangeId id) {
+        for (IncomingFeed feed : registry.listFeeds(id.viewId(), _ -> true)) {
+            FeedPosition position = feed.findPosition(id.range());
+            if (position != null && position.state() != SegmentState.AWAITING_PEER) {
+                segments.removeSegments(feed, id.toRangeSet());
+                segments.addAwaitingGroup(feed, id.toRangeSet());
+            }
+        }
     }
 
     /** Passes the access that this shard allows to {@code callback}, once its earlier writes are in the store. */

@@ -4,12 +4,16 @@ import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.simulation.SimulatedStore;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.WriteSet;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
@@ -50,6 +54,54 @@ final class RepairCostTest {
         cluster.assertConvergence(rowCount);
     }
 
+    @Test
+    void replacesDamagedViewRowFromPeersWithoutScanningTheBase() {
+        int rowCount = 200;
+        ShipmentCluster cluster = createCluster(3, 4, rowCount);
+        Machine damaged = cluster.getMachine(1);
+        damageFirstLargeCell(damaged.getDisk().getViewStore());
+        long scannedRowCount = cluster.sumCounter(Counter.SCANNED_BASE_ROWS);
+
+        int readRowCount = IntStream.range(0, cluster.getRangeCount())
+                .map(range -> cluster.waitFor(cluster.startRead(damaged, DRIVER_VIEW, range, false))
+                        .rowCount())
+                .sum();
+
+        assertThat(readRowCount).isEqualTo(rowCount);
+        cluster.assertConvergence(rowCount);
+        assertThat(cluster.sumCounter(Counter.SCANNED_BASE_ROWS)).isEqualTo(scannedRowCount);
+        assertThat(cluster.getCounter(damaged, Counter.PEER_COPIES)).isEqualTo(1);
+    }
+
+    @Test
+    void rebuildsOnlyTheSegmentOfDamagedRowThatRepairFinds() {
+        int rowCount = 200;
+        ShipmentCluster cluster = createCluster(3, 4, rowCount);
+        damageFirstLargeCell(cluster.getMachine(1).getDisk().getViewStore());
+
+        Job repair = cluster.runJob(JobKind.REPAIR, JobSpecification.ALL_VIEWS);
+
+        assertThat(repair.getTotals().driftedSegmentCount()).isEqualTo(1);
+        cluster.assertConvergence(rowCount);
+    }
+
+    @Test
+    void readsOnlyTheLargeCellsOfTheRequestedBaseRanges() {
+        int rangeCount = 16;
+        ShipmentCluster cluster = createCluster(3, rangeCount, 400);
+        long storedBytes =
+                streamStores(cluster).mapToLong(SimulatedStore::getDiskBytes).sum();
+        long earlierBytes = sumStoreTraffic(cluster);
+
+        var command = new MetadataCommand.StartJob(
+                new JobSpecification(JobKind.REPAIR, JobSpecification.ALL_VIEWS, 0, 0, false));
+        cluster.waitFor(cluster.call(
+                cluster.getMachine(0), node -> node.getMetadataService().submit(command)));
+        cluster.waitUntilHealthy();
+
+        assertThat(sumStoreTraffic(cluster) - earlierBytes).isBetween(1L, 3 * storedBytes / rangeCount);
+    }
+
     @ParameterizedTest(name = "{0} nodes, {1} ranges")
     @CsvSource({"6, 32", "9, 128"})
     void sendsDigestMessagesPerNodePairAndNotPerSegment(int nodeCount, int rangeCount) {
@@ -84,6 +136,15 @@ final class RepairCostTest {
         cluster.assertConvergence(rowCount);
         streamStores(cluster).forEach(SimulatedStore::flush);
         return cluster;
+    }
+
+    private static void damageFirstLargeCell(SimulatedStore store) {
+        WriteSet writes = new WriteSet();
+        try (StoreIterator cells = store.openIterator(Family.LARGE_CELLS, new byte[0], new byte[] {-1}, false, true)) {
+            assertThat(cells.next()).isTrue();
+            writes.put(Family.LARGE_CELLS, cells.getKey(), new byte[] {1});
+        }
+        store.write(writes);
     }
 
     private static long sumStoreTraffic(ShipmentCluster cluster) {
