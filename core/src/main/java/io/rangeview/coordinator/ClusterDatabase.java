@@ -110,11 +110,6 @@ public final class ClusterDatabase implements Database {
     }
 
     @Override
-    public boolean isAtWriteLimit() {
-        return isAtLimit(true);
-    }
-
-    @Override
     public boolean refuseIfOverloaded(boolean isKnownWrite) {
         if (!isAtLimit(true) || !(isKnownWrite || isAtLimit(false))) {
             return false;

@@ -39,11 +39,6 @@ public interface Database {
     /** Returns whether this node currently hears from {@code nodeId}, and that node has replayed its log. */
     boolean isReachable(long nodeId);
 
-    /** Returns whether any write would now fail as {@code OVERLOADED}. */
-    default boolean isAtWriteLimit() {
-        return false;
-    }
-
     /**
      * Returns whether any write, and unless {@code isKnownWrite} any read too, would now fail as {@code OVERLOADED}, and
      * then counts one refusal. The caller can refuse a request without the cost of decoding or planning it.

@@ -73,8 +73,9 @@ public final class ShardCoordinator {
                 environment, new RequestHandler(environment, replicas, viewReader, readThrottle), this::handleReply);
         this.sequencer = new WriteSequencer(runtime.incarnation());
         this.calls = new PendingCalls(environment);
-        this.writeLimiter = createLimiter();
-        this.readLimiter = createLimiter();
+        this.readLimiter = ConcurrencyLimiter.createForReads(runtime.shardCount(), runtime.getNowNanos());
+        this.writeLimiter =
+                ConcurrencyLimiter.createForWrites(runtime.shardCount(), runtime.getNowNanos(), readLimiter);
         this.requestTimeoutNanos = requestTimeout.toNanos();
         this.nextCallId = runtime.random().nextLong();
         environment.transport().addPeerListener((nodeId, isReachable) -> {
@@ -134,10 +135,6 @@ public final class ShardCoordinator {
                     RequestException.Kind.OVERLOADED,
                     "The request was not executed: the coordinator has reached its limit of unfinished requests"));
         }
-    }
-
-    private ConcurrencyLimiter createLimiter() {
-        return new ConcurrencyLimiter(runtime.shardCount(), runtime.getNowNanos());
     }
 
     private void startCall(int range, Call.Operation operation, Call.Admission admission) {
@@ -201,7 +198,8 @@ public final class ShardCoordinator {
     }
 
     private ConcurrencyLimiter getWriteWindow(long nodeId) {
-        return writeWindowsByNodeId.computeIfAbsent(nodeId, _ -> createLimiter());
+        return writeWindowsByNodeId.computeIfAbsent(
+                nodeId, _ -> ConcurrencyLimiter.createForWrites(runtime.shardCount(), runtime.getNowNanos(), null));
     }
 
     private void handleReply(long callId, int attempt, Reply reply) {

@@ -33,6 +33,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private final Channel channel;
     private final boolean isOverConnectionLimit;
     private final InFlightUsage usage;
+    private final ReadWindow readWindow;
     private final ResponseQueue queue;
     private final ResponseWriter responses;
     private final ClientSession session;
@@ -48,9 +49,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         this.channel = channel;
         this.isOverConnectionLimit = isOverConnectionLimit;
         this.usage = server.nodeUsage().createForConnection(limits);
-        this.queue = new ResponseQueue(channel, usage);
+        this.readWindow = new ReadWindow(channel, usage);
+        this.queue = new ResponseQueue(channel, usage, readWindow::requestStart);
         this.responses = new ResponseWriter(server, queue, usage);
-        this.session = new ClientSession(server, channel, responses, usage);
+        this.session = new ClientSession(server, channel, responses, usage, readWindow);
         this.splitter = new FrameSplitter(channel.alloc(), this);
     }
 
@@ -84,6 +86,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         server.connections().removeConnection(this);
         timers.forEach(timer -> timer.cancel(false));
         stopReading();
+        readWindow.requestStart();
         queue.handleChannelChange();
     }
 

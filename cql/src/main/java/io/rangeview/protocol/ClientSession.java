@@ -64,12 +64,18 @@ final class ClientSession {
     private final RequestTracker requests;
     private final ResponseWriter responses;
     private final InFlightUsage usage;
+    private final ReadWindow readWindow;
     private final Set<String> registeredEventTypes = new HashSet<>();
     private State state = State.NEW;
     private boolean isShell;
     private ClientState client;
 
-    ClientSession(ServerContext server, Channel channel, ResponseWriter responses, InFlightUsage usage) {
+    ClientSession(
+            ServerContext server,
+            Channel channel,
+            ResponseWriter responses,
+            InFlightUsage usage,
+            ReadWindow readWindow) {
         this.server = server;
         this.loop = channel.eventLoop();
         this.requests = new RequestTracker(server.database());
@@ -79,6 +85,7 @@ final class ClientSession {
                         : "");
         this.responses = responses;
         this.usage = usage;
+        this.readWindow = readWindow;
     }
 
     boolean isReady() {
@@ -118,31 +125,41 @@ final class ClientSession {
     }
 
     private void executeStatement(FrameHeader header, Message request) {
-        if (header.opcode() == ProtocolConstants.Opcode.EXECUTE
-                && server.database().isAtWriteLimit()
-                && !server.statements().isReadOnly(request)
+        if (request instanceof StatementRequest && server.statements().isReadOnly(request)) {
+            ClientState arrivalClient = requests.startRequest(request, client);
+            readWindow.submitRead(header.streamId(), () -> dispatchStatement(header, request, arrivalClient), cause -> {
+                requests.finishRequest(request);
+                refuseStatement(header, cause);
+            });
+        } else if (header.opcode() == ProtocolConstants.Opcode.EXECUTE
                 && server.database().refuseIfOverloaded(true)) {
-            responses.writeMessage(
-                    header.streamId(),
-                    ErrorResponses.createOverloaded("the node has reached its limit of unfinished writes"));
-            usage.removeRequest(header.bodyLength());
-            return;
+            refuseStatement(header, "the node has reached its limit of unfinished writes");
+        } else {
+            dispatchStatement(header, request, requests.startRequest(request, client));
         }
-        server.statements()
-                .dispatchRequest(request, requests.startRequest(request, client))
-                .whenComplete((result, failure) -> {
-                    if (loop.inEventLoop()) {
-                        finishStatement(header, request, result, failure);
-                    } else {
-                        loop.execute(() -> finishStatement(header, request, result, failure));
-                    }
-                });
+    }
+
+    private void refuseStatement(FrameHeader header, String cause) {
+        responses.writeMessage(header.streamId(), ErrorResponses.createOverloaded(cause));
+        usage.removeRequest(header.bodyLength());
+    }
+
+    private void dispatchStatement(FrameHeader header, Message request, ClientState arrivalClient) {
+        server.statements().dispatchRequest(request, arrivalClient).whenComplete((result, failure) -> {
+            if (loop.inEventLoop()) {
+                finishStatement(header, request, result, failure);
+            } else {
+                loop.execute(() -> finishStatement(header, request, result, failure));
+            }
+        });
     }
 
     private void finishStatement(
             FrameHeader header, Message request, @Nullable Object result, @Nullable Throwable failure) {
         int streamId = header.streamId();
         requests.finishRequest(request);
+        readWindow.recordResponse(
+                streamId, result instanceof QueryResult.Rows rows ? ResponseEncoder.countRowBytes(rows) : 0);
         try {
             if (failure != null) {
                 writeFailure(streamId, request, failure);

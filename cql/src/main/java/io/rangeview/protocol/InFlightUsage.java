@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts what a connection or a node has in flight. A connection's counts are added to its node's. Thread-safe. */
 final class InFlightUsage {
+    /** Once half of a node's limit is in use, a connection may hold only this fraction of the unused part. */
+    private static final int SHARE_DIVISOR = 16;
+
     private final String scopeName;
     private final CqlLimits.InFlight limits;
     private final @Nullable InFlightUsage parent;
@@ -55,13 +58,24 @@ final class InFlightUsage {
         }
     }
 
-    /** Returns the limit that the unsent responses have reached, or null. */
+    /** Returns the limit that the unsent responses have reached, or null. Call it on a connection. */
     @Nullable
     String findReachedResponseLimit() {
         if (responseBytes.get() >= limits.maxResponseBytes()) {
             return describeLimit(limits.maxResponseBytes(), "unsent response bytes");
         }
-        return parent == null ? null : parent.findReachedResponseLimit();
+        if (parent != null
+                && exceedsShare(responseBytes.get(), parent.responseBytes.get(), parent.limits.maxResponseBytes())) {
+            return "the connection has reached its share of the node's " + parent.limits.maxResponseBytes()
+                    + " unsent response bytes";
+        }
+        return null;
+    }
+
+    /** Returns whether a connection holds so many requests that further waiting ones could lock other clients out. */
+    boolean exceedsShareOfRequests() {
+        return parent != null
+                && exceedsShare(requestCount.get(), parent.requestCount.get(), parent.limits.maxRequests());
     }
 
     void addResponseBytes(long byteCount) {
@@ -81,6 +95,10 @@ final class InFlightUsage {
 
     long getResponseBytes() {
         return responseBytes.get();
+    }
+
+    private static boolean exceedsShare(long connectionAmount, long nodeAmount, long nodeLimit) {
+        return nodeAmount >= nodeLimit / 2 && connectionAmount * SHARE_DIVISOR >= nodeLimit - nodeAmount;
     }
 
     private String describeLimit(long limit, String unit) {

@@ -23,6 +23,7 @@ final class ResponseQueue {
 
     private final Channel channel;
     private final InFlightUsage usage;
+    private final Runnable sendListener;
     private final Runnable flushTask = this::flush;
     private final Queue<ByteBuf> backlog = new ArrayDeque<>();
     private @Nullable ByteBuf openBuffer;
@@ -31,7 +32,9 @@ final class ResponseQueue {
     private long submittedSliceCount;
     private long completedSliceCount;
 
-    ResponseQueue(Channel channel, InFlightUsage usage) {
+    /** @param sendListener runs after the socket has accepted some bytes */
+    ResponseQueue(Channel channel, InFlightUsage usage, Runnable sendListener) {
+        this.sendListener = sendListener;
         this.channel = channel;
         this.usage = usage;
     }
@@ -137,6 +140,7 @@ final class ResponseQueue {
             completedSliceCount++;
             if (result.isSuccess()) {
                 closeIfRequestedAndSent();
+                sendListener.run();
             } else {
                 channel.close();
             }

@@ -129,15 +129,16 @@ class LimitsTest {
         CompletableFuture<ReadResult> readCompletion = new CompletableFuture<>();
         cluster.database.readHandler = _ -> readCompletion;
         RawClient client = connectClient();
-        sendRequests(client, SELECT, 100);
-        waitUntil("all reads start", () -> cluster.database.readCount.get() == 100);
+        // All start, because late reads leave the window, and they are within its share of waiting requests.
+        sendRequests(client, SELECT, 70);
+        waitUntil("all reads start", () -> cluster.database.readCount.get() == 70);
         readCompletion.complete(createLargeResult());
         waitUntil("all reads end", () -> server.getInFlightRequestCount() == 0);
 
         assertThat(server.getInFlightBytes()).isLessThan(MAX_RESPONSE_BYTES + 2 * ROW_BYTES);
         assertThat(connectClient().exchangeMessage(SELECT)).isInstanceOf(Rows.class);
         List<Frame> responses = new ArrayList<>();
-        for (int index = 0; index < 100; index++) {
+        for (int index = 0; index < 70; index++) {
             responses.add(client.readFrame());
         }
         assertThat(responses).extracting(frame -> frame.streamId).doesNotHaveDuplicates();
@@ -145,6 +146,22 @@ class LimitsTest {
         assertThat(responses)
                 .anySatisfy(frame -> assertError(frame.message, ErrorCode.OVERLOADED, "unsent response bytes"));
         assertThat(client.exchangeMessage(SELECT)).isInstanceOf(Rows.class);
+    }
+
+    @Test
+    void startsFewReadsOfClientsThatReadNoResponsesAndAnswersAnotherClient() throws IOException {
+        startServer(LONG_TIMEOUT, LONG_TIMEOUT);
+        cluster.database.readHandler = _ -> CompletableFuture.completedFuture(createLargeResult());
+        RawClient first = connectClient();
+        sendRequests(first, SELECT, 40);
+        waitUntil("the first client's reads start", () -> cluster.database.readCount.get() > 0);
+        sendRequests(connectClient(), SELECT, 30);
+
+        RawClient healthy = connectClient();
+        for (int index = 0; index < 20; index++) {
+            assertThat(healthy.exchangeMessage(SELECT)).isInstanceOf(Rows.class);
+        }
+        assertThat(cluster.database.readCount.get()).isLessThan(20 + 50);
     }
 
     @Test

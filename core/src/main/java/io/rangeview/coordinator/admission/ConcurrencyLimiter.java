@@ -2,6 +2,7 @@ package io.rangeview.coordinator.admission;
 
 import io.rangeview.flow.ServiceLimits;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits one shard's unfinished reads, its writes, or its writes to one node, to what can finish well within the request
@@ -11,20 +12,24 @@ import java.util.concurrent.atomic.AtomicInteger;
  * queueing, and the limit becomes the number that finished per target latency. An election or one slow node delays only
  * some requests, so it does not lower the limit. Otherwise the limit grows, up to one second of the recent peak rate.
  *
+ * <p>Unfinished reads also count against the limit of writes. So when reads start to queue, writes give way before any read does.
+ *
  * <p>Any thread may acquire permits. Only the shard's event loop calls the other methods.
  */
 public final class ConcurrencyLimiter {
-    private static final long TARGET_LATENCY_NANOS = ServiceLimits.MAX_QUEUE_DELAY_NANOS;
-    private static final long WINDOW_NANOS = TARGET_LATENCY_NANOS;
+    private static final long WINDOW_NANOS = ServiceLimits.MAX_QUEUE_DELAY_NANOS;
     private static final long MAX_BACKLOG_NANOS = ServiceLimits.VIEW_LAG_NANOS;
     private static final int MIN_LIMIT_PER_NODE = 512;
     /** What an idle node accepts at once. */
     private static final int BURST_LIMIT_PER_NODE = 4096;
 
+    private static final int RESERVED_SHARE_DIVISOR = 16;
     private static final int WRITE_BYTES_PER_PERMIT = 8 << 10;
     private static final double GROWTH_PER_WINDOW = 1.125;
     private static final double PEAK_RATE_DECAY_PER_WINDOW = 0.95;
 
+    private final @Nullable ConcurrencyLimiter readLimiter;
+    private final long targetLatencyNanos;
     private final int minLimit;
     private final int burstLimit;
     private final AtomicInteger permitCount = new AtomicInteger();
@@ -34,11 +39,25 @@ public final class ConcurrencyLimiter {
     private long minLatencyNanos = Long.MAX_VALUE;
     private double peakSuccessesPerNano;
 
-    public ConcurrencyLimiter(int shardCount, long nowNanos) {
+    private ConcurrencyLimiter(
+            int shardCount, long nowNanos, long targetLatencyNanos, @Nullable ConcurrencyLimiter readLimiter) {
+        this.readLimiter = readLimiter;
+        this.targetLatencyNanos = targetLatencyNanos;
         this.minLimit = Math.ceilDiv(MIN_LIMIT_PER_NODE, shardCount);
         this.burstLimit = Math.ceilDiv(BURST_LIMIT_PER_NODE, shardCount);
         this.limit = burstLimit;
         this.windowStartNanos = nowNanos;
+    }
+
+    /** Reads may queue for longer than writes, so that shedding writes has time to shorten their queue. */
+    public static ConcurrencyLimiter createForReads(int shardCount, long nowNanos) {
+        return new ConcurrencyLimiter(shardCount, nowNanos, ServiceLimits.VIEW_LAG_NANOS, null);
+    }
+
+    /** Creates a limiter against which the permits of {@code readLimiter}, if there is one, count too. */
+    public static ConcurrencyLimiter createForWrites(
+            int shardCount, long nowNanos, @Nullable ConcurrencyLimiter readLimiter) {
+        return new ConcurrencyLimiter(shardCount, nowNanos, ServiceLimits.MAX_QUEUE_DELAY_NANOS, readLimiter);
     }
 
     /** Returns the permits that a request takes: one, and more if it carries a large write. */
@@ -49,7 +68,7 @@ public final class ConcurrencyLimiter {
     /** Succeeds while any permit is free, so that a request larger than the limit can run too. */
     public boolean tryAcquirePermits(int count) {
         int earlierCount = permitCount.getAndAdd(count);
-        if (earlierCount < limit) {
+        if (earlierCount < getAvailableLimit()) {
             return true;
         }
         releasePermits(count);
@@ -61,7 +80,7 @@ public final class ConcurrencyLimiter {
     }
 
     public boolean isAtLimit() {
-        return permitCount.get() >= limit;
+        return permitCount.get() >= getAvailableLimit();
     }
 
     /** Records a request that succeeded or timed out. A refusal says nothing about the length of the queues. */
@@ -73,11 +92,17 @@ public final class ConcurrencyLimiter {
         }
     }
 
+    private int getAvailableLimit() {
+        return readLimiter == null
+                ? limit
+                : Math.max(limit / RESERVED_SHARE_DIVISOR, limit - readLimiter.permitCount.get());
+    }
+
     private void finishWindow(long nowNanos) {
         double successesPerNano = (double) successCount / (nowNanos - windowStartNanos);
         peakSuccessesPerNano = Math.max(successesPerNano, peakSuccessesPerNano * PEAK_RATE_DECAY_PER_WINDOW);
-        double newLimit = minLatencyNanos > TARGET_LATENCY_NANOS
-                ? Math.min(limit, successesPerNano * TARGET_LATENCY_NANOS)
+        double newLimit = minLatencyNanos > targetLatencyNanos
+                ? Math.min(limit, successesPerNano * targetLatencyNanos)
                 : Math.min(limit * GROWTH_PER_WINDOW, Math.max(burstLimit, peakSuccessesPerNano * MAX_BACKLOG_NANOS));
         limit = (int) Math.ceil(Math.max(Math.min(minLimit, limit * GROWTH_PER_WINDOW), newLimit));
         windowStartNanos = nowNanos;

@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 final class ConcurrencyLimiterTest {
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    private final ConcurrencyLimiter limiter = new ConcurrencyLimiter(1, 0);
+    private final ConcurrencyLimiter readLimiter = ConcurrencyLimiter.createForReads(1, 0);
+    private final ConcurrencyLimiter limiter = ConcurrencyLimiter.createForWrites(1, 0, readLimiter);
 
     @Test
     void fallsToWhatFinishesWithinTheTargetWhenEveryRequestIsSlow() {
@@ -27,6 +28,14 @@ final class ConcurrencyLimiterTest {
     void keepsTheMinimumWhenOnlyLatencyIsHigh() {
         limiter.recordLatency(1, 0, 4 * WINDOW_NANOS);
         assertThat(measureLimit()).isEqualTo(512);
+    }
+
+    @Test
+    void givesWayToReadsExceptForAReserve() {
+        readLimiter.tryAcquirePermits(1000);
+        assertThat(measureLimit()).isEqualTo(3096);
+        readLimiter.tryAcquirePermits(3096);
+        assertThat(measureLimit()).isEqualTo(256);
     }
 
     private int measureLimit() {
