@@ -6,6 +6,6 @@ import io.rangeview.replication.RaftGroup;
 public interface LocalReplica {
     RaftGroup getRaftGroup();
 
-    /** Returns whether the base replica has caught up, the view replicas are complete, and both are flushed. */
+    /** Returns whether the base replica has caught up and, if the move awaits them, the views are complete; all flushed. */
     boolean isReadyForPromotion();
 }

@@ -7,30 +7,48 @@ import java.util.List;
  * The addition of one replica to a range, usually in exchange for another.
  *
  * <pre>
- * COPYING   -> PROMOTING  the target reports that it is ready for promotion
- * COPYING   -> (ended)    the planner cancels; the target was never a voter
- * PROMOTING -> (ended)    the range's leader reports that the swap is committed; the target takes the slot
- * PROMOTING -> ABORTING   the planner cancels; the target may already be a voter, so it keeps its data
- * ABORTING  -> (ended)    the range's leader reports that the original voters are committed again
+ * COPYING       -> PROMOTING      the target reports that it is ready for promotion
+ * COPYING       -> (ended)        the planner cancels; the target was never a voter
+ * PROMOTING     -> (ended)        the range's leader reports that the swap is committed; the target takes the slot
+ * PROMOTING     -> COPYING_VIEWS  the same, for the reason {@code REPLACE}
+ * PROMOTING     -> ABORTING       the planner cancels; the target may already be a voter, so it keeps its data
+ * ABORTING      -> (ended)        the range's leader reports that the original voters are committed again
+ * COPYING_VIEWS -> (ended)        the target reports that its views are ready, or the planner finds it down or leaving
  * </pre>
  *
  * @param sourceId the replica that the target replaces, or {@code ShardRuntime.NO_NODE} if the range grows
  * @param slot the slot that the target takes
  */
 public record ReplicaMove(long sourceId, long targetId, int slot, Step step, Reason reason) {
+    /** The ordinals are stored. */
     public enum Step {
         COPYING,
         PROMOTING,
-        ABORTING
+        ABORTING,
+        /** The target is one of the range's replicas. The move only keeps others from starting until its views are ready. */
+        COPYING_VIEWS
     }
 
+    /** The ordinals are stored. */
     public enum Reason {
         /** The range has fewer than three replicas. */
         GROW,
-        /** The source is leaving the cluster. */
+        /** The source is leaving the cluster, and serves until the move has ended. */
         RESTORE,
         /** The move evens out the load, or spreads the range over more racks or machines. */
-        REBALANCE
+        REBALANCE,
+        /** The source is leaving and down. Waiting for the target's views would only leave the range a voter short. */
+        REPLACE
+    }
+
+    /** Returns whether the current step ends with a report of the target, and not of the range's leader. */
+    public boolean awaitsTarget() {
+        return step == Step.COPYING || step == Step.COPYING_VIEWS;
+    }
+
+    /** Returns whether the target must have its views ready before it ends the current step. */
+    public boolean awaitsViews() {
+        return step == Step.COPYING_VIEWS || (step == Step.COPYING && reason != Reason.REPLACE);
     }
 
     /** Returns {@code replicas} with the target in its slot. */

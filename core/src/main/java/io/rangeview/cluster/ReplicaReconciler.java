@@ -92,8 +92,7 @@ public final class ReplicaReconciler {
             return;
         }
         ReplicaMove move = held.placement.move();
-        boolean isCopyTarget =
-                move != null && move.step() == ReplicaMove.Step.COPYING && move.targetId() == runtime.nodeId();
+        boolean isCopyTarget = move != null && move.awaitsTarget() && move.targetId() == runtime.nodeId();
         if (isCopyTarget && replica.isReadyForPromotion()) {
             reportStep(range, held);
         }
@@ -113,7 +112,7 @@ public final class ReplicaReconciler {
             return false;
         }
         ReplicaMove move = placement.move();
-        if (move == null) {
+        if (move == null || move.step() == ReplicaMove.Step.COPYING_VIEWS) {
             return ensureMembership(group, Membership.ofVoters(placement.version(), placement.replicas()));
         }
         if (move.step() == ReplicaMove.Step.COPYING) {

@@ -1,6 +1,8 @@
 package io.rangeview.restore;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.ReplicaMove;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.view.subscriber.TargetSegments;
 import java.util.HashMap;
@@ -9,7 +11,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides whether the views of one shard's move targets allow their promotion. They must be readable and flushed on all
+ * Decides whether the views of one shard's move targets allow a step of the move to end. They must be readable and flushed on all
  * shards, except for segments that have long waited for an unavailable base range: no replica can prove those fresh, and
  * waiting would only leave the moving range with one base copy too few.
  */
@@ -30,9 +32,12 @@ final class PromotionMonitor {
         this.context = environment.context();
     }
 
+    /** Returns whether the views allow the current step of the range's move to end. */
     boolean areViewsReady(int range) {
-        return readyVersionsByRange.getOrDefault(range, 0L)
-                == context.getMetadata().ranges().get(range).version();
+        RangePlacement placement = context.getMetadata().ranges().get(range);
+        ReplicaMove move = placement.move();
+        return (move != null && !move.awaitsViews())
+                || readyVersionsByRange.getOrDefault(range, 0L) == placement.version();
     }
 
     void handleMetadataChange() {

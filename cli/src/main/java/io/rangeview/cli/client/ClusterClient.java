@@ -85,7 +85,9 @@ public final class ClusterClient {
                 status -> status.nodes().stream()
                         .filter(node -> node.id() == nodeId)
                         .findFirst()
-                        .map(node -> node.address() + " still holds " + node.replicaCount() + " replicas"));
+                        .map(node -> node.replicaCount() == 0
+                                ? node.address() + " holds no replica; waiting for the views of its successors"
+                                : node.address() + " still holds " + node.replicaCount() + " replicas"));
     }
 
     /** Returns the job when it is done, failed or cancelled. */

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
  *     create a second cluster
  * @param seeds internode addresses through which this node joins
  * @param nodeDownTimeout how long a member may be unreachable before its replicas are restored on the others
- * @param maxMovesPerReceiver the most replicas that one node copies at a time
+ * @param maxMovesPerReceiver the most base replicas that one node copies at a time
  * @param diskUsageSupplier called about once a second on a worker thread
  */
 public record MetadataOptions(
@@ -32,8 +32,8 @@ public record MetadataOptions(
     public static final Duration DEFAULT_NODE_DOWN_TIMEOUT = Duration.ofMinutes(5);
     public static final Duration DEFAULT_BACKGROUND_REPAIR_INTERVAL = Duration.ofHours(24);
 
-    /** Until a move ends, its target has one more subscription for each base range and view. */
-    private static final int MAX_MOVING_SEGMENTS_PER_VIEW = 4096;
+    /** Several times what a shard transfers at once, so that a receiver never waits for the planner. */
+    private static final int MAX_MOVES_PER_RECEIVER = 16;
 
     public static MetadataOptions createDefault(
             ClusterIdentity identity, NodeInfo self, boolean isFounder, List<InetSocketAddress> seeds) {
@@ -45,7 +45,7 @@ public record MetadataOptions(
                 seeds,
                 DEFAULT_NODE_DOWN_TIMEOUT,
                 DEFAULT_BACKGROUND_REPAIR_INTERVAL,
-                Math.clamp(MAX_MOVING_SEGMENTS_PER_VIEW / identity.rangeCount(), 2, 16),
+                MAX_MOVES_PER_RECEIVER,
                 () -> DiskUsage.UNLIMITED);
     }
 

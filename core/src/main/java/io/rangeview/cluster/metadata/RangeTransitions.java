@@ -54,6 +54,10 @@ record RangeTransitions(MetadataDraft draft) {
         RangePlacement next = switch (move.step()) {
             case COPYING -> placement.withMove(move.withStep(ReplicaMove.Step.PROMOTING));
             case ABORTING -> placement.withMove(null);
+            case COPYING_VIEWS -> {
+                new JobScheduler(draft).requireScan(move.targetId(), command.range());
+                yield placement.withMove(null);
+            }
             case PROMOTING -> {
                 new JobScheduler(draft).requireScan(move.targetId(), command.range());
                 long leaderId = placement.preferredLeaderId() == move.sourceId()
@@ -64,7 +68,9 @@ record RangeTransitions(MetadataDraft draft) {
                         placement.epoch(),
                         placement.getReplicasAfterMove(),
                         List.of(),
-                        null,
+                        move.reason() == ReplicaMove.Reason.REPLACE
+                                ? move.withStep(ReplicaMove.Step.COPYING_VIEWS)
+                                : null,
                         leaderId);
             }
         };
@@ -77,9 +83,9 @@ record RangeTransitions(MetadataDraft draft) {
         if (placement == null || move == null) {
             return STALE_PLACEMENT;
         }
-        boolean wasNeverVoter = move.step() == ReplicaMove.Step.COPYING;
+        boolean keepsVoters = move.awaitsTarget();
         return setPlacement(
-                command.range(), placement.withMove(wasNeverVoter ? null : move.withStep(ReplicaMove.Step.ABORTING)));
+                command.range(), placement.withMove(keepsVoters ? null : move.withStep(ReplicaMove.Step.ABORTING)));
     }
 
     CommandResult setPreferredLeader(SetPreferredLeader command) {

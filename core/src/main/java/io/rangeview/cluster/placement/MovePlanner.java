@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One round of decisions about replica moves. It cancels moves that cannot finish, then restores and grows ranges, then
@@ -25,8 +26,8 @@ import java.util.Set;
  * <p>A transfer whose best target is at {@code maxMovesPerReceiver} is applied to the model but not started. It thus
  * waits for that target, and does not go to a node that would have to pass the replica on again.
  *
- * <p>A target gets its moves in waves, the next when at most a quarter of the limit is still running. The view replicas of
- * one wave share a scan of the base table, whereas moves that start one by one would each need their own.
+ * <p>The limit counts the moves whose target is not a replica yet. Such a learner keeps the range's Raft log until its
+ * snapshot is stored, so moves that only waited for their turn would fill its log.
  */
 final class MovePlanner {
     /** A target that restarts keeps its copy; one that stays down this long loses it. */
@@ -39,7 +40,7 @@ final class MovePlanner {
     private final PlacementModel model;
     private final DiskBudget diskBudget;
     private final Map<Long, Integer> incomingCounts = new HashMap<>();
-    private final Set<Long> busyTargetIds = new HashSet<>();
+    private final Map<Long, Integer> learnerCounts = new HashMap<>();
     private final Set<Long> sourceIds = new HashSet<>();
     private final boolean[] isMovable;
     private final List<MetadataCommand> commands = new ArrayList<>();
@@ -61,8 +62,9 @@ final class MovePlanner {
             ReplicaMove move = placement.move();
             isMovable[range] = move == null && model.getReplicas(range).stream().allMatch(this::isLiveAndActive);
             if (move != null && placement.hasLiveMajority(health::isLive)) {
-                if (incomingCounts.merge(move.targetId(), 1, Integer::sum) > maxMovesPerReceiver / 4) {
-                    busyTargetIds.add(move.targetId());
+                incomingCounts.merge(move.targetId(), 1, Integer::sum);
+                if (move.step() != ReplicaMove.Step.COPYING_VIEWS) {
+                    learnerCounts.merge(move.targetId(), 1, Integer::sum);
                 }
                 sourceIds.add(move.sourceId());
                 // The restore of a leaving node's replica starts once this move has ended.
@@ -89,7 +91,7 @@ final class MovePlanner {
         if (!hasWaitingTransfer) {
             model.balanceReplicas(
                     range -> isMovable[range],
-                    node -> isReceiver(node) && getIncomingCount(node) < getMoveLimit(node.getId()),
+                    node -> isReceiver(node) && learnerCounts.getOrDefault(node.getId(), 0) < maxMovesPerReceiver,
                     transfer -> addTransfer(transfer, ReplicaMove.Reason.REBALANCE));
         }
         return commands;
@@ -113,10 +115,11 @@ final class MovePlanner {
         if (!isActive(targetId) || health.isDownFor(targetId, targetTimeout)) {
             return true;
         }
-        if (move.step() == ReplicaMove.Step.PROMOTING) {
+        if (move.step() != ReplicaMove.Step.COPYING) {
             return false;
         }
-        boolean hasSourceReturned = move.reason() == ReplicaMove.Reason.RESTORE && isActive(move.sourceId());
+        boolean isRestore = move.reason() == ReplicaMove.Reason.RESTORE || move.reason() == ReplicaMove.Reason.REPLACE;
+        boolean hasSourceReturned = isRestore && isActive(move.sourceId());
         boolean delaysRestore = move.reason() == ReplicaMove.Reason.REBALANCE
                 && placement.getReplicasAfterMove().stream().anyMatch(nodeId -> !isActive(nodeId));
         return hasSourceReturned || delaysRestore || diskBudget.isNearlyFull(targetId);
@@ -134,10 +137,15 @@ final class MovePlanner {
         }
         PlacementModel.Node target = model.findTarget(range, source, this::isReceiver);
         if (target != null) {
-            addTransfer(
-                    new PlacementModel.Transfer(range, source, target),
-                    source == null ? ReplicaMove.Reason.GROW : ReplicaMove.Reason.RESTORE);
+            addTransfer(new PlacementModel.Transfer(range, source, target), getRestoreReason(source));
         }
+    }
+
+    private ReplicaMove.Reason getRestoreReason(PlacementModel.@Nullable Node source) {
+        if (source == null) {
+            return ReplicaMove.Reason.GROW;
+        }
+        return health.isLive(source.getId()) ? ReplicaMove.Reason.RESTORE : ReplicaMove.Reason.REPLACE;
     }
 
     private void planSpreading() {
@@ -158,7 +166,8 @@ final class MovePlanner {
         model.applyTransfer(transfer);
         isMovable[transfer.range()] = false;
         sourceIds.add(sourceId);
-        if (incomingCounts.merge(targetId, 1, Integer::sum) > getMoveLimit(targetId)) {
+        incomingCounts.merge(targetId, 1, Integer::sum);
+        if (learnerCounts.merge(targetId, 1, Integer::sum) > maxMovesPerReceiver) {
             hasWaitingTransfer = true;
             return;
         }
@@ -169,10 +178,6 @@ final class MovePlanner {
 
     private boolean isReceiver(PlacementModel.Node node) {
         return health.isLive(node.getId()) && diskBudget.hasRoomFor(node.getId(), getIncomingCount(node) + 1);
-    }
-
-    private int getMoveLimit(long targetId) {
-        return busyTargetIds.contains(targetId) ? 0 : maxMovesPerReceiver;
     }
 
     private int getIncomingCount(PlacementModel.Node node) {

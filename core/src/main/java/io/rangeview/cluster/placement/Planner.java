@@ -25,7 +25,7 @@ import java.util.Map;
  * Computes the next commands of the metadata leader. It keeps no state, so a new leader continues from the metadata
  * alone, and a round may run on a worker thread.
  *
- * @param maxMovesPerReceiver the most replicas that one node copies at a time
+ * @param maxMovesPerReceiver the most base replicas that one node copies at a time
  */
 public record Planner(Duration nodeDownTimeout, int maxMovesPerReceiver) {
     /**
@@ -82,8 +82,13 @@ public record Planner(Duration nodeDownTimeout, int maxMovesPerReceiver) {
         return commands;
     }
 
+    /** A node stays a member until its share is back, which includes the views that follow an early promotion. */
     private static boolean isAwaitingRemoval(ClusterMetadata metadata, Member member) {
-        return !member.isActive() && !metadata.hasRangesOn(member.getId());
+        return !member.isActive()
+                && !metadata.hasRangesOn(member.getId())
+                && metadata.ranges().stream()
+                        .map(RangePlacement::move)
+                        .noneMatch(move -> move != null && move.sourceId() == member.getId());
     }
 
     /** An outage restarts a node's timeout, so a node can be down for longer than that and still be replaced soon. */
