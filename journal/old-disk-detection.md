@@ -68,6 +68,10 @@ unreachable. Removing a live node used to count too, which was wrong: it goes on
 `confirm-disks` excuses the voters that are unreachable at that moment, per group and in memory, until the log has
 excluded them. It cannot go through the metadata log, because that group may be the one that waits.
 
+The cluster simulation's `old_disks` scenario restores copies from any earlier moment while peers are down or cut off.
+When the quorum rule was changed to excuse every unreachable voter, 4 of 40 seeds failed, with lost writes or drift. On
+real processes, the cold copy that had left 100 of 1,100 rows now gives refusals, and all rows once the peer is back.
+
 ## A sole voter
 
 "All voters" is no evidence when there is one. A copy from the time of a one-node cluster answered 0 of 100 rows, and

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param quorums of its replicas that are unverified, wait, or do not count a voter; the metadata replica included
  * @param views by ascending view id
  * @param latencies of the successful requests that this node coordinated
+ * @param isAddressRecorded false after a move or copy, while the metadata still lists the node's previous address
  */
 public record NodeStatus(
         long nodeId,
@@ -29,7 +30,8 @@ public record NodeStatus(
         PartitionReport partitions,
         long diskBytes,
         long freeDiskBytes,
-        ClockState clock) {
+        ClockState clock,
+        boolean isAddressRecorded) {
 
     /**
      * The node's clocks.
@@ -98,6 +100,6 @@ public record NodeStatus(
                 partitions,
                 diskBytes,
                 byteCount,
-                clock);
+                clock, isAddressRecorded);
     }
 }

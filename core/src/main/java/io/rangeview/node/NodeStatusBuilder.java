@@ -2,6 +2,8 @@ package io.rangeview.node;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.cluster.NodeInfo;
+import io.rangeview.cluster.Member;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.metrics.Access;
 import io.rangeview.metrics.Counters;
@@ -101,13 +103,19 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                 PartitionReport.rankPartitions(busyPartitions, largePartitions),
                 environment.baseStore().getDiskBytes() + environment.viewStore().getDiskBytes(),
                 0,
-                describeClock());
+                describeClock(), isAddressRecorded());
     }
 
     private NodeStatus.ClockState describeClock() {
         ClusterClock clock = getRuntime().clusterClock();
         return new NodeStatus.ClockState(
                 clock.isSynchronized(), TimeUnit.MICROSECONDS.toMillis(clock.getWallClockErrorMicros()));
+    }
+
+    private boolean isAddressRecorded() {
+        NodeInfo self = environment.metadataOptions().self();
+        Member member = metadata.findMember(self.id());
+        return member == null || member.info().hasSameEndpoint(self);
     }
 
     private static NodeStatus.Replica describeReplica(RangeMember member) {

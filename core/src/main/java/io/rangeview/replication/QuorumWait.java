@@ -9,16 +9,12 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Tracks what one replica waits for while its group has no quorum, and ends the wait on {@link DiskEvidence} or on an
  * operator's confirmation. No timeout ends it.
  */
 final class QuorumWait {
-    private static final Logger LOGGER = LoggerFactory.getLogger(QuorumWait.class);
-
     /** Longer than an election, so that a wait is not reported during one. */
     private static final int REPORT_DELAY_TICKS = 40;
 
@@ -59,13 +55,6 @@ final class QuorumWait {
         verifySoleVoter(node);
         if (!excusedNodeIds.isEmpty() && node.isMembershipCommitted()) {
             excusedNodeIds.removeAll(node.getMembership().excludedVoters());
-        }
-        if (leaderlessTicks == REPORT_DELAY_TICKS) {
-            WaitCause cause = findWaitCause(node);
-            if (cause == WaitCause.UNREACHABLE_VOTER || cause == WaitCause.SOLE_VOTER) {
-                LOGGER.warn(
-                        "Group {} waits ({}); 'rangeview status' says for what, and how to continue", groupId, cause);
-            }
         }
     }
 

@@ -1,5 +1,7 @@
 package io.rangeview.replication;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Message;
@@ -29,12 +31,15 @@ import org.agrona.collections.Int2ObjectHashMap;
  * the loop. The node must then discard its data and rejoin with a new id.
  */
 public final class RaftHost {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RaftHost.class);
+
     /** The largest command that {@link RaftGroup#propose} accepts. */
     public static final int MAX_COMMAND_BYTES = Transport.MAX_MESSAGE_BYTES - (2 << 20);
 
     static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int MAINTENANCE_TICKS = 6;
 
+    private static final int WAIT_LOG_TICKS = 200;
     private static final int SAVE_RECORDS_TICKS = 2 * MAINTENANCE_TICKS;
 
     private final ShardRuntime runtime;
@@ -211,8 +216,18 @@ public final class RaftHost {
         if (tickNumber % MAINTENANCE_TICKS == 0) {
             maintainLog();
         }
+        if (tickNumber % WAIT_LOG_TICKS == 0) {
+            logWaitingGroups();
+        }
         if (tickNumber % SAVE_RECORDS_TICKS == 0 && audit.saveRecords()) {
             raftLog.requestSync(runtime.loop(), () -> {});
+        }
+    }
+
+    private void logWaitingGroups() {
+        long groupCount = listQuorumStatuses().stream().filter(status -> status.waitCause() != null).count();
+        if (groupCount > 0) {
+            LOGGER.warn("{} groups cannot elect a leader; 'rangeview status' says what they wait for", groupCount);
         }
     }
 

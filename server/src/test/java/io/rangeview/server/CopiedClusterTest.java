@@ -110,8 +110,9 @@ class CopiedClusterTest {
     /** Starts the copy, and checks that it consists of the original's node ids at its own addresses. */
     private ClusterStatus startCopy() throws InterruptedException {
         NODE_NUMBERS.forEach(copy::startNode);
-        copy.waitUntilHealthy();
+        copy.waitUntil(() -> copy.getClient(1).getStatus().healthy());
         ClusterStatus status = copy.getClient(1).getStatus();
+        copy.waitUntilHealthy();
         assertThat(status.nodes())
                 .extracting(ClusterStatus.NodeSummary::id)
                 .isEqualTo(originalStatus.nodes().stream()

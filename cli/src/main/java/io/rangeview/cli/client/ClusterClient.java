@@ -1,5 +1,6 @@
 package io.rangeview.cli.client;
 
+import java.net.HttpURLConnection;
 import io.rangeview.admin.AdminClient;
 import io.rangeview.admin.AdminException;
 import io.rangeview.admin.ClientCredentials;
@@ -31,6 +32,7 @@ public final class ClusterClient {
     private final Poller poller;
     private String currentAddress;
     private List<String> memberAddresses = List.of();
+    private @Nullable String clusterId;
     private long lastResponseNanos = System.nanoTime();
 
     public ClusterClient(
@@ -49,6 +51,12 @@ public final class ClusterClient {
 
     public ClusterStatus getStatus() {
         ClusterStatus status = readWithFailover(AdminClient::getStatus);
+        // A clone lists its original's addresses until all its nodes have started, so a failover can reach the original.
+        if (clusterId != null && !clusterId.equals(status.clusterId())) {
+            throw new AdminException(HttpURLConnection.HTTP_CONFLICT,
+                    "node " + currentAddress + " belongs to cluster " + status.clusterId() + ", expected " + clusterId);
+        }
+        clusterId = status.clusterId();
         if (!status.nodes().isEmpty()) {
             memberAddresses = status.nodes().stream()
                     .sorted(Comparator.comparing(node -> !node.live()))

@@ -201,6 +201,10 @@ final class ClusterStatusBuilder {
 
     private void checkNodes(List<NodeSummary> nodes) {
         for (NodeSummary node : nodes) {
+            NodeStatus status = statuses.get(node.id());
+            if (status != null && !status.isAddressRecorded()) {
+                problems.add("node " + node.address() + " runs at a new address, which the metadata does not list yet");
+            }
             if (!node.live() && node.replicaCount() > 0) {
                 problems.add("node " + node.address() + " (id " + node.id() + ") is down and holds "
                         + node.replicaCount() + " replicas");

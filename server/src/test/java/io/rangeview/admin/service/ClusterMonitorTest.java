@@ -119,6 +119,6 @@ class ClusterMonitorTest {
                         PartitionReport.EMPTY,
                         0,
                         0,
-                        NodeStatus.ClockState.EXACT));
+                        NodeStatus.ClockState.EXACT, true));
     }
 }

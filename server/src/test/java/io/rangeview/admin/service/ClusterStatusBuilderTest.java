@@ -145,6 +145,6 @@ class ClusterStatusBuilderTest {
                         old.partitions(),
                         0,
                         0,
-                        clock));
+                        clock, true));
     }
 }

@@ -99,7 +99,7 @@ final class FakeNode implements AdministeredNode, MetadataService {
                 PartitionReport.EMPTY,
                 0,
                 0,
-                NodeStatus.ClockState.EXACT);
+                NodeStatus.ClockState.EXACT, true);
     }
 
     @Override

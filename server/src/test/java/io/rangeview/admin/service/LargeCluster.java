@@ -160,6 +160,6 @@ final class LargeCluster {
                 partitions,
                 1L << 40,
                 1L << 41,
-                NodeStatus.ClockState.EXACT);
+                NodeStatus.ClockState.EXACT, true);
     }
 }
