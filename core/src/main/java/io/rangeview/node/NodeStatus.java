@@ -100,6 +100,7 @@ public record NodeStatus(
                 partitions,
                 diskBytes,
                 byteCount,
-                clock, isAddressRecorded);
+                clock,
+                isAddressRecorded);
     }
 }

@@ -2,9 +2,9 @@ package io.rangeview.node;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rangeview.cluster.NodeInfo;
-import io.rangeview.cluster.Member;
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.NodeInfo;
 import io.rangeview.metrics.Access;
 import io.rangeview.metrics.Counters;
 import io.rangeview.metrics.LatencyHistogram;
@@ -103,7 +103,8 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                 PartitionReport.rankPartitions(busyPartitions, largePartitions),
                 environment.baseStore().getDiskBytes() + environment.viewStore().getDiskBytes(),
                 0,
-                describeClock(), isAddressRecorded());
+                describeClock(),
+                isAddressRecorded());
     }
 
     private NodeStatus.ClockState describeClock() {

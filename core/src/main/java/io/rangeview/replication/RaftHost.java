@@ -1,7 +1,5 @@
 package io.rangeview.replication;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Message;
@@ -19,6 +17,8 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the Raft groups of one shard. Not thread-safe: it is constructed and used on the shard's event loop. Every shard
@@ -225,7 +225,9 @@ public final class RaftHost {
     }
 
     private void logWaitingGroups() {
-        long groupCount = listQuorumStatuses().stream().filter(status -> status.waitCause() != null).count();
+        long groupCount = listQuorumStatuses().stream()
+                .filter(status -> status.waitCause() != null)
+                .count();
         if (groupCount > 0) {
             LOGGER.warn("{} groups cannot elect a leader; 'rangeview status' says what they wait for", groupCount);
         }

@@ -1,6 +1,5 @@
 package io.rangeview.cli.client;
 
-import java.net.HttpURLConnection;
 import io.rangeview.admin.AdminClient;
 import io.rangeview.admin.AdminException;
 import io.rangeview.admin.ClientCredentials;
@@ -9,6 +8,7 @@ import io.rangeview.admin.ClusterStatus.NodeSummary;
 import io.rangeview.admin.JobStatus;
 import io.rangeview.cli.console.Poller;
 import java.io.PrintWriter;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -51,9 +51,11 @@ public final class ClusterClient {
 
     public ClusterStatus getStatus() {
         ClusterStatus status = readWithFailover(AdminClient::getStatus);
-        // A clone lists its original's addresses until all its nodes have started, so a failover can reach the original.
+        // A clone lists its original's addresses until all its nodes have started, so a failover can reach the
+        // original.
         if (clusterId != null && !clusterId.equals(status.clusterId())) {
-            throw new AdminException(HttpURLConnection.HTTP_CONFLICT,
+            throw new AdminException(
+                    HttpURLConnection.HTTP_CONFLICT,
                     "node " + currentAddress + " belongs to cluster " + status.clusterId() + ", expected " + clusterId);
         }
         clusterId = status.clusterId();

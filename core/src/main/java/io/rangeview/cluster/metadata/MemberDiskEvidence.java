@@ -4,6 +4,7 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.RemovedNode;
 import io.rangeview.cluster.ReplicaMove;
 import io.rangeview.replication.DiskEvidence;
 import io.rangeview.replication.RaftHost;
@@ -12,6 +13,7 @@ import io.rangeview.transport.Transport;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongHashSet;
@@ -128,6 +130,12 @@ final class MemberDiskEvidence implements DiskEvidence {
     private boolean haveKnownNodesCheckedDisk() {
         Set<InetSocketAddress> awaitedSeeds = new HashSet<>(options.seeds());
         awaitedSeeds.remove(options.self().getInternodeAddress());
+        // A member is awaited by its id, and a former member not at all.
+        members.forEach(member -> awaitedSeeds.remove(member.info().getInternodeAddress()));
+        metadataService.getMetadata().removedNodes().stream()
+                .map(RemovedNode::info)
+                .filter(Objects::nonNull)
+                .forEach(info -> awaitedSeeds.remove(info.getInternodeAddress()));
         transport.getReachablePeers().stream()
                 .filter(raftHost::isDiskCheckedBy)
                 .forEach(peerId -> awaitedSeeds.remove(transport.findPeerAddress(peerId)));

@@ -87,7 +87,7 @@ class MetadataStateTest {
         cluster.submit(new RemoveNode(2));
         cluster.restartNode(2);
         cluster.runUntilStable();
-        assertThat(cluster.getMetadata().findRemovedNode(2)).isEqualTo(new RemovedNode(2, true));
+        assertThat(cluster.getMetadata().findRemovedNode(2)).returns(true, RemovedNode::wasAlive);
         assertThat(cluster.submit(new JoinNode(MetadataFixture.createNode(2, 'b')))
                         .isAccepted())
                 .isFalse();

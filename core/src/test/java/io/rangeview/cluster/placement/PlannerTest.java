@@ -62,7 +62,10 @@ class PlannerTest {
         cluster.runUntilStable();
         assertSettledInThreeRacks(cluster);
         assertThat(cluster.getStartedMoveCount()).isEqualTo(replicaCount);
-        assertThat(cluster.getMetadata().removedNodes()).containsExactly(new RemovedNode(5, false));
+        assertThat(cluster.getMetadata().removedNodes())
+                .singleElement()
+                .returns(5L, RemovedNode::id)
+                .returns(false, RemovedNode::wasAlive);
     }
 
     @ParameterizedTest

@@ -119,6 +119,7 @@ class ClusterMonitorTest {
                         PartitionReport.EMPTY,
                         0,
                         0,
-                        NodeStatus.ClockState.EXACT, true));
+                        NodeStatus.ClockState.EXACT,
+                        true));
     }
 }

@@ -145,6 +145,7 @@ class ClusterStatusBuilderTest {
                         old.partitions(),
                         0,
                         0,
-                        clock, true));
+                        clock,
+                        true));
     }
 }

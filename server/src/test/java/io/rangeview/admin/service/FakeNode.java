@@ -99,7 +99,8 @@ final class FakeNode implements AdministeredNode, MetadataService {
                 PartitionReport.EMPTY,
                 0,
                 0,
-                NodeStatus.ClockState.EXACT, true);
+                NodeStatus.ClockState.EXACT,
+                true);
     }
 
     @Override

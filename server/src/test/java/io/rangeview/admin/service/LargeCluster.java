@@ -160,6 +160,7 @@ final class LargeCluster {
                 partitions,
                 1L << 40,
                 1L << 41,
-                NodeStatus.ClockState.EXACT, true);
+                NodeStatus.ClockState.EXACT,
+                true);
     }
 }
