@@ -4,7 +4,7 @@ import io.rangeview.metrics.Access;
 import io.rangeview.metrics.Counters;
 import io.rangeview.metrics.LatencyHistogram;
 import io.rangeview.replication.QuorumStatus;
-import io.rangeview.view.subscriber.SegmentCensus;
+import io.rangeview.view.subscriber.SegmentCounts;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -70,7 +70,7 @@ public record NodeStatus(
             int taskCount,
             int finishedTaskCount,
             List<String> omittedRows,
-            List<SegmentCensus.Block> unreadableSegments,
+            List<SegmentCounts.Block> unreadableSegments,
             long refusedReadCount) {}
 
     public @Nullable View findView(int viewId) {

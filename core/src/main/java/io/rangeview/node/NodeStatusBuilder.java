@@ -22,7 +22,7 @@ import io.rangeview.table.replica.RangeMember;
 import io.rangeview.table.replica.ShardContext;
 import io.rangeview.view.gate.GateStatus;
 import io.rangeview.view.gate.ViewGate;
-import io.rangeview.view.subscriber.SegmentCensus;
+import io.rangeview.view.subscriber.SegmentCounts;
 import io.rangeview.view.subscriber.ViewHost;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -44,7 +44,7 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
 
     /** One shard's part of a view's status. */
     record ShardView(
-            ViewHost.TaskCounts tasks, List<String> omittedRows, SegmentCensus segments, long refusedReadCount) {}
+            ViewHost.TaskCounts tasks, List<String> omittedRows, SegmentCounts segments, long refusedReadCount) {}
 
     /** Call this on the shard's loop. */
     ShardStatus describeShard(Shard shard) {
@@ -165,7 +165,7 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
     private NodeStatus.View describeView(Table view, List<ShardStatus> shardStatuses) {
         ViewHost.TaskCounts tasks = ViewHost.TaskCounts.ZERO;
         List<String> omittedRows = new ArrayList<>();
-        SegmentCensus segments = new SegmentCensus(metadata.identity().rangeCount());
+        SegmentCounts segments = new SegmentCounts(metadata.identity().rangeCount());
         long refusedReadCount = 0;
         for (ShardStatus status : shardStatuses) {
             ShardView shardView = requireNonNull(status.viewsById().get(view.id()));

@@ -1,5 +1,7 @@
 package io.rangeview.node;
 
+import io.rangeview.view.subscriber.SubscriberEnvironment;
+import io.rangeview.view.source.SourceEnvironment;
 import io.rangeview.cluster.LocalReplica;
 import io.rangeview.cluster.ReplicaReconciler;
 import io.rangeview.coordinator.CoordinatorEnvironment;
@@ -75,7 +77,12 @@ final class Shard {
                 context.getTransport(),
                 new QueueProbe(runtime, environment.raftLog()),
                 () -> applyBacklog.measureBacklogNanos(getReplicas().listReplicas()));
-        this.feedSource = new FeedSource(context, this::findReplica);
+        this.feedSource = new FeedSource(
+                new SourceEnvironment(runtime, context.getMaintenanceBudget(), context.getFaults(), context.getCounters()),
+                context.getTransport(),
+                context.getLayout().rangeCount(),
+                options.queueBytes(),
+                this::findReplica);
         this.scrubber = new BaseScrubber(
                 runtime,
                 context::getMetadata,
@@ -84,7 +91,7 @@ final class Shard {
                 context.getStatistics().getLargestPartitions());
         this.replicas =
                 new ReplicaHost(context, environment.baseStore(), raftHost, new ReplicaObservers(feedSource, scrubber));
-        this.views = new ViewHost(context, shared.viewStorage(), gate, health::isSlow, options.queueBytes());
+        this.views = new ViewHost(createSubscriberEnvironment(options.queueBytes()), shared.viewStorage(), gate);
         this.omittedRowFinder = new OmittedRowFinder(
                 runtime, context.getMaintenanceBudget(), context.getCounters(), replicas::listReplicas);
         this.digestClient = new DigestClient(runtime, context.getTransport(), context::getMetadata);
@@ -190,6 +197,20 @@ final class Shard {
                 context.getStatistics(),
                 context.getQueueBytes());
         return new ShardCoordinator(environment, replicas, viewReader, context.getReadThrottle(), requestTimeout);
+    }
+
+    private SubscriberEnvironment createSubscriberEnvironment(long queueBytes) {
+        return new SubscriberEnvironment(
+                context.getRuntime(),
+                context.getTransport(),
+                context::getMetadata,
+                context.getMetadataService(),
+                context.getMaintenanceBudget(),
+                context.getCounters(),
+                context.getStatistics(),
+                health::isSlow,
+                context::hasBacklog,
+                queueBytes);
     }
 
     private void publishLoad() {

@@ -48,7 +48,7 @@ final class PromotionMonitor {
 
     private void pollShards() {
         ClusterMetadata metadata = context.getMetadata();
-        List<Integer> ranges = TargetSegments.findTargetRanges(context).stream()
+        List<Integer> ranges = TargetSegments.findTargetRanges(metadata, context.getNodeId()).stream()
                 .filter(context.getRuntime()::ownsRange)
                 .boxed()
                 .toList();

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.table.replica.BaseReplica;
-import io.rangeview.table.replica.ShardContext;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.ViewFunction;
 import io.rangeview.view.stream.FeedPosition;
@@ -40,7 +39,7 @@ final class CatchUpScheduler {
 
     private static final long STALLED_READER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private final ShardContext context;
+    private final SourceEnvironment environment;
     private final FeedControl control;
     private final NavigableMap<Priority, OutgoingFeed> waitingFeeds = new TreeMap<>(
             Comparator.comparingLong(Priority::missingEntryCount).thenComparingLong(Priority::arrivalNumber));
@@ -52,10 +51,10 @@ final class CatchUpScheduler {
 
     private record Priority(long missingEntryCount, long arrivalNumber) {}
 
-    CatchUpScheduler(ShardContext context, FeedControl control) {
-        this.context = context;
+    CatchUpScheduler(SourceEnvironment environment, FeedControl control) {
+        this.environment = environment;
         this.control = control;
-        this.dispatcher = new CoalescedTask(context.getRuntime().loop(), this::startReads);
+        this.dispatcher = new CoalescedTask(environment.runtime().loop(), this::startReads);
     }
 
     void addFeed(OutgoingFeed feed) {
@@ -122,7 +121,7 @@ final class CatchUpScheduler {
         List<Integer> largeColumnIds = replica.getLargeColumnIds(view.getBaseTableId());
         runningChunkCount++;
         replica.readSnapshot(
-                context.getRuntime().foregroundWorkers(),
+                environment.runtime().foregroundWorkers(),
                 snapshot -> reader.readChunk(snapshot, largeColumnIds),
                 result -> handleResult(feed, result));
     }
@@ -135,7 +134,7 @@ final class CatchUpScheduler {
                     view,
                     feed.getViewRanges(),
                     feed.getPosition(),
-                    context.getFaults().getChunkSize(CatchUpReader.MAX_CHUNK_ROWS));
+                    environment.faults().getChunkSize(CatchUpReader.MAX_CHUNK_ROWS));
             readersByFeed.put(feed, reader);
         }
         return reader;

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.table.replica.BaseReplica;
-import io.rangeview.table.replica.ShardContext;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -16,17 +15,17 @@ final class CopyScheduler {
     /** Lets the other destinations of a new view subscribe, so that they share the scan. */
     private static final long START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private final ShardContext context;
+    private final SourceEnvironment environment;
     private final FeedControl control;
     private final Map<TaskKey, CopyTask> tasks = new LinkedHashMap<>();
     private final CoalescedTask dispatcher;
 
     private record TaskKey(BaseReplica replica, int tableId) {}
 
-    CopyScheduler(ShardContext context, FeedControl control) {
-        this.context = context;
+    CopyScheduler(SourceEnvironment environment, FeedControl control) {
+        this.environment = environment;
         this.control = control;
-        this.dispatcher = new CoalescedTask(context.getRuntime().loop(), this::runTasks);
+        this.dispatcher = new CoalescedTask(environment.runtime().loop(), this::runTasks);
     }
 
     void addFeed(OutgoingFeed feed) {
@@ -44,7 +43,7 @@ final class CopyScheduler {
     }
 
     private CopyTask createTask(TaskKey key) {
-        CopyTask task = new CopyTask(context, control, this::requestDispatch, key.replica(), key.tableId());
+        CopyTask task = new CopyTask(environment, control, this::requestDispatch, key.replica(), key.tableId());
         task.pauseFor(START_DELAY_NANOS);
         return task;
     }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.table.replica.BaseReplica;
-import io.rangeview.table.replica.ShardContext;
 import io.rangeview.table.row.ViewFunction;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.FrameKind;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class CopyTask {
     private static final long SLOW_FEED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private final ShardContext context;
+    private final SourceEnvironment environment;
     private final FeedControl control;
     private final Runnable idleListener;
     private final BaseReplica replica;
@@ -36,8 +35,8 @@ final class CopyTask {
     private boolean isBusy;
 
     /** Creates a task that runs {@code idleListener} whenever it could start another chunk. */
-    CopyTask(ShardContext context, FeedControl control, Runnable idleListener, BaseReplica replica, int tableId) {
-        this.context = context;
+    CopyTask(SourceEnvironment environment, FeedControl control, Runnable idleListener, BaseReplica replica, int tableId) {
+        this.environment = environment;
         this.control = control;
         this.idleListener = idleListener;
         this.replica = replica;
@@ -62,7 +61,7 @@ final class CopyTask {
     /** Starts no chunk for {@code delayNanos}. */
     void pauseFor(long delayNanos) {
         isBusy = true;
-        context.getRuntime().loop().schedule(delayNanos, this::resume);
+        environment.runtime().loop().schedule(delayNanos, this::resume);
     }
 
     void readChunkIfReady() {
@@ -75,13 +74,13 @@ final class CopyTask {
         isBusy = true;
         List<CopyReader.Destination> destinations =
                 activeFeeds.stream().map(this::createDestination).toList();
-        int chunkBytes = context.getFaults().getChunkSize(CopyReader.CHUNK_BYTES);
+        int chunkBytes = environment.faults().getChunkSize(CopyReader.CHUNK_BYTES);
         CopyReader reader =
-                new CopyReader(replica.getKeyspace(), tableKeys, destinations, context.getCounters(), chunkBytes);
+                new CopyReader(replica.getKeyspace(), tableKeys, destinations, environment.counters(), chunkBytes);
         ToLongFunction<Optional<CopyReader.ChunkEnd>> indexExtractor =
                 end -> end.map(CopyReader.ChunkEnd::index).orElse(0L);
         replica.readVerifiedSnapshot(
-                context.getRuntime().backgroundWorkers(), reader::readChunk, indexExtractor, chunkEnd -> {
+                environment.runtime().backgroundWorkers(), reader::readChunk, indexExtractor, chunkEnd -> {
                     sendChunks(activeFeeds, destinations, reader, chunkEnd == null ? null : chunkEnd.orElse(null));
                 });
     }
@@ -99,11 +98,11 @@ final class CopyTask {
                 sendChunk(feed, destinations.get(index), end);
             }
         }
-        long injectedDelayNanos = context.getFaults().getCopyChunkDelayNanos();
+        long injectedDelayNanos = environment.faults().getCopyChunkDelayNanos();
         if (injectedDelayNanos > 0) {
             pauseFor(injectedDelayNanos);
         } else {
-            context.getMaintenanceBudget()
+            environment.budget()
                     .paceRead(MaintenancePriority.REBUILD, reader.getByteCount(), reader.getRowCount(), this::resume);
         }
     }

@@ -7,7 +7,6 @@ import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.table.apply.AppliedBatch;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.ReplicaObserver;
-import io.rangeview.table.replica.ShardContext;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
 import io.rangeview.view.stream.RejectionCause;
@@ -47,17 +46,18 @@ public final class FeedSource implements ReplicaObserver {
     private final CopyScheduler copyScheduler;
     private final CatchUpScheduler catchUpScheduler;
 
-    public FeedSource(ShardContext context, IntFunction<@Nullable BaseReplica> replicaFinder) {
-        this.runtime = context.getRuntime();
-        this.transport = context.getTransport();
+    /** {@code queueBytes} limits the recent deltas. */
+    public FeedSource(SourceEnvironment environment, Transport transport, int rangeCount, long queueBytes, IntFunction<@Nullable BaseReplica> replicaFinder) {
+        this.runtime = environment.runtime();
+        this.transport = transport;
         this.replicaFinder = replicaFinder;
-        this.feedIndex = new FeedIndex(context.getLayout().rangeCount());
-        this.recentDeltas = new RecentDeltas(runtime.clock(), context.getQueueBytes());
+        this.feedIndex = new FeedIndex(rangeCount);
+        this.recentDeltas = new RecentDeltas(runtime.clock(), queueBytes);
         // The newest of the queued rows are also among the recent deltas, and take no memory of their own.
-        this.queuePool = new StreamSender.QueuePool(2 * context.getQueueBytes());
+        this.queuePool = new StreamSender.QueuePool(2 * queueBytes);
         this.proofRounds = new ProofRounds(runtime, sourcesByRange.values());
-        this.copyScheduler = new CopyScheduler(context, control);
-        this.catchUpScheduler = new CatchUpScheduler(context, control);
+        this.copyScheduler = new CopyScheduler(environment, control);
+        this.catchUpScheduler = new CatchUpScheduler(environment, control);
         transport.setHandler(Channel.FEED_SOURCE, this::handleMessage);
         transport.addPeerListener((nodeId, isReachable) ->
                 resetStreams(stream -> !isReachable && stream.getSender().getSubscriberId() == nodeId));

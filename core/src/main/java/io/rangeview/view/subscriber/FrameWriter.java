@@ -15,32 +15,18 @@ import java.util.List;
 
 /** Gives a frame's rows and its group's new position to the same batch of the {@link ViewWriter}, and counts them. */
 final class FrameWriter {
-    private final long nodeId;
+    private final SubscriberEnvironment environment;
+    private final Counters counters;
     private final Store store;
     private final ViewWriter writer;
     private final BuildCheckpointer checkpointer;
-    private final MaintenanceBudget budget;
-    private final MetadataService metadataService;
-    private final Counters counters;
-    private final ShardStatistics statistics;
 
-    FrameWriter(
-            long nodeId,
-            Store store,
-            ViewWriter writer,
-            BuildCheckpointer checkpointer,
-            MaintenanceBudget budget,
-            MetadataService metadataService,
-            Counters counters,
-            ShardStatistics statistics) {
-        this.nodeId = nodeId;
+    FrameWriter(SubscriberEnvironment environment, Store store, ViewWriter writer, BuildCheckpointer checkpointer) {
+        this.environment = environment;
+        this.counters = environment.counters();
         this.store = store;
         this.writer = writer;
         this.checkpointer = checkpointer;
-        this.budget = budget;
-        this.metadataService = metadataService;
-        this.counters = counters;
-        this.statistics = statistics;
     }
 
     /** Writes a live frame that {@link SegmentGroup#canApply} allows, and that has waited {@code queuedNanos} at its source. */
@@ -49,7 +35,7 @@ final class FrameWriter {
         group.setPosition(frame.position());
         writeRows(group, rows);
         writer.recordLiveRows(queuedNanos);
-        statistics.recordViewWrites(rows, RowMutation::key);
+        environment.statistics().recordViewWrites(rows, RowMutation::key);
     }
 
     /** Writes a copy or catch-up frame, and runs {@code acknowledgement} once the shard is ready for its successor. */
@@ -72,7 +58,7 @@ final class FrameWriter {
         long byteCount = frame.countRowBytes();
         recordCopyProgress(group, rowCount, byteCount);
         writer.runAfterWrite(
-                () -> budget.paceWrite(MaintenancePriority.REBUILD, store, byteCount, rowCount, acknowledgement));
+                () -> environment.budget().paceWrite(MaintenancePriority.REBUILD, store, byteCount, rowCount, acknowledgement));
     }
 
     private void writeRows(SegmentGroup group, List<RowMutation> rows) {
@@ -89,8 +75,8 @@ final class FrameWriter {
         if (group.getState() == SegmentState.COMPLETE) {
             counters.increment(Counters.Counter.COMPLETED_TASKS);
             if (group.hasUnreportedDrift()) {
-                metadataService.submit(new MetadataCommand.ReportSegmentDrift(
-                        nodeId, group.getViewRanges().cardinality(), group.getCopiedRowCount()));
+                environment.metadataService().submit(new MetadataCommand.ReportSegmentDrift(
+                        environment.runtime().nodeId(), group.getViewRanges().cardinality(), group.getCopiedRowCount()));
             }
         }
     }

@@ -18,17 +18,12 @@ final class SourceSelector {
     private final LongPredicate isSlow;
     private final LongPredicate hasBacklog;
 
-    SourceSelector(
-            long nodeId,
-            Supplier<ClusterMetadata> metadata,
-            LongPredicate isReachable,
-            LongPredicate isSlow,
-            LongPredicate hasBacklog) {
-        this.nodeId = nodeId;
-        this.metadata = metadata;
-        this.isReachable = isReachable;
-        this.isSlow = isSlow;
-        this.hasBacklog = hasBacklog;
+    SourceSelector(SubscriberEnvironment environment) {
+        this.nodeId = environment.runtime().nodeId();
+        this.metadata = environment.metadata();
+        this.isReachable = environment.transport()::isReachable;
+        this.isSlow = environment.isSlow();
+        this.hasBacklog = environment.hasBacklog();
     }
 
     /** Returns {@link ShardRuntime#NO_NODE} if no replica is reachable. */
@@ -55,10 +50,6 @@ final class SourceSelector {
 
     boolean isPairedSource(SegmentGroup group, long sourceId) {
         return findReplica(group, findPairedSlot(group), _ -> true) == sourceId;
-    }
-
-    boolean isSlow(long sourceId) {
-        return isSlow.test(sourceId);
     }
 
     List<Long> listReachableSources(SegmentGroup group) {

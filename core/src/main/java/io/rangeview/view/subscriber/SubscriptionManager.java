@@ -40,14 +40,12 @@ final class SubscriptionManager {
     /** More would wait in the connection's queue, in front of Raft's messages. */
     private static final long MAX_WINDOW_BYTES = 4 << 20;
 
+    private final SubscriberEnvironment environment;
     private final ShardRuntime runtime;
     private final Transport transport;
-    private final Counters counters;
-    private final LongSupplier schemaVersion;
     private final SourceSelector selector;
     private final ViewWriter writer;
     private final FeedConsumer consumer;
-    private final long maxQueuedBytes;
     private final EventApplier applier;
     private final Map<Long, IncomingStream> streamsBySourceId = new TreeMap<>();
     /** Includes every group that needs a source and is not covered by the proof of its paired one. */
@@ -57,24 +55,13 @@ final class SubscriptionManager {
     private long lastProofRequestNanos;
     private boolean isUrgentProbeScheduled;
 
-    SubscriptionManager(
-            ShardRuntime runtime,
-            Transport transport,
-            Counters counters,
-            LongSupplier schemaVersion,
-            SourceSelector selector,
-            ViewWriter writer,
-            FrameWriter frameWriter,
-            FeedConsumer consumer,
-            long maxQueuedBytes) {
-        this.runtime = runtime;
-        this.transport = transport;
-        this.counters = counters;
-        this.schemaVersion = schemaVersion;
-        this.selector = selector;
+    SubscriptionManager(SubscriberEnvironment environment, ViewWriter writer, FrameWriter frameWriter, FeedConsumer consumer) {
+        this.environment = environment;
+        this.runtime = environment.runtime();
+        this.transport = environment.transport();
+        this.selector = new SourceSelector(environment);
         this.writer = writer;
         this.consumer = consumer;
-        this.maxQueuedBytes = maxQueuedBytes;
         this.applier = new EventApplier(runtime.clock(), writer, frameWriter, consumer, new EventListener());
         this.nextUrgentProbeNanos = runtime.getNowNanos();
         this.lastProofRequestNanos = runtime.getNowNanos() - StreamTiming.PROOF_TIMEOUT_NANOS;
@@ -153,7 +140,7 @@ final class SubscriptionManager {
     }
 
     private ProbeStamp readStamp() {
-        return ProbeStamp.readClock(runtime.clock()).withSchemaVersion(schemaVersion.getAsLong());
+        return ProbeStamp.readClock(runtime.clock()).withSchemaVersion(environment.getMetadata().schema().version());
     }
 
     private IncomingStream getStream(SegmentGroup group) {
@@ -172,7 +159,7 @@ final class SubscriptionManager {
 
     /** Divides the shard's limit among both lanes of all streams. */
     private long computeWindowBytes() {
-        return Math.clamp(maxQueuedBytes / 2 / streamsBySourceId.size(), MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        return Math.clamp(environment.queueBytes() / 2 / streamsBySourceId.size(), MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
     }
 
     private void handleCoverageChange(SegmentGroup group) {
@@ -208,7 +195,7 @@ final class SubscriptionManager {
     }
 
     private void handleGap(IncomingStream stream) {
-        counters.increment(Counters.Counter.FEED_GAPS);
+        environment.counters().increment(Counters.Counter.FEED_GAPS);
         replaceStream(stream);
     }
 
@@ -236,7 +223,7 @@ final class SubscriptionManager {
             return;
         }
         stream.sendPeriodicProbe(readStamp(), computeWindowBytes());
-        if (selector.isSlow(stream.getSourceId())) {
+        if (environment.isSlow().test(stream.getSourceId())) {
             stream.listGroups().stream()
                     .filter(group -> selector.selectSource(group) != stream.getSourceId())
                     .forEach(this::renewSubscription);

@@ -2,11 +2,11 @@ package io.rangeview.view.subscriber;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaMove;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
-import io.rangeview.table.replica.ShardContext;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.SegmentState;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 public final class TargetSegments {
     private static final int STALLED_FAILURE_COUNT = 2 * RangePlacement.REPLICA_COUNT;
 
-    private final ShardContext context;
+    private final SubscriberEnvironment environment;
     private final ViewStorage storage;
     private final FeedRegistry registry;
     private final SegmentLifecycle segments;
@@ -50,13 +50,13 @@ public final class TargetSegments {
     public record Readiness(long metadataVersion, BitSet busyRanges, BitSet stalledRanges) {}
 
     TargetSegments(
-            ShardContext context,
+            SubscriberEnvironment environment,
             ViewStorage storage,
             FeedRegistry registry,
             SegmentLifecycle segments,
             ViewWriter writer,
             BuildCheckpointer checkpointer) {
-        this.context = context;
+        this.environment = environment;
         this.storage = storage;
         this.registry = registry;
         this.segments = segments;
@@ -64,13 +64,13 @@ public final class TargetSegments {
         this.checkpointer = checkpointer;
     }
 
-    /** Returns the ranges whose moves have the context's node as their target. */
-    public static BitSet findTargetRanges(ShardContext context) {
-        List<RangePlacement> placements = context.getMetadata().ranges();
+    /** Returns the ranges whose moves have {@code nodeId} as their target. */
+    public static BitSet findTargetRanges(ClusterMetadata metadata, long nodeId) {
+        List<RangePlacement> placements = metadata.ranges();
         BitSet ranges = new BitSet();
         for (int range = 0; range < placements.size(); range++) {
             ReplicaMove move = placements.get(range).move();
-            ranges.set(range, move != null && move.targetId() == context.getNodeId());
+            ranges.set(range, move != null && move.targetId() == nodeId);
         }
         return ranges;
     }
@@ -98,7 +98,7 @@ public final class TargetSegments {
 
     /** Passes the access that this shard allows to {@code callback}, once its earlier writes are in the store. */
     public void checkAccess(ViewRangeId id, Consumer<Access> callback) {
-        boolean isPending = context.getMetadata().schema().findTable(id.viewId()) == null;
+        boolean isPending = environment.getMetadata().schema().findTable(id.viewId()) == null;
         boolean isShared = false;
         for (IncomingFeed feed : registry.listFeeds(id.viewId(), _ -> true)) {
             FeedPosition position = feed.findPosition(id.range());
@@ -162,7 +162,7 @@ public final class TargetSegments {
 
     /** Leaves out the views whose first build is paused, because nobody expects them to answer. */
     public Readiness computeReadiness() {
-        Readiness readiness = new Readiness(context.getMetadata().version(), new BitSet(), new BitSet());
+        Readiness readiness = new Readiness(environment.getMetadata().version(), new BitSet(), new BitSet());
         for (ViewFeeds view : registry.listViews()) {
             if (!hasPausedBuild(view.getViewId())) {
                 view.getFeeds().forEach(feed -> feed.getGroups().forEach(group -> addGroup(group, readiness)));
@@ -180,14 +180,14 @@ public final class TargetSegments {
 
     private boolean isStalled(SegmentGroup group) {
         RangePlacement placement =
-                context.getMetadata().ranges().get(group.getFeed().getBaseRange());
+                environment.getMetadata().ranges().get(group.getFeed().getBaseRange());
         return segments.needsSource(group)
                 && (group.getSubscription().getFailureCount() >= STALLED_FAILURE_COUNT
-                        || !placement.hasLiveMajority(context.getTransport()::isReachable));
+                        || !placement.hasLiveMajority(environment.transport()::isReachable));
     }
 
     private boolean hasPausedBuild(int viewId) {
-        return context.getMetadata().jobs().stream()
+        return environment.getMetadata().jobs().stream()
                 .anyMatch(job -> job.getKind() == JobKind.BUILD
                         && job.state() == JobState.PAUSED
                         && job.specification().containsView(viewId));

@@ -7,7 +7,6 @@ import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
-import io.rangeview.table.replica.ShardContext;
 import io.rangeview.view.gate.ViewGate;
 import io.rangeview.view.stream.StreamTiming;
 import java.util.BitSet;
@@ -25,7 +24,7 @@ public final class ViewHost {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int CURSOR_RECORDS_PER_TICK = 256;
 
-    private final ShardContext context;
+    private final SubscriberEnvironment environment;
     private final ViewStorage storage;
     private final ViewWriter writer;
     private final SubscriptionManager subscriptions;
@@ -51,23 +50,23 @@ public final class ViewHost {
         }
     }
 
-    public ViewHost(
-            ShardContext context, ViewStorage storage, ViewGate gate, LongPredicate isSlow, long maxQueuedBytes) {
-        this.context = context;
+    public ViewHost(SubscriberEnvironment environment, ViewStorage storage, ViewGate gate) {
+        this.environment = environment;
         this.storage = storage;
-        this.writer = new ViewWriter(context.getRuntime(), storage, gate, registry);
-        this.checkpointer = new BuildCheckpointer(context.getRuntime(), storage.getStore(), writer);
+        this.writer = new ViewWriter(environment.runtime(), storage, gate, registry);
+        this.checkpointer = new BuildCheckpointer(environment.runtime(), storage.getStore(), writer);
+        FrameWriter frameWriter = new FrameWriter(environment, storage.getStore(), writer, checkpointer);
         this.segments = new SegmentLifecycle(
-                context.getRuntime().random(),
-                context.getCounters(),
+                environment.runtime().random(),
+                environment.counters(),
                 registry,
                 writer,
                 checkpointer,
-                new StagingArea.Pool(storage.getLayout(), maxQueuedBytes),
-                consumer -> createSubscriptions(consumer, isSlow, maxQueuedBytes));
+                new StagingArea.Pool(storage.getLayout(), environment.queueBytes()),
+                consumer -> new SubscriptionManager(environment, writer, frameWriter, consumer));
         this.subscriptions = segments.getSubscriptions();
-        this.targetSegments = new TargetSegments(context, storage, registry, segments, writer, checkpointer);
-        List<IncomingFeed> storedFeeds = storage.claimFeeds(context.getRuntime().shardIndex());
+        this.targetSegments = new TargetSegments(environment, storage, registry, segments, writer, checkpointer);
+        List<IncomingFeed> storedFeeds = storage.claimFeeds(environment.runtime().shardIndex());
         for (IncomingFeed feed : storedFeeds) {
             if (!feed.getGenerations().isEmpty()) {
                 gate.publishGenerations(
@@ -76,20 +75,17 @@ public final class ViewHost {
         }
         registry.addStoredFeeds(storedFeeds);
         segments.resumeClearing();
-        context.getRuntime().loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
-        context.getRuntime().loop().scheduleRepeatedly(StreamTiming.CURSOR_INTERVAL_NANOS, this::mergeIdleGroups);
+        environment.runtime().loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
+        environment.runtime().loop().scheduleRepeatedly(StreamTiming.CURSOR_INTERVAL_NANOS, this::mergeIdleGroups);
     }
 
     public void handleMetadataChange() {
-        ClusterMetadata metadata = context.getMetadata();
+        ClusterMetadata metadata = environment.getMetadata();
         if (metadata.ranges().isEmpty()) {
             return;
         }
-        BitSet heldRanges = new BitSet();
-        for (int range = 0; range < metadata.ranges().size(); range++) {
-            heldRanges.set(range, metadata.ranges().get(range).isHeldBy(context.getNodeId()));
-        }
-        BitSet targetRanges = TargetSegments.findTargetRanges(context);
+        BitSet heldRanges = metadata.findHeldRanges(environment.runtime().nodeId());
+        BitSet targetRanges = TargetSegments.findTargetRanges(metadata, environment.runtime().nodeId());
         var assignment = new Assignment(
                 heldRanges,
                 targetRanges,
@@ -154,12 +150,12 @@ public final class ViewHost {
     }
 
     /** Counts the segments of a view that cannot serve a read that tolerates a lag of {@code maxAgeNanos}. */
-    public SegmentCensus countUnreadableSegments(int viewId, long maxAgeNanos) {
-        SegmentCensus census = new SegmentCensus(context.getLayout().rangeCount());
+    public SegmentCounts countUnreadableSegments(int viewId, long maxAgeNanos) {
+        SegmentCounts counts = new SegmentCounts(storage.getLayout().rangeCount());
         for (IncomingFeed feed : registry.listFeeds(viewId, _ -> true)) {
-            census.addFeed(feed, context.getRuntime().clock(), maxAgeNanos);
+            counts.addFeed(feed, environment.runtime().clock(), maxAgeNanos);
         }
-        return census;
+        return counts;
     }
 
     /**
@@ -190,18 +186,18 @@ public final class ViewHost {
         storage.acquireRanges(viewId, subtract(heldRanges, view.getHeldRanges()));
         view.setHeldRanges(heldRanges);
         writer.markGateChanged(viewId);
-        for (int baseRange = 0; baseRange < context.getLayout().rangeCount(); baseRange++) {
-            if (context.getRuntime().ownsRange(baseRange)) {
+        for (int baseRange = 0; baseRange < storage.getLayout().rangeCount(); baseRange++) {
+            if (environment.runtime().ownsRange(baseRange)) {
                 boolean isNew = view.findFeed(baseRange) == null;
                 if (isNew) {
-                    view.addFeed(new IncomingFeed(viewId, baseRange, context.getLayout()));
+                    view.addFeed(new IncomingFeed(viewId, baseRange, storage.getLayout()));
                 }
                 boolean isEmpty = isNew && !storage.wasViewLoaded(viewId);
                 reconcileFeed(requireNonNull(view.findFeed(baseRange)), isEmpty, heldRanges, targetRanges);
             }
         }
         if (!releasedRanges.isEmpty()) {
-            writer.runAfterWrite(() -> context.getRuntime()
+            writer.runAfterWrite(() -> environment.runtime()
                     .backgroundWorkers()
                     .run(() -> storage.releaseRanges(viewId, releasedRanges), () -> {}));
         }
@@ -209,7 +205,7 @@ public final class ViewHost {
 
     /** @param isEmpty whether the store is known to hold no row of {@code feed} */
     private void reconcileFeed(IncomingFeed feed, boolean isEmpty, BitSet heldRanges, BitSet targetRanges) {
-        int epoch = context.getMetadata().ranges().get(feed.getBaseRange()).epoch();
+        int epoch = environment.getMetadata().ranges().get(feed.getBaseRange()).epoch();
         if (feed.getEpoch() != epoch) {
             // Indexes of different epochs are not comparable, so no high-water mark carries over.
             segments.removeAllGroups(feed);
@@ -226,34 +222,6 @@ public final class ViewHost {
             segments.addClearingGroup(feed, builtRanges);
         }
         segments.updateStaging(feed);
-    }
-
-    private SubscriptionManager createSubscriptions(FeedConsumer consumer, LongPredicate isSlow, long maxQueuedBytes) {
-        var selector = new SourceSelector(
-                context.getNodeId(),
-                context::getMetadata,
-                context.getTransport()::isReachable,
-                isSlow,
-                context::hasBacklog);
-        var frameWriter = new FrameWriter(
-                context.getNodeId(),
-                storage.getStore(),
-                writer,
-                checkpointer,
-                context.getMaintenanceBudget(),
-                context.getMetadataService(),
-                context.getCounters(),
-                context.getStatistics());
-        return new SubscriptionManager(
-                context.getRuntime(),
-                context.getTransport(),
-                context.getCounters(),
-                () -> context.getMetadata().schema().version(),
-                selector,
-                writer,
-                frameWriter,
-                consumer,
-                maxQueuedBytes);
     }
 
     private void handleTick() {

@@ -3,7 +3,7 @@ package io.rangeview.admin.dashboard;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.node.NodeStatus;
-import io.rangeview.view.subscriber.SegmentCensus;
+import io.rangeview.view.subscriber.SegmentCounts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -17,7 +17,7 @@ import java.util.TreeMap;
  *
  * @param rangeCounts by row or column, the ranges that it covers
  * @param replicaCounts by row, the view replicas that the metadata assigns
- * @param countsByState by cell, for the states that occur: a {@link SegmentCensus.Condition} or {@link #DOWN}
+ * @param countsByState by cell, for the states that occur: a {@link SegmentCounts.Condition} or {@link #DOWN}
  */
 public record SegmentGrid(int size, int[] rangeCounts, int[] replicaCounts, Map<String, int[]> countsByState) {
     /** The replica's node did not answer. */
@@ -26,20 +26,20 @@ public record SegmentGrid(int size, int[] rangeCounts, int[] replicaCounts, Map<
     /** Builds the grid from {@code statuses}, which holds the live nodes by id. */
     static SegmentGrid buildGrid(ClusterMetadata metadata, Map<Long, NodeStatus> statuses, int viewId) {
         int rangeCount = metadata.ranges().size();
-        int size = SegmentCensus.getGridSize(rangeCount);
+        int size = SegmentCounts.getGridSize(rangeCount);
         SegmentGrid grid = new SegmentGrid(size, new int[size], new int[size], new TreeMap<>());
         for (int range = 0; range < rangeCount; range++) {
-            grid.rangeCounts[SegmentCensus.getGridIndex(range, rangeCount)]++;
+            grid.rangeCounts[SegmentCounts.getGridIndex(range, rangeCount)]++;
         }
         List<Integer> wholeRow = Arrays.stream(grid.rangeCounts).boxed().toList();
         for (int range = 0; range < rangeCount; range++) {
-            int row = SegmentCensus.getGridIndex(range, rangeCount);
+            int row = SegmentCounts.getGridIndex(range, rangeCount);
             for (long nodeId : listHolders(metadata.ranges().get(range))) {
                 NodeStatus status = statuses.get(nodeId);
                 NodeStatus.View report = status == null ? null : status.findView(viewId);
                 grid.replicaCounts[row]++;
                 if (report == null) {
-                    grid.addCounts(status == null ? DOWN : SegmentCensus.Condition.BUILDING.name(), row, wholeRow);
+                    grid.addCounts(status == null ? DOWN : SegmentCounts.Condition.BUILDING.name(), row, wholeRow);
                 } else {
                     grid.addReport(report, range, row);
                 }
@@ -57,7 +57,7 @@ public record SegmentGrid(int size, int[] rangeCounts, int[] replicaCounts, Map<
     }
 
     private void addReport(NodeStatus.View report, int viewRange, int row) {
-        for (SegmentCensus.Block block : report.unreadableSegments()) {
+        for (SegmentCounts.Block block : report.unreadableSegments()) {
             if (Collections.binarySearch(block.viewRanges(), viewRange) >= 0) {
                 addCounts(block.condition().name(), row, block.segmentCounts());
             }

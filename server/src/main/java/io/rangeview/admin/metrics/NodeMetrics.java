@@ -9,7 +9,7 @@ import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Table;
-import io.rangeview.view.subscriber.SegmentCensus;
+import io.rangeview.view.subscriber.SegmentCounts;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -129,7 +129,7 @@ public record NodeMetrics(
                 labels);
         metrics.addCounter(
                 "view_refused_reads", "View reads that no replica served.", report.refusedReadCount(), labels);
-        for (SegmentCensus.Condition condition : SegmentCensus.Condition.values()) {
+        for (SegmentCounts.Condition condition : SegmentCounts.Condition.values()) {
             metrics.addGauge(
                     "view_unreadable_segments",
                     "Segments on this node that close their view replica to reads.",
@@ -200,9 +200,9 @@ public record NodeMetrics(
         return status.replicas().stream().filter(predicate).count();
     }
 
-    private static long countSegments(NodeStatus.View report, SegmentCensus.Condition condition) {
+    private static long countSegments(NodeStatus.View report, SegmentCounts.Condition condition) {
         long segmentCount = 0;
-        for (SegmentCensus.Block block : report.unreadableSegments()) {
+        for (SegmentCounts.Block block : report.unreadableSegments()) {
             if (block.condition() == condition) {
                 long countPerViewRange = block.segmentCounts().stream()
                         .mapToLong(Integer::longValue)

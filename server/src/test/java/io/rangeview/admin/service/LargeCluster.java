@@ -17,7 +17,7 @@ import io.rangeview.node.NodeStatus;
 import io.rangeview.node.PartitionReport;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
-import io.rangeview.view.subscriber.SegmentCensus;
+import io.rangeview.view.subscriber.SegmentCounts;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -127,9 +127,9 @@ final class LargeCluster {
                 .forEach(heldRanges::set);
         boolean isRebuilding = nodeId % 3 == 1;
         int finishedTaskCount = isRebuilding ? RANGE_COUNT / 4 : RANGE_COUNT;
-        SegmentCensus census = new SegmentCensus(RANGE_COUNT);
+        SegmentCounts counts = new SegmentCounts(RANGE_COUNT);
         for (int baseRange = finishedTaskCount; baseRange < RANGE_COUNT; baseRange++) {
-            census.addSegments(SegmentCensus.Condition.BUILDING, baseRange, heldRanges);
+            counts.addSegments(SegmentCounts.Condition.BUILDING, baseRange, heldRanges);
         }
         NodeStatus.View view = new NodeStatus.View(
                 FakeNode.VIEW_ID,
@@ -139,7 +139,7 @@ final class LargeCluster {
                 RANGE_COUNT,
                 finishedTaskCount,
                 List.of(),
-                census.listBlocks(),
+                counts.listBlocks(),
                 0);
         List<NodeStatus.Replica> replicas = heldRanges.stream()
                 .mapToObj(range -> new NodeStatus.Replica(

@@ -15,7 +15,7 @@ import java.util.TreeMap;
  * Counts one node's segments of one view that a read cannot use. To bound the result, base ranges are grouped into at
  * most {@link #MAX_GRID_SIZE} columns of equal width. Not thread-safe.
  */
-public final class SegmentCensus {
+public final class SegmentCounts {
     public static final int MAX_GRID_SIZE = 64;
 
     private final int rangeCount;
@@ -32,7 +32,7 @@ public final class SegmentCensus {
     /** Each of {@code viewRanges} has {@code segmentCounts[c]} segments with {@code condition} in column {@code c}. */
     public record Block(Condition condition, List<Integer> viewRanges, List<Integer> segmentCounts) {}
 
-    public SegmentCensus(int rangeCount) {
+    public SegmentCounts(int rangeCount) {
         this.rangeCount = rangeCount;
     }
 
@@ -46,7 +46,7 @@ public final class SegmentCensus {
         return range * getGridSize(rangeCount) / rangeCount;
     }
 
-    public void addAll(SegmentCensus other) {
+    public void addAll(SegmentCounts other) {
         other.countsByViewRanges.forEach((condition, groups) ->
                 groups.forEach((viewRanges, counts) -> addCounts(counts, getCounts(condition, viewRanges))));
     }

@@ -1,0 +1,36 @@
+package io.rangeview.view.subscriber;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.MetadataService;
+import io.rangeview.flow.MaintenanceBudget;
+import io.rangeview.metrics.Counters;
+import io.rangeview.metrics.ShardStatistics;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.transport.Transport;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+
+/**
+ * What one shard's view replicas use of the rest of the node.
+ *
+ * @param metadata returns the version that the shard has been told of
+ * @param isSlow whether a node should source no feed
+ * @param hasBacklog whether a node should not take feeds back yet
+ * @param queueBytes the size limit of the received frames, and that of the staged rows
+ */
+public record SubscriberEnvironment(
+        ShardRuntime runtime,
+        Transport transport,
+        Supplier<ClusterMetadata> metadata,
+        MetadataService metadataService,
+        MaintenanceBudget budget,
+        Counters counters,
+        ShardStatistics statistics,
+        LongPredicate isSlow,
+        LongPredicate hasBacklog,
+        long queueBytes) {
+
+    ClusterMetadata getMetadata() {
+        return metadata.get();
+    }
+}
