@@ -1,7 +1,5 @@
 package io.rangeview.node;
 
-import io.rangeview.view.subscriber.SubscriberEnvironment;
-import io.rangeview.view.source.SourceEnvironment;
 import io.rangeview.cluster.LocalReplica;
 import io.rangeview.cluster.ReplicaReconciler;
 import io.rangeview.coordinator.CoordinatorEnvironment;
@@ -31,6 +29,8 @@ import io.rangeview.view.gate.ViewGate;
 import io.rangeview.view.gate.ViewReader;
 import io.rangeview.view.gate.ViewReplicaControl;
 import io.rangeview.view.source.FeedSource;
+import io.rangeview.view.source.SourceEnvironment;
+import io.rangeview.view.subscriber.SubscriberEnvironment;
 import io.rangeview.view.subscriber.ViewHost;
 import io.rangeview.view.subscriber.ViewStorage;
 import java.time.Duration;
@@ -78,7 +78,8 @@ final class Shard {
                 new QueueProbe(runtime, environment.raftLog()),
                 () -> applyBacklog.measureBacklogNanos(getReplicas().listReplicas()));
         this.feedSource = new FeedSource(
-                new SourceEnvironment(runtime, context.getMaintenanceBudget(), context.getFaults(), context.getCounters()),
+                new SourceEnvironment(
+                        runtime, context.getMaintenanceBudget(), context.getFaults(), context.getCounters()),
                 context.getTransport(),
                 context.getLayout().rangeCount(),
                 options.queueBytes(),

@@ -35,7 +35,12 @@ final class CopyTask {
     private boolean isBusy;
 
     /** Creates a task that runs {@code idleListener} whenever it could start another chunk. */
-    CopyTask(SourceEnvironment environment, FeedControl control, Runnable idleListener, BaseReplica replica, int tableId) {
+    CopyTask(
+            SourceEnvironment environment,
+            FeedControl control,
+            Runnable idleListener,
+            BaseReplica replica,
+            int tableId) {
         this.environment = environment;
         this.control = control;
         this.idleListener = idleListener;
@@ -102,7 +107,8 @@ final class CopyTask {
         if (injectedDelayNanos > 0) {
             pauseFor(injectedDelayNanos);
         } else {
-            environment.budget()
+            environment
+                    .budget()
                     .paceRead(MaintenancePriority.REBUILD, reader.getByteCount(), reader.getRowCount(), this::resume);
         }
     }

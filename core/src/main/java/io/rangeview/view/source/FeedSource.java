@@ -47,7 +47,12 @@ public final class FeedSource implements ReplicaObserver {
     private final CatchUpScheduler catchUpScheduler;
 
     /** {@code queueBytes} limits the recent deltas. */
-    public FeedSource(SourceEnvironment environment, Transport transport, int rangeCount, long queueBytes, IntFunction<@Nullable BaseReplica> replicaFinder) {
+    public FeedSource(
+            SourceEnvironment environment,
+            Transport transport,
+            int rangeCount,
+            long queueBytes,
+            IntFunction<@Nullable BaseReplica> replicaFinder) {
         this.runtime = environment.runtime();
         this.transport = transport;
         this.replicaFinder = replicaFinder;

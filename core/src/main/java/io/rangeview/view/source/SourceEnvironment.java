@@ -6,4 +6,5 @@ import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.table.FaultInjector;
 
 /** What the copies and catch-ups of one shard need to read their chunks. */
-public record SourceEnvironment(ShardRuntime runtime, MaintenanceBudget budget, FaultInjector faults, Counters counters) {}
+public record SourceEnvironment(
+        ShardRuntime runtime, MaintenanceBudget budget, FaultInjector faults, Counters counters) {}

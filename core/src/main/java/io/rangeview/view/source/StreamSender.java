@@ -1,5 +1,6 @@
 package io.rangeview.view.source;
 
+import io.rangeview.flow.ServiceLimits;
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Channel;
@@ -178,9 +179,21 @@ final class StreamSender {
         });
     }
 
+    /**
+     * Returns for how long the oldest live event has waited. A standing queue also counts by its size, up to the lag at which all
+     * writes are refused. So however fast rows arrive, admission slows them before their feeds would have to catch up.
+     */
+    private long computeLagNanos() {
+        long waitNanos = runtime.getNowNanos() - live.queue.getFirst().queuedNanos();
+        if (waitNanos < ServiceLimits.MAX_QUEUE_DELAY_NANOS) {
+            return waitNanos;
+        }
+        double usedShare = 2.0 * live.queuedBytes / (live.queuedBytes + Math.max(0, livePool.freeBytes));
+        return Math.max(waitNanos, (long) (usedShare * ServiceLimits.FULL_REFUSAL_LAG_NANOS));
+    }
+
     private SubscriberMessage takeMessage(Lane name, LaneState lane) {
-        long queuedNanos =
-                lane.canSend() ? runtime.getNowNanos() - lane.queue.getFirst().queuedNanos() : 0;
+        long lagNanos = name == Lane.LIVE ? computeLagNanos() : 0;
         List<StreamEvent> events = new ArrayList<>();
         long endBytes = lane.sentBytes + MAX_MESSAGE_BYTES;
         while (lane.canSend() && lane.sentBytes < endBytes) {
@@ -189,7 +202,7 @@ final class StreamSender {
             lane.sentBytes += queued.byteCount();
             events.add(queued.event());
         }
-        int queuedMillis = Math.clamp(TimeUnit.NANOSECONDS.toMillis(queuedNanos), 0, Integer.MAX_VALUE);
-        return new SubscriberMessage(streamId, incarnation, name, ++lane.sequence, queuedMillis, events);
+        int lagMillis = Math.clamp(TimeUnit.NANOSECONDS.toMillis(lagNanos), 0, Integer.MAX_VALUE);
+        return new SubscriberMessage(streamId, incarnation, name, ++lane.sequence, lagMillis, events);
     }
 }

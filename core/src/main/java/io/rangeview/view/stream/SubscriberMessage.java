@@ -11,10 +11,10 @@ import java.util.List;
  * @param incarnation chosen at random by the source when it opens the stream. A late duplicate of the first request can open a
  *     stream again that the source has forgotten, and the events of the two must not be mixed
  * @param sequence counts the lane's messages from 1; 0 resets the stream
- * @param queuedMillis for how long the oldest of the events has waited for credit
+ * @param lagMillis the lag that the wait for credit has added to the events of the live lane
  */
 public record SubscriberMessage(
-        long streamId, long incarnation, Lane lane, long sequence, int queuedMillis, List<StreamEvent> events)
+        long streamId, long incarnation, Lane lane, long sequence, int lagMillis, List<StreamEvent> events)
         implements Encodable {
     private static final Lane[] LANES = Lane.values();
 
@@ -38,7 +38,7 @@ public record SubscriberMessage(
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeLong(streamId).writeLong(incarnation).writeEnum(lane).writeVarLong(sequence);
-        writer.writeVarLong(queuedMillis).writeList(events, StreamEvent::writeTo);
+        writer.writeVarLong(lagMillis).writeList(events, StreamEvent::writeTo);
     }
 
     public static SubscriberMessage readFrom(ByteReader reader) {

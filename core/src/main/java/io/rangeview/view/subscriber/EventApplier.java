@@ -62,7 +62,7 @@ final class EventApplier {
             applyBulkMessages();
             return;
         }
-        long queuedNanos = TimeUnit.MILLISECONDS.toNanos(message.queuedMillis());
+        long queuedNanos = TimeUnit.MILLISECONDS.toNanos(message.lagMillis());
         for (StreamEvent event : message.events()) {
             if (!applyLiveEvent(stream, event, queuedNanos)) {
                 listener.handleInvalidEvent(stream);

@@ -1,11 +1,8 @@
 package io.rangeview.view.subscriber;
 
 import io.rangeview.cluster.MetadataCommand;
-import io.rangeview.cluster.MetadataService;
-import io.rangeview.flow.MaintenanceBudget;
 import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.metrics.Counters;
-import io.rangeview.metrics.ShardStatistics;
 import io.rangeview.storage.Store;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.stream.FrameKind;
@@ -57,8 +54,9 @@ final class FrameWriter {
         }
         long byteCount = frame.countRowBytes();
         recordCopyProgress(group, rowCount, byteCount);
-        writer.runAfterWrite(
-                () -> environment.budget().paceWrite(MaintenancePriority.REBUILD, store, byteCount, rowCount, acknowledgement));
+        writer.runAfterWrite(() -> environment
+                .budget()
+                .paceWrite(MaintenancePriority.REBUILD, store, byteCount, rowCount, acknowledgement));
     }
 
     private void writeRows(SegmentGroup group, List<RowMutation> rows) {
@@ -75,8 +73,12 @@ final class FrameWriter {
         if (group.getState() == SegmentState.COMPLETE) {
             counters.increment(Counters.Counter.COMPLETED_TASKS);
             if (group.hasUnreportedDrift()) {
-                environment.metadataService().submit(new MetadataCommand.ReportSegmentDrift(
-                        environment.runtime().nodeId(), group.getViewRanges().cardinality(), group.getCopiedRowCount()));
+                environment
+                        .metadataService()
+                        .submit(new MetadataCommand.ReportSegmentDrift(
+                                environment.runtime().nodeId(),
+                                group.getViewRanges().cardinality(),
+                                group.getCopiedRowCount()));
             }
         }
     }

@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 
 /**
  * Keeps each segment group of one shard subscribed at one source, over one stream for each source. Periodic work visits the
@@ -55,7 +54,8 @@ final class SubscriptionManager {
     private long lastProofRequestNanos;
     private boolean isUrgentProbeScheduled;
 
-    SubscriptionManager(SubscriberEnvironment environment, ViewWriter writer, FrameWriter frameWriter, FeedConsumer consumer) {
+    SubscriptionManager(
+            SubscriberEnvironment environment, ViewWriter writer, FrameWriter frameWriter, FeedConsumer consumer) {
         this.environment = environment;
         this.runtime = environment.runtime();
         this.transport = environment.transport();
@@ -140,7 +140,8 @@ final class SubscriptionManager {
     }
 
     private ProbeStamp readStamp() {
-        return ProbeStamp.readClock(runtime.clock()).withSchemaVersion(environment.getMetadata().schema().version());
+        return ProbeStamp.readClock(runtime.clock())
+                .withSchemaVersion(environment.getMetadata().schema().version());
     }
 
     private IncomingStream getStream(SegmentGroup group) {

@@ -13,7 +13,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +65,8 @@ public final class ViewHost {
                 consumer -> new SubscriptionManager(environment, writer, frameWriter, consumer));
         this.subscriptions = segments.getSubscriptions();
         this.targetSegments = new TargetSegments(environment, storage, registry, segments, writer, checkpointer);
-        List<IncomingFeed> storedFeeds = storage.claimFeeds(environment.runtime().shardIndex());
+        List<IncomingFeed> storedFeeds =
+                storage.claimFeeds(environment.runtime().shardIndex());
         for (IncomingFeed feed : storedFeeds) {
             if (!feed.getGenerations().isEmpty()) {
                 gate.publishGenerations(
@@ -85,7 +85,8 @@ public final class ViewHost {
             return;
         }
         BitSet heldRanges = metadata.findHeldRanges(environment.runtime().nodeId());
-        BitSet targetRanges = TargetSegments.findTargetRanges(metadata, environment.runtime().nodeId());
+        BitSet targetRanges =
+                TargetSegments.findTargetRanges(metadata, environment.runtime().nodeId());
         var assignment = new Assignment(
                 heldRanges,
                 targetRanges,
@@ -197,7 +198,8 @@ public final class ViewHost {
             }
         }
         if (!releasedRanges.isEmpty()) {
-            writer.runAfterWrite(() -> environment.runtime()
+            writer.runAfterWrite(() -> environment
+                    .runtime()
                     .backgroundWorkers()
                     .run(() -> storage.releaseRanges(viewId, releasedRanges), () -> {}));
         }

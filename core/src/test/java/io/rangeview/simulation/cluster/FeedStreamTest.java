@@ -98,7 +98,7 @@ final class FeedStreamTest {
         cluster.writeRows(cluster.getMachine(0), 70, driver, 100_000);
         cluster.runFor(Duration.ofSeconds(2));
 
-        assertThat(traffic.getMaxQueuedMillis()).isPositive();
+        assertThat(traffic.getMaxLagMillis()).isPositive();
         assertThat(traffic.countJoinedFeeds()).isZero();
         assertThat(cluster.sumCounter(Counter.FEED_GAPS)).isZero();
         cluster.assertConvergence(70);

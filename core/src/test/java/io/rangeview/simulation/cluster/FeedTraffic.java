@@ -40,10 +40,10 @@ final class FeedTraffic {
         return byteCount;
     }
 
-    /** Returns the longest that an event has waited for credit. */
-    int getMaxQueuedMillis() {
+    /** Returns the highest lag that a wait for credit has caused. */
+    int getMaxLagMillis() {
         return subscriberMessages.stream()
-                .mapToInt(sent -> sent.message().queuedMillis())
+                .mapToInt(sent -> sent.message().lagMillis())
                 .max()
                 .orElse(0);
     }
