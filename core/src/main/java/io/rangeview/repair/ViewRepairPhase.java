@@ -38,6 +38,7 @@ public final class ViewRepairPhase implements RepairPhase {
     private static final Logger LOGGER = LoggerFactory.getLogger(ViewRepairPhase.class);
     private static final int MAX_REBUILD_COUNT = 5;
     private static final long TARGET_BYTES_PER_ATTEMPT = 256 << 20;
+    private static final int MAX_SEGMENTS_PER_ATTEMPT = 1 << 20;
 
     private final long nodeId;
     private final Supplier<ClusterMetadata> metadata;
@@ -47,8 +48,7 @@ public final class ViewRepairPhase implements RepairPhase {
     private final RepairFindings findings;
     private final Map<ViewRangeId, Unit> unfinishedUnits = new HashMap<>();
 
-    /** The mean size of the view ranges in each view's latest attempt. */
-    private final Map<Integer, Long> rangeBytesByViewId = new HashMap<>();
+    private int heldViewRangeCount;
 
     /** The segments of one view range, by base range. */
     private static final class Unit {
@@ -79,6 +79,7 @@ public final class ViewRepairPhase implements RepairPhase {
     @Override
     public List<Long> listUnitIds(ClusterMetadata current) {
         BitSet heldRanges = current.findHeldRanges(nodeId);
+        heldViewRangeCount = heldRanges.cardinality() * current.schema().getViews().size();
         return specification.listViewIds(current.schema()).stream()
                 .flatMap(viewId -> heldRanges.stream().mapToObj(range -> new ViewRangeId(viewId, range).toLong()))
                 .sorted()
@@ -88,10 +89,10 @@ public final class ViewRepairPhase implements RepairPhase {
     @Override
     public List<Long> pollUnits(Deque<Long> readyUnitIds) {
         int viewId = toRangeId(readyUnitIds.getFirst()).viewId();
-        long rangeBytes = rangeBytesByViewId.getOrDefault(viewId, TARGET_BYTES_PER_ATTEMPT);
+        long rangeBytes = scrubber.storage().getStore().getDiskBytes() / Math.max(1, heldViewRangeCount);
         long maxCount = Math.min(
                 TARGET_BYTES_PER_ATTEMPT / (rangeBytes + 1),
-                DigestRequest.PREFERRED_MAX_DIGEST_COUNT
+                MAX_SEGMENTS_PER_ATTEMPT
                         / metadata.get().identity().rangeCount());
         List<Long> unitIds = new ArrayList<>();
         do {
@@ -138,8 +139,6 @@ public final class ViewRepairPhase implements RepairPhase {
         Map<ViewRangeId, BitSet> driftedSegments = new LinkedHashMap<>();
         for (ViewScrub.Comparison comparison : result.comparisons()) {
             ViewRangeId id = comparison.id();
-            rangeBytesByViewId.put(
-                    id.viewId(), result.scannedBytes() / result.comparisons().size());
             if (recordComparison(comparison)) {
                 unfinishedUnits.remove(id);
                 finishedUnitIds.add(id.toLong());

@@ -1,5 +1,6 @@
 package io.rangeview.repair;
 
+import static java.util.Objects.requireNonNull;
 import io.rangeview.metrics.PartitionSizeCollector;
 import io.rangeview.repair.digest.DigestAnswers;
 import io.rangeview.repair.digest.DigestQuery;
@@ -33,6 +34,7 @@ final class ViewScrub implements AutoCloseable {
     /** For each query, the indexes in {@code targets} of the view ranges whose segment is at that query's cursor. */
     private final Map<DigestQuery, BitSet> targetsByQuery = new LinkedHashMap<>();
 
+    private final List<Expectation> expectations = new ArrayList<>();
     private final List<Comparison> comparisons = new ArrayList<>();
     private @Nullable ViewRangeScan scan;
     private long scannedBytes;
@@ -53,6 +55,9 @@ final class ViewScrub implements AutoCloseable {
             long rebuiltRowCount,
             @Nullable PartitionSizeCollector partitionSizes) {}
 
+    /** The digests of the segments from {@code baseRange}, by target index. Only those in {@code targetIndexes} apply. */
+    private record Expectation(int baseRange, BitSet targetIndexes, long[] digests) {}
+
     /** Opens the snapshot. With a {@code collector}, the scrub deletes the hidden rows that it passes. */
     ViewScrub(ViewStorage storage, List<Target> targets, @Nullable HiddenRowCollector collector) {
         int viewId = targets.getFirst().id().viewId();
@@ -67,13 +72,19 @@ final class ViewScrub implements AutoCloseable {
         snapshot.narrowTo(Map.of(Family.ROWS, keys, Family.LARGE_CELLS, keys));
     }
 
-    /** Returns the queries whose answers {@link #scanChunk} needs, for the targets' view ranges in order. */
+    /** Returns the queries whose answers {@link #setAnswers} needs, for the targets' view ranges in order. */
     List<DigestQuery> listQueries() {
         return List.copyOf(targetsByQuery.keySet());
     }
 
+    /** Takes the answers to all queries. Call it before the first chunk. */
+    void setAnswers(DigestAnswers answers) {
+        targetsByQuery.forEach((query, targetIndexes) -> expectations.add(
+                new Expectation(query.baseRange(), targetIndexes, requireNonNull(answers.findDigests(query)))));
+    }
+
     /** Hashes about {@code chunkBytes} more, and compares the targets that it finishes. Returns whether any remain. */
-    boolean scanChunk(int chunkBytes, DigestAnswers answers) {
+    boolean scanChunk(int chunkBytes) {
         long endBytes = scannedBytes + chunkBytes;
         while (comparisons.size() < targets.size() && scannedBytes < endBytes) {
             Target target = targets.get(comparisons.size());
@@ -87,7 +98,7 @@ final class ViewScrub implements AutoCloseable {
                 collector.deleteGarbage(target.id(), scan.getGarbage());
             }
             if (!hasMore) {
-                comparisons.add(compareDigests(comparisons.size(), scan, answers));
+                comparisons.add(compareDigests(comparisons.size(), scan));
                 scan = null;
             }
         }
@@ -128,19 +139,18 @@ final class ViewScrub implements AutoCloseable {
         }
     }
 
-    private Comparison compareDigests(int targetIndex, ViewRangeScan finishedScan, DigestAnswers answers) {
+    private Comparison compareDigests(int targetIndex, ViewRangeScan finishedScan) {
         Target target = targets.get(targetIndex);
         BitSet matchingSegments = new BitSet();
         BitSet differingSegments = new BitSet();
-        targetsByQuery.forEach((query, targetIndexes) -> {
-            long[] digests = answers.findDigests(query);
-            if (digests != null && targetIndexes.get(targetIndex)) {
-                int baseRange = query.baseRange();
-                boolean isMatching =
-                        finishedScan.getDigest(baseRange) == digests[targetIndex] && !finishedScan.isDamaged(baseRange);
+        for (Expectation expected : expectations) {
+            if (expected.targetIndexes().get(targetIndex)) {
+                int baseRange = expected.baseRange();
+                boolean isMatching = finishedScan.getDigest(baseRange) == expected.digests()[targetIndex]
+                        && !finishedScan.isDamaged(baseRange);
                 (isMatching ? matchingSegments : differingSegments).set(baseRange);
             }
-        });
+        }
         long rebuiltRowCount = target.rebuiltSegments().stream()
                 .filter(matchingSegments::get)
                 .mapToLong(finishedScan::getRowCount)

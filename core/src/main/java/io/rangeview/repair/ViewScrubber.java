@@ -53,7 +53,8 @@ public record ViewScrubber(
                 .findFirst()
                 .orElse(null);
         if (unansweredQuery == null && !request.queries().isEmpty()) {
-            scanChunk(scrub, answers, callback);
+            scrub.setAnswers(answers);
+            scanChunk(scrub, callback);
             return;
         }
         scrub.close();
@@ -62,14 +63,14 @@ public record ViewScrubber(
         callback.accept(new Result(List.of(), 0, unavailableRange));
     }
 
-    private void scanChunk(ViewScrub scrub, DigestAnswers answers, Consumer<Result> callback) {
+    private void scanChunk(ViewScrub scrub, Consumer<Result> callback) {
         long startBytes = scrub.getScannedBytes();
         int chunkBytes = pacer.getChunkBytes();
         workers.submit(
-                () -> scrub.scanChunk(chunkBytes, answers),
+                () -> scrub.scanChunk(chunkBytes),
                 hasMore -> pacer.paceChunk(scrub.getScannedBytes() - startBytes, () -> {
                     if (hasMore) {
-                        scanChunk(scrub, answers, callback);
+                        scanChunk(scrub, callback);
                     } else {
                         finishScan(scrub, callback);
                     }

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * Asks for the digests of one shard's base ranges, with one message for each source node. A query goes to this node's own
+ * Asks for the digests of one shard's base ranges, with one message for each source node and 512 KiB of digests. A query goes to this node's own
  * or paired replica first, and to each other replica at most once.
  */
 public final class DigestClient {
@@ -92,9 +92,17 @@ public final class DigestClient {
             }
         }
         queriesBySourceId.forEach(
-                (sourceId, sourceQueries) -> sendRequest(sourceId, new SentRequest(call, sourceQueries, attemptIndex)));
+                (sourceId, sourceQueries) -> sendRequests(sourceId, call, sourceQueries, attemptIndex));
         if (call.unansweredRequestCount == 0) {
             call.callback.accept(call.answers);
+        }
+    }
+
+    private void sendRequests(long sourceId, Call call, List<DigestQuery> queries, int attemptIndex) {
+        int maxQueryCount = DigestRequest.MAX_DIGEST_COUNT / call.request.viewRanges().size();
+        for (int start = 0; start < queries.size(); start += maxQueryCount) {
+            List<DigestQuery> slice = queries.subList(start, Math.min(queries.size(), start + maxQueryCount));
+            sendRequest(sourceId, new SentRequest(call, slice, attemptIndex));
         }
     }
 

@@ -13,8 +13,8 @@ import java.util.List;
  */
 public record DigestRequest(int viewId, List<Integer> viewRanges, List<DigestQuery> queries, boolean isDryRun)
         implements Encodable {
-    /** A caller asks for about this many digests at most, so that an answer has up to 1 MiB. */
-    public static final int PREFERRED_MAX_DIGEST_COUNT = 1 << 17;
+    /** The most digests in one message: 512 KiB. */
+    static final int MAX_DIGEST_COUNT = 1 << 16;
 
     DigestRequest withQueries(List<DigestQuery> newQueries) {
         return new DigestRequest(viewId, viewRanges, newQueries, isDryRun);

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 public final class DigestServer {
     private static final long[] NO_DIGESTS = {};
 
-    /** A view replica whose segments are at different cursors repeats a base range, so this allows for more. */
-    private static final long MAX_DIGEST_COUNT = 4L * DigestRequest.PREFERRED_MAX_DIGEST_COUNT;
-
     private final Transport transport;
     private final RangeLayout layout;
     private final IntFunction<@Nullable BaseReplica> replicaFinder;
@@ -47,9 +44,8 @@ public final class DigestServer {
         }
 
         void startQueries() {
-            long maxQueryCount = MAX_DIGEST_COUNT / request.viewRanges().size();
             unverifiedCount = 1;
-            for (int queryIndex = 0; queryIndex < Math.min(answers.size(), maxQueryCount); queryIndex++) {
+            for (int queryIndex = 0; queryIndex < answers.size(); queryIndex++) {
                 startQuery(queryIndex);
             }
             finishVerification();
@@ -106,7 +102,8 @@ public final class DigestServer {
         }
 
         private void sendResponse() {
-            transport.send(senderId, Channel.DIGEST, new DigestMessage.Response(requestId, answers, isScrubPending));
+            var response = new DigestMessage.Response(requestId, answers, isScrubPending);
+            transport.runWhenBulkWritable(senderId, () -> transport.sendBulk(senderId, Channel.DIGEST, response));
         }
     }
 
@@ -127,6 +124,7 @@ public final class DigestServer {
     void handleRequest(long senderId, DigestMessage.Request message) {
         DigestRequest request = message.request();
         boolean isValid = !request.viewRanges().isEmpty()
+                && (long) request.viewRanges().size() * request.queries().size() <= DigestRequest.MAX_DIGEST_COUNT
                 && request.viewRanges().stream().allMatch(viewRange -> viewRange < layout.rangeCount())
                 && request.queries().stream().allMatch(query -> query.sinceIndex() >= 0 && query.index() >= 0);
         if (isValid) {

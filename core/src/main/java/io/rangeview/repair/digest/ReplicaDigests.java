@@ -86,11 +86,7 @@ public final class ReplicaDigests {
         if (currentDigests == null) {
             return null;
         }
-        List<Integer> viewRanges = selection.getViewRanges();
-        long[] digests = new long[viewRanges.size()];
-        for (int rangeIndex = 0; rangeIndex < digests.length; rangeIndex++) {
-            digests[rangeIndex] = currentDigests[viewRanges.get(rangeIndex)];
-        }
+        long[] digests = selection.selectDigests(currentDigests);
         history.visitDeltas(index, selection.createAccumulator(digests, -1));
         return digests;
     }

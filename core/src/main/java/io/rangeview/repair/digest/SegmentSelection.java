@@ -8,12 +8,12 @@ final class SegmentSelection {
     private static final int ABSENT = -1;
 
     private final int viewId;
-    private final List<Integer> viewRanges;
+    private final int[] viewRanges;
     private final Int2IntHashMap indexesByViewRange = new Int2IntHashMap(ABSENT);
 
     SegmentSelection(int viewId, List<Integer> viewRanges) {
         this.viewId = viewId;
-        this.viewRanges = viewRanges;
+        this.viewRanges = viewRanges.stream().mapToInt(Integer::intValue).toArray();
         for (int index = 0; index < viewRanges.size(); index++) {
             indexesByViewRange.put((int) viewRanges.get(index), index);
         }
@@ -23,8 +23,13 @@ final class SegmentSelection {
         return viewId;
     }
 
-    List<Integer> getViewRanges() {
-        return viewRanges;
+    /** Returns the selected elements of {@code digestsByViewRange}. */
+    long[] selectDigests(long[] digestsByViewRange) {
+        long[] digests = new long[viewRanges.length];
+        for (int index = 0; index < digests.length; index++) {
+            digests[index] = digestsByViewRange[viewRanges[index]];
+        }
+        return digests;
     }
 
     /** Returns a visitor that adds {@code sign} times each change of a selected segment to {@code digests}. */

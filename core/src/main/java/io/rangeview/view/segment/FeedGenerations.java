@@ -1,5 +1,6 @@
 package io.rangeview.view.segment;
 
+import java.util.Arrays;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.schema.RangeLayout;
@@ -45,7 +46,12 @@ public final class FeedGenerations {
         return record == null ? NONE : decode(record);
     }
 
-    static FeedGenerations decode(byte[] record) {
+    /** Returns whether {@code key} is that of the generations of the feed whose record has {@code feedKey}, and follows it. */
+    public static boolean isKeyOfFeed(byte[] key, byte[] feedKey) {
+        return key.length == KEY_BYTES && Arrays.equals(key, 0, KEY_BYTES - 1, feedKey, 0, feedKey.length);
+    }
+
+    public static FeedGenerations decode(byte[] record) {
         return new FeedGenerations(new ByteReader(record)
                 .readList(reader -> new Entry(reader.readLong(), BitSet.valueOf(reader.readBytes()))));
     }

@@ -60,10 +60,11 @@ public final class IncomingFeed {
         try (StoreIterator records = store.openIterator(
                 Family.STATE, Values.encodeInt(firstViewId), Values.encodeInt(lastViewId + 1), false, false)) {
             while (records.next()) {
-                if (records.getKey().length == KEY_BYTES) {
-                    IncomingFeed feed = decode(records.getKey(), records.getValue(), layout);
-                    feed.loadGenerations(store, layout);
-                    feeds.add(feed);
+                byte[] key = records.getKey();
+                if (key.length == KEY_BYTES) {
+                    feeds.add(decode(key, records.getValue(), layout));
+                } else if (!feeds.isEmpty() && FeedGenerations.isKeyOfFeed(key, feeds.getLast().key)) {
+                    feeds.getLast().readGenerations(records.getValue());
                 }
             }
         }
@@ -84,11 +85,12 @@ public final class IncomingFeed {
 
     /** Returns the position of the segment in {@code viewRange}, or null if this node does not hold it. */
     public @Nullable FeedPosition findPosition(int viewRange) {
-        return groups.stream()
-                .filter(group -> group.getViewRanges().get(viewRange))
-                .map(SegmentGroup::getPosition)
-                .findFirst()
-                .orElse(null);
+        for (int index = 0; index < groups.size(); index++) {
+            if (groups.get(index).getViewRanges().get(viewRange)) {
+                return groups.get(index).getPosition();
+            }
+        }
+        return null;
     }
 
     FeedGenerations getGenerations() {
@@ -192,9 +194,9 @@ public final class IncomingFeed {
         return feed;
     }
 
-    private void loadGenerations(StoreReader store, RangeLayout layout) {
+    private void readGenerations(byte[] record) {
         try {
-            generations = FeedGenerations.loadGenerations(store, layout, viewId, baseRange);
+            generations = FeedGenerations.decode(record);
         } catch (DecodingException exception) {
             discardCheckpoint(exception);
         }
@@ -229,7 +231,7 @@ public final class IncomingFeed {
     }
 
     private static BitSet readRanges(ByteReader reader, RangeLayout layout) {
-        BitSet ranges = new BitSet();
+        BitSet ranges = new BitSet(layout.rangeCount());
         long range = 0;
         for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
             range += reader.readVarInt();
