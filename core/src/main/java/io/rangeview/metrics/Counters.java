@@ -37,8 +37,6 @@ public final class Counters {
         DRIFTED_SEGMENTS,
         /** Bytes of base snapshots that this node has received. */
         RESTORED_BYTES,
-        /** Chunks of base snapshots, segment copies and segment clearing that this node has finished, even empty ones. */
-        RECOVERY_CHUNKS,
         OVERLOADED_REQUESTS,
         UNAVAILABLE_REQUESTS,
         TIMED_OUT_REQUESTS,

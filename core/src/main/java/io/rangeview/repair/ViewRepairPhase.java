@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.job.JobSpecification;
-import io.rangeview.repair.digest.DigestRequest;
 import io.rangeview.runtime.ShardCalls;
 import io.rangeview.schema.Table;
 import io.rangeview.view.gate.GateStatus;
@@ -79,7 +78,8 @@ public final class ViewRepairPhase implements RepairPhase {
     @Override
     public List<Long> listUnitIds(ClusterMetadata current) {
         BitSet heldRanges = current.findHeldRanges(nodeId);
-        heldViewRangeCount = heldRanges.cardinality() * current.schema().getViews().size();
+        heldViewRangeCount =
+                heldRanges.cardinality() * current.schema().getViews().size();
         return specification.listViewIds(current.schema()).stream()
                 .flatMap(viewId -> heldRanges.stream().mapToObj(range -> new ViewRangeId(viewId, range).toLong()))
                 .sorted()
@@ -92,8 +92,7 @@ public final class ViewRepairPhase implements RepairPhase {
         long rangeBytes = scrubber.storage().getStore().getDiskBytes() / Math.max(1, heldViewRangeCount);
         long maxCount = Math.min(
                 TARGET_BYTES_PER_ATTEMPT / (rangeBytes + 1),
-                MAX_SEGMENTS_PER_ATTEMPT
-                        / metadata.get().identity().rangeCount());
+                MAX_SEGMENTS_PER_ATTEMPT / metadata.get().identity().rangeCount());
         List<Long> unitIds = new ArrayList<>();
         do {
             unitIds.add(readyUnitIds.removeFirst());

@@ -1,6 +1,7 @@
 package io.rangeview.repair;
 
 import static java.util.Objects.requireNonNull;
+
 import io.rangeview.metrics.PartitionSizeCollector;
 import io.rangeview.repair.digest.DigestAnswers;
 import io.rangeview.repair.digest.DigestQuery;

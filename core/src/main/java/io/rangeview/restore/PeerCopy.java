@@ -250,7 +250,6 @@ final class PeerCopy implements PeerTransfer.Listener {
 
     /** A checkpoint is never stored without a row, because a starting node finds abandoned ranges by their rows. */
     private void storeRows(List<RowMutation> rows, PeerCopyCheckpoint reached, boolean storesSegments) {
-        context.getCounters().increment(Counters.Counter.RECOVERY_CHUNKS);
         if (rows.isEmpty()) {
             return;
         }

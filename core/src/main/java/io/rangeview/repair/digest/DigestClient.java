@@ -99,7 +99,8 @@ public final class DigestClient {
     }
 
     private void sendRequests(long sourceId, Call call, List<DigestQuery> queries, int attemptIndex) {
-        int maxQueryCount = DigestRequest.MAX_DIGEST_COUNT / call.request.viewRanges().size();
+        int maxQueryCount =
+                DigestRequest.MAX_DIGEST_COUNT / call.request.viewRanges().size();
         for (int start = 0; start < queries.size(); start += maxQueryCount) {
             List<DigestQuery> slice = queries.subList(start, Math.min(queries.size(), start + maxQueryCount));
             sendRequest(sourceId, new SentRequest(call, slice, attemptIndex));

@@ -135,7 +135,6 @@ final class SnapshotReceiver {
     }
 
     private void paceWrite(long byteCount, int rowCount, Runnable next) {
-        context.getCounters().increment(Counters.Counter.RECOVERY_CHUNKS);
         context.getMaintenanceBudget().paceWrite(MaintenancePriority.RESTORE, store, byteCount, rowCount, next);
     }
 

@@ -1,6 +1,5 @@
 package io.rangeview.view.segment;
 
-import java.util.Arrays;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.schema.RangeLayout;
@@ -10,6 +9,7 @@ import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.row.RowMutation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 

@@ -67,7 +67,6 @@ final class FrameWriter {
     private void recordCopyProgress(SegmentGroup group, int rowCount, long byteCount) {
         group.addCopiedRows(rowCount);
         checkpointer.recordProgress();
-        counters.increment(Counters.Counter.RECOVERY_CHUNKS);
         counters.add(Counters.Counter.COPIED_VIEW_ROWS, rowCount);
         counters.add(Counters.Counter.COPIED_VIEW_BYTES, byteCount);
         if (group.getState() == SegmentState.COMPLETE) {
