@@ -1,5 +1,6 @@
 package io.rangeview.table.apply;
 
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.DecodingException;
@@ -59,6 +60,11 @@ public final class BatchApplier {
      * @throws DriftException if a stored row is damaged; {@code writes} is then unchanged and the state is unusable
      */
     public AppliedBatch applyEntries(List<Entry> entries, WriteSet writes) {
+        return applyEntries(entries, writes, () -> false);
+    }
+
+    /** As {@link #applyEntries(List, WriteSet)}, but it stops after the first entry at which {@code isTimeUp} is true. */
+    public AppliedBatch applyEntries(List<Entry> entries, WriteSet writes, BooleanSupplier isTimeUp) {
         long firstIndex = state.getPosition().index() + 1;
         long previousChain = state.getChain();
         List<EntryChanges> changes = new ArrayList<>(entries.size());
@@ -66,7 +72,7 @@ public final class BatchApplier {
         for (Entry entry : entries) {
             changes.add(applyEntry(entry));
             rowCount += changes.getLast().rowChanges().size();
-            if (recorder.getDeltaBytes() >= MAX_DELTA_BYTES || rowCount >= MAX_ROW_COUNT) {
+            if (recorder.getDeltaBytes() >= MAX_DELTA_BYTES || rowCount >= MAX_ROW_COUNT || isTimeUp.getAsBoolean()) {
                 break;
             }
         }

@@ -1,5 +1,6 @@
 package io.rangeview.table.replica;
 
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.flow.ServiceLimits;
@@ -23,13 +24,14 @@ import java.util.concurrent.TimeUnit;
  * Applies the committed entries of a shard's replicas on foreground workers. One task serves many ranges with one store
  * write. More tasks run in parallel only when work queues up, as it does when rows must be read from the disk.
  * Clients wait for leaders only, so those have their own, urgent tasks. A range whose entries are slow gets tasks of
- * one entry each, so that no other range waits for it.
+ * its own, so that no other range waits for it.
  */
 final class ApplyScheduler {
     private static final int MAX_RUNNING_TASKS_PER_QUEUE = 6;
     private static final int MAX_TASK_ENTRIES = 128;
     private static final int MAX_TASK_BYTES = 2 << 20;
     private static final int ESTIMATE_DECAY_DIVISOR = 8;
+    private static final long MAX_TASK_NANOS = ServiceLimits.WRITE_LATENCY_NANOS;
     private static final long SLOW_ENTRY_NANOS = ServiceLimits.WRITE_LATENCY_NANOS / 4;
     private static final long PARALLEL_TASK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
@@ -122,7 +124,6 @@ final class ApplyScheduler {
             boolean isReady = !replica.isClosed() && !applyingReplicas.contains(replica);
             List<Entry> entries = isReady ? replica.fetchCommittedEntries() : List.of();
             if (!entries.isEmpty()) {
-                entries = queue.equals(slowQueue) ? entries.subList(0, 1) : entries;
                 applyingReplicas.add(replica);
                 replica.getMember().getBarrier().beginTask();
                 works.add(new Work(replica, entries));
@@ -135,17 +136,19 @@ final class ApplyScheduler {
         return works;
     }
 
-    /** Leaves the last works to a later task if rows are large: a short entry can move a row of megabytes. */
+    /** Leaves the last works to a later task if entries are slow or rows large: a short entry can move a row of megabytes. */
     private TaskResult applyWork(List<Work> works) {
         WriteSet writes = new WriteSet();
         List<CheckedRead<AppliedBatch>> batches = new ArrayList<>(works.size());
         List<Long> durationsNanos = new ArrayList<>(works.size());
         long deltaBytes = 0;
-        while (batches.size() < works.size() && deltaBytes < MAX_TASK_BYTES) {
+        long deadlineNanos = runtime.getNowNanos() + MAX_TASK_NANOS;
+        BooleanSupplier isTimeUp = () -> runtime.getNowNanos() - deadlineNanos >= 0;
+        while (batches.isEmpty() || (batches.size() < works.size() && deltaBytes < MAX_TASK_BYTES && !isTimeUp.getAsBoolean())) {
             Work work = works.get(batches.size());
             long startNanos = runtime.getNowNanos();
             CheckedRead<AppliedBatch> batch =
-                    CheckedRead.run(() -> work.replica().applyEntries(work.entries(), writes));
+                    CheckedRead.run(() -> work.replica().applyEntries(work.entries(), writes, isTimeUp));
             batches.add(batch);
             durationsNanos.add(runtime.getNowNanos() - startNanos);
             deltaBytes += batch.value() == null ? 0 : batch.value().deltaBytes();

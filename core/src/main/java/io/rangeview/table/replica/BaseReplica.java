@@ -1,5 +1,6 @@
 package io.rangeview.table.replica;
 
+import java.util.function.BooleanSupplier;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.replication.RaftGroup;
@@ -247,8 +248,8 @@ public final class BaseReplica {
     }
 
     /** Applies entries on a worker. At most one batch is between this call and {@link #publishBatch}. */
-    AppliedBatch applyEntries(List<Entry> entries, WriteSet writes) {
-        return new BatchApplier(store, state, context.getFaults(), context.getCounters()).applyEntries(entries, writes);
+    AppliedBatch applyEntries(List<Entry> entries, WriteSet writes, BooleanSupplier isTimeUp) {
+        return new BatchApplier(store, state, context.getFaults(), context.getCounters()).applyEntries(entries, writes, isTimeUp);
     }
 
     void publishBatch(AppliedBatch batch) {
