@@ -21,7 +21,9 @@ final class Call {
     private long targetId = ShardRuntime.NO_NODE;
     private @Nullable ConcurrencyLimiter window;
     private long attemptStartNanos;
-    private int unansweredAttemptCount;
+    /** One bit for each attempt that may change data. The last bit stands for all later attempts, and is never cleared. */
+    private long openAttemptBits;
+
     private @Nullable RequestException lastCause;
 
     /** What the call took from {@code limiter}, and when. */
@@ -135,7 +137,7 @@ final class Call {
 
     void startAttempt(long nodeId, long nowNanos) {
         attemptCount++;
-        unansweredAttemptCount++;
+        openAttemptBits |= 1L << Math.min(attemptCount, Long.SIZE - 1);
         targetId = nodeId;
         attemptStartNanos = nowNanos;
     }
@@ -145,23 +147,25 @@ final class Call {
         targetId = ShardRuntime.NO_NODE;
     }
 
-    /** Ends the current attempt, if there is one, with {@code cause}. */
+    /** Ends the current attempt, if there is one, and makes {@code cause} the reason that an error names. */
     void recordRefusal(RequestException cause) {
-        if (targetId != ShardRuntime.NO_NODE && cause.getKind() != RequestException.Kind.TIMEOUT) {
-            unansweredAttemptCount--;
-        }
         targetId = ShardRuntime.NO_NODE;
         lastCause = cause;
     }
 
-    /** Records the refusal of an earlier attempt of a read, which explains more than a timeout would. */
-    void setLastCause(RequestException cause) {
-        lastCause = cause;
+    /** Records a replica's refusal of any attempt. Unless it is a timeout, that attempt has changed nothing and never will. */
+    void closeAttempt(int attempt, RequestException cause) {
+        if (cause.getKind() != RequestException.Kind.TIMEOUT && attempt < Long.SIZE - 1) {
+            openAttemptBits &= ~(1L << attempt);
+        }
+        if (!operation.isWrite()) {
+            lastCause = cause; // Even that of an earlier attempt explains more than a timeout would.
+        }
     }
 
     /** Returns whether this is a write of which some attempt may have reached the log. */
     boolean isOutcomeUnknown() {
-        return operation.isWrite() && unansweredAttemptCount > 0;
+        return operation.isWrite() && openAttemptBits != 0;
     }
 
     /** Returns the error for giving up now. It says "not applied" only if that is certain. */

@@ -187,7 +187,6 @@ public final class ShardCoordinator {
             call.recordRefusal(new RequestException(RequestException.Kind.UNAVAILABLE, cause));
             startAttemptAfter(MIN_BACKOFF_NANOS, call);
         } else if (isWrite && !call.tryEnterWindow(getWriteWindow(targetId))) {
-            call.abandonAttempt();
             call.recordRefusal(createOverload("its leader's node has too many unanswered writes of the coordinator"));
             handleOverload(call);
         } else {
@@ -222,10 +221,9 @@ public final class ShardCoordinator {
                 call.getOperation().fail(failure);
             }
             case Reply.Retry retry -> {
+                call.closeAttempt(attempt, retry.cause());
                 if (call.isCurrentAttempt(attempt)) {
                     handleRetry(call, retry);
-                } else if (!call.getOperation().isWrite()) {
-                    call.setLastCause(retry.cause());
                 }
             }
         }

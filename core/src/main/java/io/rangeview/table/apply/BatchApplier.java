@@ -1,6 +1,5 @@
 package io.rangeview.table.apply;
 
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.DecodingException;
@@ -21,6 +20,7 @@ import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.row.RowStorage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -180,8 +180,9 @@ final class WriteApplier {
                 : ViewLagCheck.findRefusalCause(
                         partition, viewRanges, state.getKeyspace().layout());
         if (cause != null) {
-            unrecordedOutcomes.add(
-                    new WriteOutcome(command.id(), new RequestException(RequestException.Kind.OVERLOADED, cause)));
+            RequestException refusal = new RequestException(RequestException.Kind.OVERLOADED, cause);
+            unrecordedOutcomes.add(new WriteOutcome(
+                    command.id(), refusal, null, state.getPosition().index() + 1));
         }
         return cause != null;
     }

@@ -13,11 +13,14 @@ import org.jspecify.annotations.Nullable;
  * The final result of a write. It was applied if both {@code failure} and {@code currentRows} are null.
  *
  * @param currentRows the rows on which a conditional write's conditions failed
+ * @param refusedIndex 0, or the index of the only entry that {@code failure} concerns. Such an outcome is not final and never
+ *     stored: another entry of the same write may apply it
  */
 public record WriteOutcome(
         WriteId id,
         @Nullable RequestException failure,
-        @Nullable ReadResult currentRows) implements Encodable {
+        @Nullable ReadResult currentRows,
+        long refusedIndex) implements Encodable {
     /** Bounds the session table, which keeps outcomes for retries, and the change log. */
     private static final int MAX_RETAINED_ROW_BYTES = 8 << 10;
 
@@ -27,6 +30,10 @@ public record WriteOutcome(
 
     public WriteOutcome(WriteId id, @Nullable RequestException failure) {
         this(id, failure, null);
+    }
+
+    public WriteOutcome(WriteId id, @Nullable RequestException failure, @Nullable ReadResult currentRows) {
+        this(id, failure, currentRows, 0);
     }
 
     public Reply toReply() {

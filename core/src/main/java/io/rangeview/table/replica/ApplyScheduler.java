@@ -1,6 +1,5 @@
 package io.rangeview.table.replica;
 
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.flow.ServiceLimits;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Applies the committed entries of a shard's replicas on foreground workers. One task serves many ranges with one store
@@ -144,7 +144,8 @@ final class ApplyScheduler {
         long deltaBytes = 0;
         long deadlineNanos = runtime.getNowNanos() + MAX_TASK_NANOS;
         BooleanSupplier isTimeUp = () -> runtime.getNowNanos() - deadlineNanos >= 0;
-        while (batches.isEmpty() || (batches.size() < works.size() && deltaBytes < MAX_TASK_BYTES && !isTimeUp.getAsBoolean())) {
+        while (batches.isEmpty()
+                || (batches.size() < works.size() && deltaBytes < MAX_TASK_BYTES && !isTimeUp.getAsBoolean())) {
             Work work = works.get(batches.size());
             long startNanos = runtime.getNowNanos();
             CheckedRead<AppliedBatch> batch =

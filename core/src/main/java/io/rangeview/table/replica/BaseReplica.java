@@ -1,6 +1,5 @@
 package io.rangeview.table.replica;
 
-import java.util.function.BooleanSupplier;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.replication.RaftGroup;
@@ -19,6 +18,7 @@ import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.RangeKeyspace;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -249,7 +249,8 @@ public final class BaseReplica {
 
     /** Applies entries on a worker. At most one batch is between this call and {@link #publishBatch}. */
     AppliedBatch applyEntries(List<Entry> entries, WriteSet writes, BooleanSupplier isTimeUp) {
-        return new BatchApplier(store, state, context.getFaults(), context.getCounters()).applyEntries(entries, writes, isTimeUp);
+        return new BatchApplier(store, state, context.getFaults(), context.getCounters())
+                .applyEntries(entries, writes, isTimeUp);
     }
 
     void publishBatch(AppliedBatch batch) {

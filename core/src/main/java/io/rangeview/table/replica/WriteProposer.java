@@ -49,16 +49,9 @@ public final class WriteProposer {
         }
     }
 
-    /** @param isRestricted whether its entry lists view ranges that it must not change */
-    private record PendingWrite(
-            WriteKind kind,
-            int byteCount,
-            long startNanos,
-            long index,
-            boolean isRestricted,
-            Consumer<Reply> callback) {
-        PendingWrite withCallback(Consumer<Reply> newCallback) {
-            return new PendingWrite(kind, byteCount, startNanos, index, isRestricted, newCallback);
+    private record PendingWrite(WriteKind kind, int byteCount, long startNanos, long index, Consumer<Reply> callback) {
+        PendingWrite addCallback(Consumer<Reply> newCallback) {
+            return new PendingWrite(kind, byteCount, startNanos, index, callback.andThen(newCallback));
         }
     }
 
@@ -69,12 +62,12 @@ public final class WriteProposer {
         this.batchDelivery = new BatchDelivery(context, replica);
     }
 
-    /** Proposes a write. A retry of a pending write replaces its callback. */
+    /** Proposes a write. A retry of a pending write shares its entry and its answer. */
     public void proposeWrite(WriteId id, EncodedWrite write, Consumer<Reply> callback) {
         WriteKey key = WriteKey.fromId(id);
         PendingWrite earlierAttempt = pendingWrites.get(key);
         if (earlierAttempt != null) {
-            pendingWrites.put(key, earlierAttempt.withCallback(callback));
+            pendingWrites.put(key, earlierAttempt.addCallback(callback));
             return;
         }
         Reply refusal = findRefusal(write.schemaVersion());
@@ -91,13 +84,7 @@ public final class WriteProposer {
         } else {
             pendingWrites.put(
                     key,
-                    new PendingWrite(
-                            write.kind(),
-                            write.payload().length,
-                            context.getNowNanos(),
-                            index,
-                            refusedViewRanges != null,
-                            callback));
+                    new PendingWrite(write.kind(), write.payload().length, context.getNowNanos(), index, callback));
             addPendingBytes(write.payload().length);
         }
     }
@@ -129,7 +116,7 @@ public final class WriteProposer {
     void handleOutcomes(List<WriteOutcome> outcomes) {
         for (int index = 0; index < outcomes.size() && !pendingWrites.isEmpty(); index++) {
             WriteOutcome outcome = outcomes.get(index);
-            PendingWrite pending = removePendingWrite(outcome.id());
+            PendingWrite pending = isOfEarlierEntry(outcome) ? null : removePendingWrite(outcome.id());
             if (pending != null) {
                 answerWrite(pending, outcome);
             }
@@ -159,9 +146,15 @@ public final class WriteProposer {
         }
     }
 
+    /** The refusal of an earlier leader's entry says nothing about the entry that a retry has here. */
+    private boolean isOfEarlierEntry(WriteOutcome outcome) {
+        PendingWrite pending = outcome.refusedIndex() == 0 ? null : pendingWrites.get(WriteKey.fromId(outcome.id()));
+        return pending != null && pending.index() != outcome.refusedIndex();
+    }
+
     private void answerWrite(PendingWrite pending, WriteOutcome outcome) {
         RequestException failure = outcome.failure();
-        if (pending.isRestricted() && failure != null && failure.getKind() == RequestException.Kind.OVERLOADED) {
+        if (failure != null && outcome.refusedIndex() != 0) {
             answerWhenVerified(new Reply.Retry(failure, context.getNodeId()), pending.callback());
         } else if (pending.kind() == WriteKind.CONDITIONAL) {
             answerWhenVerified(outcome.toReply(), pending.callback());

@@ -2,8 +2,10 @@ package io.rangeview.simulation.cluster;
 
 import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
+import static io.rangeview.simulation.cluster.ShipmentCluster.listValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.flow.LoadReport;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
 import io.rangeview.schema.KeyRange;
@@ -63,6 +65,53 @@ final class LocalAdmissionTest {
                 .setLatencyNanos(Duration.ofMillis(1).toNanos()));
         cluster.runFor(Duration.ofSeconds(5));
         cluster.assertConvergence(6000 - refusals.size());
+    }
+
+    @Test
+    void doesNotAnswerARetryWithTheRefusalOfAnEarlierLeadersEntry() {
+        cluster = new ShipmentCluster(1, 3);
+        cluster.createView(DRIVER_VIEW);
+        Machine leader = findLeader(0);
+        Machine coordinator = cluster.getMachines().stream()
+                .filter(machine -> machine != leader)
+                .findFirst()
+                .orElseThrow();
+        cluster.getMachines()
+                .forEach(machine ->
+                        machine.getDisk().setLatencyNanos(Duration.ofMillis(100).toNanos()));
+
+        List<CompletableFuture<Void>> writes = new ArrayList<>();
+        for (int stop = 0; stop < 200; stop++) {
+            reportViewLagTo(leader);
+            writes.add(cluster.startWrite(coordinator, 0, List.of(createUpsert(stop, 0, 1))));
+            cluster.runFor(Duration.ofMillis(5));
+        }
+        leader.crash();
+        cluster.runFor(Duration.ofSeconds(5));
+
+        List<Integer> storedStops = listValues(cluster.listStoredRows(coordinator, Shipments.TABLE), Shipments.STOP);
+        assertThat(storedStops).isNotEmpty().noneMatch(stop -> isRefused(writes.get(stop)));
+    }
+
+    @Test
+    void reportsARefusalThatOutlastsTheAttemptTimeoutAsNotApplied() {
+        cluster = new ShipmentCluster(1, 3);
+        cluster.createView(DRIVER_VIEW);
+        Machine leader = findLeader(0);
+        cluster.getMachines()
+                .forEach(machine ->
+                        machine.getDisk().setLatencyNanos(Duration.ofMillis(300).toNanos()));
+
+        List<CompletableFuture<Void>> writes = new ArrayList<>();
+        for (int tick = 0; tick < 60; tick++) {
+            cluster.getMachines().forEach(this::reportViewLagTo);
+            if (tick == 5) {
+                writes.add(cluster.startWrite(leader, 0, List.of(createUpsert(0, 0, 1))));
+            }
+            cluster.runFor(Duration.ofMillis(50));
+        }
+
+        assertThat(writes).singleElement().matches(LocalAdmissionTest::isRefused);
     }
 
     @Test
@@ -135,6 +184,31 @@ final class LocalAdmissionTest {
                 .satisfies(failure -> assertThat(failure).hasMessageContaining("it deletes many rows in steps"));
         assertThat(cluster.listStoredRows(follower, Shipments.TABLE)).isEmpty();
         assertThat(findLargestRecordRowCount(follower)).isBetween(512, 1024 + 514);
+    }
+
+    /** Makes {@code machine} believe that the two other nodes lag so far that it must refuse every write. */
+    private void reportViewLagTo(Machine machine) {
+        LoadReport report = new LoadReport(Duration.ofSeconds(5).toNanos(), false);
+        for (Machine peer : cluster.getMachines()) {
+            if (peer != machine) {
+                machine.getProcess()
+                        .getTransport(0)
+                        .injectMessage(peer.getDisk().getNodeId(), Channel.LOAD, report.toBytes());
+            }
+        }
+    }
+
+    private Machine findLeader(int id) {
+        return findMachine(cluster.getStatus(cluster.getMachine(0)).replicas().stream()
+                .filter(replica -> replica.range() == getRange(Shipments.TABLE, id))
+                .findFirst()
+                .orElseThrow()
+                .leaderId());
+    }
+
+    private static boolean isRefused(CompletableFuture<Void> write) {
+        return write.isCompletedExceptionally()
+                && ((RequestException) write.exceptionNow()).getKind() == RequestException.Kind.OVERLOADED;
     }
 
     private int findLargestRecordRowCount(Machine machine) {
