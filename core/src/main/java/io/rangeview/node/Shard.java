@@ -7,6 +7,7 @@ import io.rangeview.coordinator.ShardCoordinator;
 import io.rangeview.coordinator.admission.ReplayMonitor;
 import io.rangeview.flow.LoadDirectory;
 import io.rangeview.flow.LoadReport;
+import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.flow.NodeHealth;
 import io.rangeview.flow.QueueProbe;
 import io.rangeview.repair.BaseScrubber;
@@ -70,6 +71,8 @@ final class Shard {
         this.context = context;
         this.raftHost = raftHost;
         raftHost.setMaxCachedBytes(options.queueBytes());
+        raftHost.setLoadPacer((byteCount, entryCount, next) ->
+                context.getMaintenanceBudget().paceRead(MaintenancePriority.RESTORE, byteCount, entryCount, next));
         ViewGate gate = shared.gate();
         ApplyBacklog applyBacklog = new ApplyBacklog(runtime);
         this.health = new NodeHealth(

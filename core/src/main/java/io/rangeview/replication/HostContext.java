@@ -14,4 +14,5 @@ record HostContext(
         Supplier<DiskEvidence> diskEvidence,
         Outbox outbox,
         TurnScheduler scheduler,
+        BackgroundLoads backgroundLoads,
         IntConsumer leadershipListener) {}

@@ -12,9 +12,10 @@ import io.rangeview.raft.RaftOutput;
 import io.rangeview.raft.RecoveredState;
 import io.rangeview.raft.SyncPoint;
 import io.rangeview.runtime.ShardRuntime;
-import io.rangeview.runtime.WorkerPool;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -317,17 +318,25 @@ final class HostedGroup implements RaftGroup {
 
         @Override
         public void loadEntries(EntryLoad load) {
-            // Commits may wait for a voter, but never for a learner.
-            WorkerPool workers = node.getMembership().isVoter(load.followerId())
-                    ? host.runtime().foregroundWorkers()
-                    : host.runtime().backgroundWorkers();
-            workers.submit(() -> log.readEntries(load.firstIndex(), load.lastIndex(), load.maxBytes()), entries -> {
+            Supplier<List<Entry>> read = () -> log.readEntries(load.firstIndex(), load.lastIndex(), load.maxBytes());
+            Consumer<List<Entry>> callback = entries -> {
                 if (isOpen) {
                     node.compactTo(log.getBaseIndex());
                     node.handleLoadedEntries(load, entries);
                     scheduleFlush();
                 }
-            });
+            };
+            if (mayDelayCommits(load.followerId())) {
+                host.runtime().foregroundWorkers().submit(read, callback);
+            } else {
+                host.backgroundLoads().addLoad(read, callback);
+            }
+        }
+
+        private boolean mayDelayCommits(long followerId) {
+            Membership membership = node.getMembership();
+            return membership.isVoter(followerId)
+                    && !membership.hasMajority(nodeId -> nodeId != followerId && node.isCaughtUp(nodeId));
         }
 
         @Override

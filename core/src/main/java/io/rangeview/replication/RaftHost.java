@@ -76,6 +76,7 @@ public final class RaftHost {
                 () -> diskEvidence,
                 outbox,
                 scheduler,
+                new BackgroundLoads(runtime.backgroundWorkers()),
                 groupId -> leadershipListener.accept(groupId));
         transport.setHandler(Channel.RAFT, this::handleBatch);
         transport.addPeerListener(this::handleReachabilityChange);
@@ -150,6 +151,11 @@ public final class RaftHost {
     /** Limits the committed entries that all groups together keep in memory. The others are read from the log. */
     public void setMaxCachedBytes(long byteCount) {
         maxCachedBytes = byteCount;
+    }
+
+    /** Paces the entries that are read from the log for followers that no commit waits for. */
+    public void setLoadPacer(BackgroundLoads.Pacer pacer) {
+        context.backgroundLoads().setPacer(pacer);
     }
 
     /** Passes the id of each group in which this node has become the leader to {@code listener}. */

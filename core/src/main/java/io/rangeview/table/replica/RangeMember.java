@@ -10,6 +10,7 @@ import io.rangeview.replication.StateMachine;
 import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.snapshot.SnapshotBase;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * This node's membership of one base range's Raft group, in one epoch. It has exactly one of two states until it closes:
  *
  * <ul>
- *   <li>serving, with a {@link BaseReplica}; drift, or a log that no longer reaches back, makes it restore;
+ *   <li>serving, with a {@link BaseReplica}; drift, a long absence or a log that no longer reaches back makes it restore;
  *   <li>restoring, with a {@link SnapshotReceiver}; a flushed snapshot makes it serve.
  * </ul>
  *
@@ -27,12 +28,16 @@ import org.slf4j.LoggerFactory;
 public final class RangeMember implements StateMachine {
     private static final Logger LOGGER = LoggerFactory.getLogger(RangeMember.class);
 
+    /** Up to this many missed entries cost less to apply than the flush and the round trips of a snapshot. */
+    private static final int MAX_REPLAYED_ENTRIES = 2048;
+
     private final ShardContext context;
     private final ReplicaHost host;
     private final RangeKeyspace keyspace;
     private final int epoch;
     private final WriteBarrier barrier;
     private final ChangeLogTrimmer trimmer;
+    private final AbsenceDetector absenceDetector;
     private final RaftGroup group;
     private @Nullable BaseReplica replica;
     private @Nullable SnapshotReceiver receiver;
@@ -46,6 +51,7 @@ public final class RangeMember implements StateMachine {
         this.epoch = stored.epoch();
         this.barrier = barrier;
         this.trimmer = new ChangeLogTrimmer(context.getRuntime());
+        this.absenceDetector = new AbsenceDetector(context.getNowNanos());
         this.group = host.getRaftHost().openGroup(keyspace.range(), epoch, stored.position(), this);
         if (stored.state() == null) {
             startRestoring(stored.position(), null, false);
@@ -86,7 +92,7 @@ public final class RangeMember implements StateMachine {
     public void handleSnapshotRequired(long minIndex) {
         if (replica != null && replica.getAppliedIndex() < minIndex) {
             LOGGER.info(
-                    "Range {}: the log starts after index {}; copying a snapshot",
+                    "Range {}: copying the changes after index {} from a snapshot",
                     keyspace.range(),
                     replica.getAppliedIndex());
             startRestoring(
@@ -121,6 +127,23 @@ public final class RangeMember implements StateMachine {
     @Nullable
     SnapshotReceiver getReceiver() {
         return receiver;
+    }
+
+    /**
+     * Skips the entries that a long absence has left. Applying one reads its row and derives its view rows, which a busy node
+     * does hardly faster than new ones arrive. An incremental snapshot writes each changed row once, and reads nothing.
+     */
+    void handleAppliedIndex(long nodeId, long appliedIndex) {
+        if (!group.getMembership().isVoter(nodeId)) {
+            return;
+        }
+        OptionalLong reachedIndex = absenceDetector.addReport(nodeId, appliedIndex, context.getNowNanos());
+        if (reachedIndex.isPresent() && replica != null && !group.isLeader()) {
+            long missedEntryCount = reachedIndex.getAsLong() - replica.getAppliedIndex();
+            if (missedEntryCount > context.getFaults().getChunkSize(MAX_REPLAYED_ENTRIES)) {
+                handleSnapshotRequired(replica.getAppliedIndex() + 1);
+            }
+        }
     }
 
     void handleDrift(String cause) {

@@ -227,6 +227,10 @@ public final class ReplicaHost {
 
     private void handleChainReport(long senderId, ByteReader reader) {
         ChainReport report = ChainReport.readFrom(reader);
+        RangeMember member = members.get(report.range());
+        if (member != null && member.getEpoch() == report.epoch() && report.kind() != ChainReport.Kind.PIN) {
+            member.handleAppliedIndex(senderId, report.index());
+        }
         BaseReplica replica = findReplica(report.range());
         if (replica == null || replica.getEpoch() != report.epoch()) {
             return;

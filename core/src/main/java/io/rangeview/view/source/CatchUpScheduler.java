@@ -2,7 +2,9 @@ package io.rangeview.view.source;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.runtime.CoalescedTask;
+import io.rangeview.storage.StoreReader;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.ViewFunction;
@@ -21,11 +23,14 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the feeds of one shard that are catching up, one chunk at a time each, the least behind first. A feed costs less
  * once it is live, so they then all get there even if the shard could not keep up with all their catch-ups in turn.
+ *
+ * <p>A short catch-up, as after a change of source, is foreground work. A longer one runs on the maintenance budget.
  */
 final class CatchUpScheduler {
     /** A chunk takes several turns of the loop, so under load fewer chunks could not keep up with the writes. */
@@ -33,6 +38,9 @@ final class CatchUpScheduler {
 
     /** A smaller chunk needs too little memory to count as running while it waits for the other voters. */
     private static final long SMALL_CHUNK_BYTES = 32 << 10;
+
+    /** About 10 s of a busy range: a feed that is further behind has stopped serving reads anyway. */
+    private static final int MAX_FOREGROUND_ENTRIES = 2048;
 
     /** Bounds the memory of the readers' pending rows. */
     private static final int MAX_READERS = 8;
@@ -120,10 +128,27 @@ final class CatchUpScheduler {
         CatchUpReader reader = getOrCreateReader(feed, view);
         List<Integer> largeColumnIds = replica.getLargeColumnIds(view.getBaseTableId());
         runningChunkCount++;
-        replica.readSnapshot(
-                environment.runtime().foregroundWorkers(),
-                snapshot -> reader.readChunk(snapshot, largeColumnIds),
-                result -> handleResult(feed, result));
+        Function<StoreReader, CatchUpReader.Result> read = snapshot -> reader.readChunk(snapshot, largeColumnIds);
+        if (countMissingEntries(feed) <= MAX_FOREGROUND_ENTRIES) {
+            replica.readSnapshot(environment.runtime().foregroundWorkers(), read, result -> handleResult(feed, result));
+        } else {
+            replica.readSnapshot(environment.runtime().backgroundWorkers(), read, result -> paceResult(feed, result));
+        }
+    }
+
+    private void paceResult(OutgoingFeed feed, CatchUpReader.@Nullable Result result) {
+        List<RowMutation> mutations = result instanceof CatchUpReader.Chunk chunk ? chunk.mutations() : List.of();
+        environment
+                .budget()
+                .paceRead(
+                        MaintenancePriority.RESTORE,
+                        countBytes(mutations),
+                        mutations.size(),
+                        () -> handleResult(feed, result));
+    }
+
+    private static long countBytes(List<RowMutation> mutations) {
+        return mutations.stream().mapToLong(RowMutation::getByteCount).sum();
     }
 
     private CatchUpReader getOrCreateReader(OutgoingFeed feed, ViewFunction view) {
@@ -158,8 +183,7 @@ final class CatchUpScheduler {
 
     private void sendOnceVerified(OutgoingFeed feed, CatchUpReader.Chunk chunk) {
         BaseReplica replica = feed.getReplica();
-        boolean isSmall =
-                chunk.mutations().stream().mapToLong(RowMutation::getByteCount).sum() < SMALL_CHUNK_BYTES;
+        boolean isSmall = countBytes(chunk.mutations()) < SMALL_CHUNK_BYTES;
         if (isSmall) {
             finishChunk();
         }
