@@ -154,10 +154,7 @@ final class EventApplier {
         Set<IncomingFeed> advancedFeeds = new LinkedHashSet<>();
         for (SegmentGroup group : stream.listGroups()) {
             FeedPosition position = positionsByBaseRange.get(group.getFeed().getBaseRange());
-            if (position != null
-                    && group.getSubscription().isLive()
-                    && group.getPosition().cursor() < position.cursor()) {
-                group.setPosition(position);
+            if (position != null && group.advanceCursor(position)) {
                 advancedFeeds.add(group.getFeed());
             }
         }

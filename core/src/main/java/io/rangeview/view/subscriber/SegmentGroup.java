@@ -140,6 +140,15 @@ final class SegmentGroup {
         position = newPosition;
     }
 
+    /** Takes the position up to which the source has sent its live feeds all deltas, and returns whether the cursor has moved. */
+    boolean advanceCursor(FeedPosition released) {
+        boolean isAdvancing = subscription.isLive() && position.cursor() < released.cursor();
+        if (isAdvancing) {
+            setPosition(released);
+        }
+        return isAdvancing;
+    }
+
     /** As {@link #setPosition}, for a position that the group reaches without the deltas of each index before it. */
     void skipTo(FeedPosition newPosition) {
         setPosition(newPosition);

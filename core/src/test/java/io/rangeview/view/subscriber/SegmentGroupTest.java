@@ -37,14 +37,37 @@ class SegmentGroupTest {
     void isReadyOnlyWhileExactAndProven() {
         SegmentGroup group = createGroup(FeedPosition.createExact(10, 0));
         assertThat(group.getGateStatus().condition()).isEqualTo(GateStatus.Condition.UNPROVEN);
-        ProbeStamp stamp = new ProbeStamp(1, 1);
+        proveGroup(group, new ProbeStamp(1, 1));
+        assertThat(group.getGateStatus().condition()).isEqualTo(GateStatus.Condition.READY);
+        group.setPosition(CATCHING_UP);
+        assertThat(group.getGateStatus().condition()).isEqualTo(GateStatus.Condition.CATCHING_UP);
+    }
+
+    @Test
+    void skipsIndexesOnlyWhileLive() {
+        SegmentGroup group = createGroup(FeedPosition.createExact(10, 0));
+        group.getSubscription().start(1, 1, 0);
+        assertThat(group.advanceCursor(FeedPosition.createExact(20, 0))).isFalse();
+        group.getSubscription().markLive(0);
+        assertThat(group.advanceCursor(FeedPosition.createExact(20, 0))).isTrue();
+    }
+
+    @Test
+    void keepsTheOlderProofOfMergedGroups() {
+        SegmentGroup group = createGroup(FeedPosition.createExact(10, 0));
+        SegmentGroup other = createGroup(FeedPosition.createExact(10, 0));
+        proveGroup(group, new ProbeStamp(2, 2));
+        proveGroup(other, new ProbeStamp(1, 1));
+        group.mergeGroup(other);
+        assertThat(group.getGateStatus().oldestProof()).isEqualTo(new ProbeStamp(1, 1));
+    }
+
+    /** Leaves the group with {@code stamp} and without a source. */
+    private static void proveGroup(SegmentGroup group, ProbeStamp stamp) {
         group.getSubscription().start(1, 1, 0);
         group.getSubscription().markLive(0);
         group.getSubscription().addProof(stamp, new StreamProof(stamp));
         group.getSubscription().stop();
-        assertThat(group.getGateStatus().condition()).isEqualTo(GateStatus.Condition.READY);
-        group.setPosition(CATCHING_UP);
-        assertThat(group.getGateStatus().condition()).isEqualTo(GateStatus.Condition.CATCHING_UP);
     }
 
     private static SegmentGroup createGroup(FeedPosition position) {
