@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -164,6 +165,11 @@ public final class BaseReplica {
                 verifier.awaitVerified(readIndex, callback);
             }
         });
+    }
+
+    /** The first step of {@link #confirmFreshness}, for a caller that may wait longer. A failure gives a negative index. */
+    public void requestReadIndex(LongConsumer callback) {
+        getRaftGroup().requestReadIndex(callback);
     }
 
     /** Passes the delta chain at an applied {@code index} to {@code callback}, or null if that is no longer known. */

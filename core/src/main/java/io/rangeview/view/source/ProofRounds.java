@@ -1,5 +1,6 @@
 package io.rangeview.view.source;
 
+import io.rangeview.flow.ServiceLimits;
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Schema;
@@ -38,10 +39,12 @@ final class ProofRounds {
     private static final class Round {
         final long number;
         final Map<OutgoingStream, StreamRequest.Probe> probes;
+        final long deadlineNanos;
         int pendingCount = 1;
         boolean hasUnsentResult = true;
 
-        Round(long number, Map<OutgoingStream, StreamRequest.Probe> probes) {
+        Round(long number, Map<OutgoingStream, StreamRequest.Probe> probes, long deadlineNanos) {
+            this.deadlineNanos = deadlineNanos;
             this.number = number;
             this.probes = probes;
         }
@@ -60,7 +63,9 @@ final class ProofRounds {
                 stream,
                 probe,
                 (earlier, later) -> new StreamRequest.Probe(
-                        later.stamp(), later.isUrgent(), earlier.needsCursors() || later.needsCursors()));
+                        later.stamp(),
+                        earlier.isUrgent() && later.isUrgent(),
+                        earlier.needsCursors() || later.needsCursors()));
         if (probe.isUrgent()) {
             urgentRound.requestRun();
         } else if (!isRoundScheduled) {
@@ -80,23 +85,38 @@ final class ProofRounds {
         if (unansweredProbes.isEmpty()) {
             return;
         }
-        Round round = new Round(++roundCount, unansweredProbes);
+        // A late proof still serves most reads, and tells admission the lag. A read that sent a probe has ended by
+        // then.
+        boolean isPeriodic = !unansweredProbes.values().stream().allMatch(StreamRequest.Probe::isUrgent);
+        long timeoutNanos = isPeriodic ? ServiceLimits.MAX_VIEW_LAG_NANOS : 0;
+        Round round = new Round(++roundCount, unansweredProbes, runtime.getNowNanos() + timeoutNanos);
         unansweredProbes = new LinkedHashMap<>();
         lastRoundNanos = runtime.getNowNanos();
         for (RangeSource range : ranges) {
             if (range.hasLiveFeeds()) {
                 round.pendingCount++;
-                range.getReplica().confirmFreshness(isConfirmed -> {
-                    if (isConfirmed) {
-                        range.recordConfirmation(round.number);
-                        round.hasUnsentResult = true;
-                    }
-                    finishConfirmation(round);
-                });
+                range.getReplica().requestReadIndex(readIndex -> awaitRelease(round, range, readIndex));
             }
         }
         finishConfirmation(round);
         scheduleTimeout(round);
+    }
+
+    private void awaitRelease(Round round, RangeSource range, long readIndex) {
+        if (readIndex < 0) {
+            finishConfirmation(round);
+            return;
+        }
+        range.getReplica().getVerifier().awaitVerified(readIndex, isVerified -> {
+            if (isVerified) {
+                range.recordConfirmation(round.number);
+                round.hasUnsentResult = true;
+            } else if (!range.getReplica().isClosed() && runtime.getNowNanos() - round.deadlineNanos < 0) {
+                awaitRelease(round, range, readIndex);
+                return;
+            }
+            finishConfirmation(round);
+        });
     }
 
     private void finishConfirmation(Round round) {

@@ -13,6 +13,12 @@ public final class StreamTiming {
     /** A subscriber leaves a source that has given a stream, or one live feed, no proof for this long. */
     public static final long PROOF_TIMEOUT_NANOS = ServiceLimits.PREFERRED_PROOF_AGE_NANOS;
 
+    /**
+     * A proof of one feed that arrives this late does not count against {@link #PROOF_TIMEOUT_NANOS}. Admission refuses all writes
+     * at that lag, so overload alone moves no feed, which would add a catch-up to it.
+     */
+    public static final long MAX_PROOF_DELAY_NANOS = ServiceLimits.FULL_REFUSAL_LAG_NANOS;
+
     /** The longest that the cursor of a live feed without deltas stays behind. */
     public static final long CURSOR_INTERVAL_NANOS = 5 * ServiceLimits.VIEW_LAG_NANOS;
 

@@ -129,8 +129,10 @@ final class Subscription {
         boolean isLatest = stamp.equals(latest.getStamp());
         changeStage(stage == Stage.LIVE, isLatest ? Stage.COVERED : Stage.LIVE);
         ownProof = stamp;
-        if (stamp.monotonicNanos() - lastProgressNanos > 0) {
-            lastProgressNanos = stamp.monotonicNanos();
+        long latestNanos = latest.getStamp().monotonicNanos();
+        if (latestNanos - stamp.monotonicNanos() < StreamTiming.MAX_PROOF_DELAY_NANOS
+                && latestNanos - lastProgressNanos > 0) {
+            lastProgressNanos = latestNanos;
         }
         if (isLatest) {
             streamProof = latest;

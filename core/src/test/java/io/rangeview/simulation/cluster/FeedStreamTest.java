@@ -104,6 +104,26 @@ final class FeedStreamTest {
         cluster.assertConvergence(70);
     }
 
+    /** The lag of all nodes rises to about 3 s, as under overload, so no other source would be better. */
+    @Test
+    void provesLaggingRangesLateInsteadOfMovingTheirFeeds() {
+        ShipmentCluster cluster = createCluster(16);
+        FeedTraffic traffic = new FeedTraffic(cluster);
+        moveRowsRepeatedly(cluster, 0, new AtomicBoolean(true));
+
+        for (int step = 1; step <= 16; step++) {
+            long latencyNanos = Duration.ofMillis(100L * step).toNanos();
+            cluster.getMachines().forEach(machine -> machine.getDisk().setLatencyNanos(latencyNanos));
+            cluster.runFor(Duration.ofSeconds(3));
+        }
+
+        assertThat(traffic.countJoinedFeeds()).isZero();
+        for (Machine machine : cluster.getMachines()) {
+            assertThat(cluster.getStatus(machine).findView(DRIVER_VIEW.id()).unreadableSegments())
+                    .isEmpty();
+        }
+    }
+
     @Test
     void sendsNoCopyFrameForEachChunkThatHasNoRowForTheSubscriber() {
         ShipmentCluster cluster = new ShipmentCluster(1, NODE_COUNT);

@@ -39,7 +39,7 @@ class StagingAreaTest {
 
     @Test
     void startsAgainAfterCatchUp() {
-        staging.restartSegments(createExact(15, 0));
+        createGroup().skipTo(createExact(15, 0));
         assertThat(takeRows(14, 14, 20)).isNull();
         assertThat(takeRows(15, 15, 20)).isEmpty();
     }
@@ -56,8 +56,8 @@ class StagingAreaTest {
 
     @Test
     void addsSegmentToGroupOnlyUnderProofOfItsCurrentSubscription() {
-        SegmentGroup group = new SegmentGroup(new IncomingFeed(1, 0, LAYOUT), OWN.toRangeSet(), createExact(20, 0));
-        group.setStaging(staging);
+        SegmentGroup group = createGroup();
+        group.setPosition(createExact(20, 0));
         proveGroup(group, new ProbeStamp(1, 1));
         group.getSubscription().stop();
         assertThat(group.takeCopiedSegment(STAGED.range(), createExact(15, 0))).isNull();
@@ -65,6 +65,12 @@ class StagingAreaTest {
         proveGroup(group, new ProbeStamp(2, 2));
         assertThat(group.takeCopiedSegment(STAGED.range(), createExact(15, 0))).containsExactly(STAGED_ROW);
         assertThat(group.getViewRanges().stream()).containsExactly(OWN.range(), STAGED.range());
+    }
+
+    private SegmentGroup createGroup() {
+        SegmentGroup group = new SegmentGroup(new IncomingFeed(1, 0, LAYOUT), OWN.toRangeSet(), createExact(10, 0));
+        group.setStaging(staging);
+        return group;
     }
 
     private List<RowMutation> takeRows(long copiedCursor, long copiedHighWaterMark, long groupCursor) {

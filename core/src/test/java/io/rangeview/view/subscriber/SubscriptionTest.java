@@ -17,12 +17,13 @@ class SubscriptionTest {
     }
 
     @Test
-    void timesOutWhileOnlyLateProofsArrive() {
+    void timesOutWhileOnlyProofsArriveThatAreLaterThanAdmissionAllows() {
         subscription.markLive(0);
-        subscription.addProof(createStamp(1), new StreamProof(createStamp(2)));
+        subscription.addProof(createStamp(1), new StreamProof(createStamp(3)));
         assertThat(subscription.getProof()).isEqualTo(createStamp(1));
-        assertThat(subscription.hasTimedOut(SECONDS.toNanos(2), false)).isFalse();
-        assertThat(subscription.hasTimedOut(SECONDS.toNanos(3), false)).isTrue();
+        assertThat(subscription.hasTimedOut(SECONDS.toNanos(4), false)).isFalse();
+        subscription.addProof(createStamp(2), new StreamProof(createStamp(5)));
+        assertThat(subscription.hasTimedOut(SECONDS.toNanos(5), false)).isTrue();
     }
 
     @Test
