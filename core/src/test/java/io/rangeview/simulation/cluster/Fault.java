@@ -39,5 +39,7 @@ enum Fault {
     /** Stored base or view rows of a stopped node are damaged, and a repair follows. */
     STORED_DRIFT,
     /** Two replicas of a range never return, and the operator overrides it. It overlaps with no other failure. */
-    LOST_MAJORITY
+    LOST_MAJORITY,
+    /** One node hears that all others lag, so that it refuses writes at apply which its successors accept. */
+    VIEW_LAG
 }

@@ -1,5 +1,9 @@
 package io.rangeview.simulation.cluster;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.rangeview.simulation.SimulatedTransport;
+import io.rangeview.flow.LoadDirectory;
+import io.rangeview.flow.LoadReport;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.SimulatedNetwork;
@@ -142,6 +146,11 @@ final class FaultSchedule {
             case OLD_DISK -> replicaFaults.restoreOldDisk(machine);
             case SKIPPED_WRITE -> replicaFaults.skipWrite(machine);
             case STORED_DRIFT -> replicaFaults.damageRows(machine);
+            case VIEW_LAG -> {
+                AtomicBoolean isActive = new AtomicBoolean(true);
+                reportViewLag(process, new LoadReport(random.nextLong(1000, 4000) * MILLISECOND, false), isActive);
+                undoLater("reports of view lag to " + machine, () -> isActive.set(false));
+            }
         }
     }
 
@@ -179,6 +188,20 @@ final class FaultSchedule {
         machine.getProcess()
                 .getTransport(shardIndex)
                 .resetConnection(peer.getDisk().getNodeId());
+    }
+
+    private void reportViewLag(SimulatedProcess process, LoadReport report, AtomicBoolean isActive) {
+        process.schedule(LoadDirectory.TICK_NANOS, () -> {
+            for (int shardIndex = 0; shardIndex < process.getShards().size(); shardIndex++) {
+                SimulatedTransport transport = process.getTransport(shardIndex);
+                for (long peerId : transport.getReachablePeers()) {
+                    transport.injectMessage(peerId, Channel.LOAD, report.toBytes());
+                }
+            }
+            if (isActive.get()) {
+                reportViewLag(process, report, isActive);
+            }
+        });
     }
 
     private void undoLater(String description, Runnable undo) {

@@ -60,7 +60,9 @@ enum Scenario {
     /** As {@link #DEAD_NODE}, on 16 to 24 nodes. */
     LARGE_DEAD_NODE(Fault.DEAD_NODE),
     /** Disks are copied and restored while other nodes are down or cut off, and replicas move. */
-    OLD_DISKS(Fault.OLD_DISK, Fault.CRASH, Fault.PARTITION, Fault.ADD_NODE);
+    OLD_DISKS(Fault.OLD_DISK, Fault.CRASH, Fault.PARTITION, Fault.ADD_NODE),
+    /** Leaders change while writes that they have restricted are in the log. */
+    VIEW_LAG(Fault.VIEW_LAG, Fault.SLOW_DISK, Fault.SLOW_CPU, Fault.CRASH, Fault.CONNECTION_RESET);
 
     private final Set<Fault> faults = EnumSet.noneOf(Fault.class);
 
