@@ -1,5 +1,6 @@
 package io.rangeview.node;
 
+import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.cluster.LocalReplica;
 import io.rangeview.cluster.ReplicaReconciler;
 import io.rangeview.coordinator.CoordinatorEnvironment;
@@ -102,8 +103,9 @@ final class Shard {
         var digestServer =
                 new DigestServer(runtime, context.getTransport(), context.getLayout(), this::findReplica, scrubber);
         DigestMessage.routeMessages(context.getTransport(), digestServer, digestClient);
-        ViewReader viewReader = new ViewReader(context, environment.viewStore(), gate, shared.viewControl());
-        this.coordinator = createCoordinator(viewReader, options.requestTimeout());
+        ReadThrottle readThrottle = new ReadThrottle(runtime, options.queueBytes());
+        ViewReader viewReader = new ViewReader(runtime, context::getMetadata, context.getMetadataService(), readThrottle, environment.viewStore(), gate, shared.viewControl());
+        this.coordinator = createCoordinator(viewReader, readThrottle, options.requestTimeout());
         this.replayMonitor = new ReplayMonitor(runtime, context::getMetadata, replicas);
         runtime.loop().scheduleRepeatedly(LoadDirectory.TICK_NANOS, this::publishLoad);
         raftHost.setLeadershipListener(coordinator::announceLeadership);
@@ -189,7 +191,7 @@ final class Shard {
         return replayMonitor.getCompletion();
     }
 
-    private ShardCoordinator createCoordinator(ViewReader viewReader, Duration requestTimeout) {
+    private ShardCoordinator createCoordinator(ViewReader viewReader, ReadThrottle readThrottle, Duration requestTimeout) {
         var environment = new CoordinatorEnvironment(
                 context.getRuntime(),
                 context.getTransport(),
@@ -200,7 +202,7 @@ final class Shard {
                 context.getCounters(),
                 context.getStatistics(),
                 context.getQueueBytes());
-        return new ShardCoordinator(environment, replicas, viewReader, context.getReadThrottle(), requestTimeout);
+        return new ShardCoordinator(environment, replicas, viewReader, readThrottle, requestTimeout);
     }
 
     private SubscriberEnvironment createSubscriberEnvironment(long queueBytes) {
@@ -213,7 +215,7 @@ final class Shard {
                 context.getCounters(),
                 context.getStatistics(),
                 health::isSlow,
-                context::hasBacklog,
+                context.getLoads()::isBehind,
                 queueBytes);
     }
 

@@ -18,11 +18,6 @@ import java.util.concurrent.TimeUnit;
 
 /** What the components of one shard share. Only the shard's event loop calls it. */
 public final class ShardContext {
-    /** How long a sender waits before it calls {@link #isSendQueueLong} again. */
-    public static final long SEND_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-
-    private static final long LONG_SEND_QUEUE_BYTES = 1 << 20;
-
     private final ShardRuntime runtime;
     private final Transport transport;
     private final MetadataService metadataService;
@@ -31,7 +26,6 @@ public final class ShardContext {
     private final ShardStatistics statistics;
     private final MaintenanceBudget maintenanceBudget;
     private final long queueBytes;
-    private final ReadThrottle readThrottle;
     private final SchemaCache schemaCache = new SchemaCache();
     private final LoadDirectory loads;
     private final PartSender partSender;
@@ -62,7 +56,6 @@ public final class ShardContext {
         this.deleteSteps = new StepScheduler(runtime.loop(), maintenanceBudget, MaintenancePriority.REBUILD, loads);
         this.cleanupSteps = new StepScheduler(runtime.loop(), maintenanceBudget, MaintenancePriority.SCRUB, loads);
         this.queueBytes = queueBytes;
-        this.readThrottle = new ReadThrottle(runtime, queueBytes);
         this.metadata = metadataService.getMetadata();
         this.layout = metadata.getLayout();
     }
@@ -129,10 +122,6 @@ public final class ShardContext {
         return schemaCache;
     }
 
-    public ReadThrottle getReadThrottle() {
-        return readThrottle;
-    }
-
     public RangeLayout getLayout() {
         return layout;
     }
@@ -152,16 +141,6 @@ public final class ShardContext {
 
     public void setMetadata(ClusterMetadata newMetadata) {
         metadata = newMetadata;
-    }
-
-    /** Returns whether bulk data for {@code nodeId} has to wait, so that it does not fill the queue. */
-    public boolean isSendQueueLong(long nodeId) {
-        return transport.getQueuedBytes(nodeId) > LONG_SEND_QUEUE_BYTES;
-    }
-
-    /** Returns whether this shard of {@code nodeId}, which may be this node, replays its log or reports view lag. */
-    public boolean hasBacklog(long nodeId) {
-        return loads.isBehind(nodeId);
     }
 
     /** Returns the replicas of {@code range} in slot order; empty until the cluster has a range map. */

@@ -1,5 +1,10 @@
 package io.rangeview.view.gate;
 
+import io.rangeview.cluster.MetadataService;
+import io.rangeview.cluster.ClusterMetadata;
+import java.util.function.Supplier;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.runtime.EventLoop;
 import static io.rangeview.flow.ServiceLimits.PREFERRED_PROOF_AGE_NANOS;
 
 import io.rangeview.request.ReadRequest;
@@ -27,7 +32,10 @@ public final class ViewReader {
     /** The coordinator asks other replicas meanwhile, but each of those has to wait for a new proof from the start. */
     private static final long SERIAL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1300);
 
-    private final ShardContext context;
+    private final EventLoop loop;
+    private final Supplier<ClusterMetadata> shardMetadata;
+    private final MetadataService metadataService;
+    private final ReadThrottle readThrottle;
     private final Clock clock;
     private final Store store;
     private final ViewGate gate;
@@ -44,15 +52,19 @@ public final class ViewReader {
             long deadlineNanos,
             Consumer<Reply> callback) {}
 
-    public ViewReader(ShardContext context, Store store, ViewGate gate, ViewReplicaControl control) {
-        this.context = context;
-        this.clock = context.getRuntime().clock();
+    /** @param shardMetadata returns the metadata that the shard has been told of, on its loop */
+    public ViewReader(ShardRuntime runtime, Supplier<ClusterMetadata> shardMetadata, MetadataService metadataService, ReadThrottle readThrottle, Store store, ViewGate gate, ViewReplicaControl control) {
+        this.loop = runtime.loop();
+        this.shardMetadata = shardMetadata;
+        this.metadataService = metadataService;
+        this.readThrottle = readThrottle;
+        this.clock = runtime.clock();
         this.store = store;
         this.gate = gate;
         this.control = control;
         gate.addListener(() -> {
             if (hasWaitingReads) {
-                context.getRuntime().loop().execute(this::resumeWaitingReads);
+                loop.execute(this::resumeWaitingReads);
             }
         });
     }
@@ -64,7 +76,7 @@ public final class ViewReader {
             boolean isRecentProofRequired,
             long deadlineNanos,
             Consumer<Reply> callback) {
-        Schema schema = context.getMetadata().schema();
+        Schema schema = shardMetadata.get().schema();
         Table view = schema.findTable(request.tableId());
         if (view == null || view.view() == null) {
             callback.accept(
@@ -94,7 +106,7 @@ public final class ViewReader {
     private void awaitNewProofs(GatedRead read) {
         if (!isExpiryScheduled) {
             isExpiryScheduled = true;
-            context.getRuntime().loop().schedule(SERIAL_TIMEOUT_NANOS, this::expireWaitingReads);
+            loop.schedule(SERIAL_TIMEOUT_NANOS, this::expireWaitingReads);
         }
         waitingReads.addLast(read);
         hasWaitingReads = true;
@@ -125,7 +137,7 @@ public final class ViewReader {
         hasWaitingReads = !waitingReads.isEmpty();
         isExpiryScheduled = hasWaitingReads;
         if (isExpiryScheduled) {
-            context.getRuntime().loop().schedule(getRemainingNanos(waitingReads.getFirst()), this::expireWaitingReads);
+            loop.schedule(getRemainingNanos(waitingReads.getFirst()), this::expireWaitingReads);
         }
     }
 
@@ -135,7 +147,7 @@ public final class ViewReader {
 
     private void startRead(GatedRead read) {
         ReadThrottle.Read throttledRead =
-                context.getReadThrottle().createRead(read.request(), read.deadlineNanos(), read.callback());
+                readThrottle.createRead(read.request(), read.deadlineNanos(), read.callback());
         throttledRead.submit(() -> CheckedRead.run(() -> readSnapshot(read, throttledRead)), result -> {
             Reply reply = result.value();
             if (reply == null) {
@@ -163,7 +175,7 @@ public final class ViewReader {
                             throttledRead.readRows(generations.maskHiddenRows(snapshot), read.request(), warnings));
                 }
             } catch (OmittedRowException omission) {
-                Schema schema = context.getMetadataService().getMetadata().schema();
+                Schema schema = metadataService.getMetadata().schema();
                 return new Reply.Failure(
                         omission.createRefusal(schema, read.request().tableId()));
             }
