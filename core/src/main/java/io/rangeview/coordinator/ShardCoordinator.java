@@ -56,6 +56,9 @@ public final class ShardCoordinator {
     private final Long2ObjectHashMap<ConcurrencyLimiter> writeWindowsByNodeId = new Long2ObjectHashMap<>();
     private final RetryBudget retryBudget = new RetryBudget();
     private final long requestTimeoutNanos;
+    /** When a write last failed because its range was overloaded. */
+    private long lastOverloadNanos;
+
     private long nextCallId;
     private boolean isTickScheduled;
 
@@ -77,6 +80,7 @@ public final class ShardCoordinator {
         this.writeLimiter =
                 ConcurrencyLimiter.createForWrites(runtime.shardCount(), runtime.getNowNanos(), readLimiter);
         this.requestTimeoutNanos = requestTimeout.toNanos();
+        this.lastOverloadNanos = runtime.getNowNanos() - ServiceLimits.MAX_VIEW_LAG_NANOS;
         this.nextCallId = runtime.random().nextLong();
         environment.transport().addPeerListener((nodeId, isReachable) -> {
             if (!isReachable) {
@@ -90,6 +94,21 @@ public final class ShardCoordinator {
     public void announceLeadership(int groupId) {
         if (groupId >= 0) {
             leaders.announceLeadership(groupId);
+        }
+    }
+
+    /**
+     * Call this after each load report. A refusal at apply has cost most of a write's CPU time. So when most ranges refuse, and
+     * clients do not slow down, the coordinator lowers its own limit until the ranges keep up.
+     */
+    public void adjustWriteLimit() {
+        long nowNanos = runtime.getNowNanos();
+        int rangeCount = environment.metadata().get().ranges().size();
+        if (nowNanos - lastOverloadNanos < ServiceLimits.VIEW_LAG_NANOS
+                && environment.loads().areMostRangesRefusing(rangeCount)) {
+            writeLimiter.throttleLimit();
+        } else if (nowNanos - lastOverloadNanos >= ServiceLimits.MAX_VIEW_LAG_NANOS) {
+            writeLimiter.restoreMinimumLimit();
         }
     }
 
@@ -252,6 +271,7 @@ public final class ShardCoordinator {
         if (call.isOutcomeUnknown() || (!call.isExpired(earliestReplyNanos) && retryBudget.tryAcquireRetry())) {
             startAttemptAfter(OVERLOAD_PAUSE_NANOS, call);
         } else {
+            lastOverloadNanos = call.getOperation().isWrite() ? runtime.getNowNanos() : lastOverloadNanos;
             calls.abandonCall(call);
         }
     }

@@ -86,6 +86,12 @@ public final class LoadDirectory {
         return laggingRanges.isEmpty() ? 0 : laggingRanges.getFirst().lagNanos();
     }
 
+    /** Returns whether more than half of all {@code rangeCount} view ranges lag so far that they refuse writes. */
+    public boolean areMostRangesRefusing(int rangeCount) {
+        return laggingRanges.size() > rangeCount / 2
+                && laggingRanges.get(rangeCount / 2).lagNanos() > ServiceLimits.MIN_REFUSAL_LAG_NANOS;
+    }
+
     /** Returns the view ranges that the next write may not change, or null if there are none. */
     public @Nullable BitSet drawRefusedViewRanges() {
         if (getMaxViewLagNanos() <= ServiceLimits.MIN_REFUSAL_LAG_NANOS) {

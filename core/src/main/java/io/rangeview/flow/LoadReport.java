@@ -7,7 +7,7 @@ import io.rangeview.codec.Encodable;
 /**
  * A shard's message on the LOAD channel: a varint and a boolean, in the order of the components.
  *
- * @param viewLagNanos the age of the oldest live view row that the shard has not stored
+ * @param viewLagNanos how far the shard's view replicas are behind
  * @param isReplaying whether the shard replays its log. It then counts like a node that is down
  */
 public record LoadReport(long viewLagNanos, boolean isReplaying) implements Encodable {

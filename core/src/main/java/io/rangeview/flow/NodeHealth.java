@@ -58,6 +58,11 @@ public final class NodeHealth {
         return nodeId == runtime.nodeId() ? detector.isSlow() : noticeNanosByNodeId.containsKey(nodeId);
     }
 
+    /** Returns the duration of the last {@link QueueProbe}. */
+    public long getQueueNanos() {
+        return probeNanos;
+    }
+
     private void runRound() {
         long nowNanos = runtime.getNowNanos();
         noticeNanosByNodeId.values().removeIf(noticeNanos -> nowNanos - noticeNanos > NOTICE_LIFETIME_NANOS);

@@ -31,8 +31,10 @@ public final class ServiceLimits {
     /** The lag of two replicas of a range from which writes to that range are refused. */
     public static final long MIN_REFUSAL_LAG_NANOS = VIEW_LAG_NANOS * 6 / 10;
 
-    /** The lag of two replicas of a range from which every write that changes it is refused. */
-    public static final long FULL_REFUSAL_LAG_NANOS = MAX_VIEW_LAG_NANOS * 3 / 10;
+    /** The lag of two replicas of a range from which every write that changes it is refused. It is below the
+     * age at which feeds change their source, which adds load.
+     */
+    public static final long FULL_REFUSAL_LAG_NANOS = VIEW_LAG_NANOS * 3 / 2;
 
     private ServiceLimits() {}
 

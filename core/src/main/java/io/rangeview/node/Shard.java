@@ -1,11 +1,11 @@
 package io.rangeview.node;
 
-import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.cluster.LocalReplica;
 import io.rangeview.cluster.ReplicaReconciler;
 import io.rangeview.coordinator.CoordinatorEnvironment;
 import io.rangeview.coordinator.ShardCoordinator;
 import io.rangeview.coordinator.admission.ReplayMonitor;
+import io.rangeview.coordinator.admission.ViewLagMeter;
 import io.rangeview.flow.LoadDirectory;
 import io.rangeview.flow.LoadReport;
 import io.rangeview.flow.MaintenancePriority;
@@ -22,6 +22,7 @@ import io.rangeview.replication.RaftHost;
 import io.rangeview.restore.RestoreShard;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.table.replica.ApplyBacklog;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.RangeMember;
@@ -51,6 +52,8 @@ final class Shard {
 
     private final ShardContext context;
     private final RaftHost raftHost;
+    private final ApplyBacklog applyBacklog;
+    private final ViewLagMeter lagMeter;
     private final NodeHealth health;
     private final FeedSource feedSource;
     private final ReplicaHost replicas;
@@ -75,7 +78,13 @@ final class Shard {
         raftHost.setLoadPacer((byteCount, entryCount, next) ->
                 context.getMaintenanceBudget().paceRead(MaintenancePriority.RESTORE, byteCount, entryCount, next));
         ViewGate gate = shared.gate();
-        ApplyBacklog applyBacklog = new ApplyBacklog(runtime);
+        this.applyBacklog = new ApplyBacklog(runtime);
+        this.lagMeter = new ViewLagMeter(runtime, gate);
+        context.getTransport().addPeerListener((_, isReachable) -> {
+            if (!isReachable) {
+                lagMeter.recordPeerLoss();
+            }
+        });
         this.health = new NodeHealth(
                 runtime,
                 context.getTransport(),
@@ -104,7 +113,14 @@ final class Shard {
                 new DigestServer(runtime, context.getTransport(), context.getLayout(), this::findReplica, scrubber);
         DigestMessage.routeMessages(context.getTransport(), digestServer, digestClient);
         ReadThrottle readThrottle = new ReadThrottle(runtime, options.queueBytes());
-        ViewReader viewReader = new ViewReader(runtime, context::getMetadata, context.getMetadataService(), readThrottle, environment.viewStore(), gate, shared.viewControl());
+        ViewReader viewReader = new ViewReader(
+                runtime,
+                context::getMetadata,
+                context.getMetadataService(),
+                readThrottle,
+                environment.viewStore(),
+                gate,
+                shared.viewControl());
         this.coordinator = createCoordinator(viewReader, readThrottle, options.requestTimeout());
         this.replayMonitor = new ReplayMonitor(runtime, context::getMetadata, replicas);
         runtime.loop().scheduleRepeatedly(LoadDirectory.TICK_NANOS, this::publishLoad);
@@ -191,7 +207,8 @@ final class Shard {
         return replayMonitor.getCompletion();
     }
 
-    private ShardCoordinator createCoordinator(ViewReader viewReader, ReadThrottle readThrottle, Duration requestTimeout) {
+    private ShardCoordinator createCoordinator(
+            ViewReader viewReader, ReadThrottle readThrottle, Duration requestTimeout) {
         var environment = new CoordinatorEnvironment(
                 context.getRuntime(),
                 context.getTransport(),
@@ -220,8 +237,13 @@ final class Shard {
     }
 
     private void publishLoad() {
-        LoadReport load = new LoadReport(views.getBacklogNanos(), replayMonitor.pollReplay());
+        // A write waits to be applied, and then to be stored in its views. The gate shows later what both queues miss.
+        long queueLagNanos = applyBacklog.getCommonBacklogNanos() + views.getBacklogNanos();
+        long gateLagNanos =
+                lagMeter.measureLagNanos(context.getMetadata().schema().getViews(), health.getQueueNanos());
+        LoadReport load = new LoadReport(Math.max(queueLagNanos, gateLagNanos), replayMonitor.pollReplay());
         context.getLoads().publishReport(load, context.getMetadata().ranges());
+        coordinator.adjustWriteLimit();
     }
 
     private @Nullable BaseReplica findReplica(int range) {

@@ -23,6 +23,8 @@ public final class ConcurrencyLimiter {
     /** What an idle node accepts at once. */
     private static final int BURST_LIMIT_PER_NODE = 4096;
 
+    private static final int MIN_THROTTLED_LIMIT_PER_NODE = 32;
+    private static final double THROTTLING_FACTOR = 0.9;
     private static final int RESERVED_SHARE_DIVISOR = 16;
     private static final int WRITE_BYTES_PER_PERMIT = 8 << 10;
     private static final double GROWTH_PER_WINDOW = 1.125;
@@ -31,6 +33,7 @@ public final class ConcurrencyLimiter {
     private final @Nullable ConcurrencyLimiter readLimiter;
     private final long targetLatencyNanos;
     private final int minLimit;
+    private final int minThrottledLimit;
     private final int burstLimit;
     private final AtomicInteger permitCount = new AtomicInteger();
     private volatile int limit;
@@ -44,6 +47,7 @@ public final class ConcurrencyLimiter {
         this.readLimiter = readLimiter;
         this.targetLatencyNanos = targetLatencyNanos;
         this.minLimit = Math.ceilDiv(MIN_LIMIT_PER_NODE, shardCount);
+        this.minThrottledLimit = Math.ceilDiv(MIN_THROTTLED_LIMIT_PER_NODE, shardCount);
         this.burstLimit = Math.ceilDiv(BURST_LIMIT_PER_NODE, shardCount);
         this.limit = burstLimit;
         this.windowStartNanos = nowNanos;
@@ -83,6 +87,16 @@ public final class ConcurrencyLimiter {
         return permitCount.get() >= getAvailableLimit();
     }
 
+    /** Lowers the limit to a little below the permits in use, even below the usual minimum. It grows back window by window. */
+    public void throttleLimit() {
+        limit = Math.max(minThrottledLimit, (int) (Math.min(limit, permitCount.get()) * THROTTLING_FACTOR));
+    }
+
+    /** Ends the effect of {@link #throttleLimit}, which would outlast an idle time. */
+    public void restoreMinimumLimit() {
+        limit = Math.max(minLimit, limit);
+    }
+
     /** Records a request that succeeded or timed out. A refusal says nothing about the length of the queues. */
     public void recordLatency(int successfulPermitCount, long startNanos, long nowNanos) {
         successCount += successfulPermitCount;
@@ -95,7 +109,9 @@ public final class ConcurrencyLimiter {
     private int getAvailableLimit() {
         return readLimiter == null
                 ? limit
-                : Math.max(limit / RESERVED_SHARE_DIVISOR, limit - readLimiter.permitCount.get());
+                : Math.max(
+                        Math.max(minThrottledLimit, limit / RESERVED_SHARE_DIVISOR),
+                        limit - readLimiter.permitCount.get());
     }
 
     private void finishWindow(long nowNanos) {

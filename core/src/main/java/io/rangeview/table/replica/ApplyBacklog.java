@@ -2,6 +2,7 @@ package io.rangeview.table.replica;
 
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.runtime.ShardRuntime;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,8 @@ public final class ApplyBacklog {
 
     private final ShardRuntime runtime;
     private Map<BaseReplica, CommitSample> samples = Map.of();
+    private long measuredNanos;
+    private int replicaCount;
 
     public ApplyBacklog(ShardRuntime runtime) {
         this.runtime = runtime;
@@ -35,6 +38,18 @@ public final class ApplyBacklog {
             }
         }
         samples = newSamples;
+        measuredNanos = nowNanos;
+        replicaCount = replicas.size();
         return backlogNanos;
+    }
+
+    /** Returns the backlog that over a quarter of the replicas had at the last measurement. One slow range does not raise it. */
+    public long getCommonBacklogNanos() {
+        return samples.values().stream()
+                .map(sample -> measuredNanos - sample.nanos())
+                .sorted(Comparator.reverseOrder())
+                .skip(replicaCount / 4)
+                .findFirst()
+                .orElse(0L);
     }
 }

@@ -36,7 +36,7 @@ final class FollowerLag {
 
     /** Returns 0 if the voters confirm nothing at all: that is a fault, which refusing writes would not cure. */
     long getLagNanos(long nowNanos) {
-        return unconfirmedReports.isEmpty() || nowNanos - progressNanos >= ServiceLimits.FULL_REFUSAL_LAG_NANOS
+        return unconfirmedReports.isEmpty() || nowNanos - progressNanos >= 2 * ServiceLimits.FULL_REFUSAL_LAG_NANOS
                 ? 0
                 : nowNanos - unconfirmedReports.getFirst().sentNanos();
     }

@@ -11,10 +11,8 @@ import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.apply.SchemaCache;
-import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.transport.Transport;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /** What the components of one shard share. Only the shard's event loop calls it. */
 public final class ShardContext {

@@ -39,6 +39,12 @@ public final class ViewGate {
         return status;
     }
 
+    /** Returns the status of one shard's segments of one held view range. Lag is the same in all of them. */
+    public GateStatus sampleStatus(int viewId, int shardIndex) {
+        GateState state = getState(viewId, shardIndex);
+        return state.getStatus(Math.max(0, state.heldRanges().nextSetBit(0)));
+    }
+
     /** Closes what {@code nextState} closes, and opens nothing. Call it before the store write that leads to that state. */
     public void prepareState(int viewId, int shardIndex, GateState nextState) {
         GateState state = getState(viewId, shardIndex);

@@ -1,23 +1,21 @@
 package io.rangeview.view.gate;
 
-import io.rangeview.cluster.MetadataService;
-import io.rangeview.cluster.ClusterMetadata;
-import java.util.function.Supplier;
-import io.rangeview.runtime.ShardRuntime;
-import io.rangeview.runtime.EventLoop;
 import static io.rangeview.flow.ServiceLimits.PREFERRED_PROOF_AGE_NANOS;
 
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.MetadataService;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
 import io.rangeview.runtime.Clock;
+import io.rangeview.runtime.EventLoop;
+import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.table.replica.CheckedRead;
-import io.rangeview.table.replica.ShardContext;
 import io.rangeview.table.row.OmittedRowException;
 import io.rangeview.view.segment.ViewGenerations;
 import io.rangeview.view.stream.ProbeStamp;
@@ -25,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Answers view reads from this node's replicas, each page through the gate (invariant I8). One per shard. */
 public final class ViewReader {
@@ -53,7 +52,14 @@ public final class ViewReader {
             Consumer<Reply> callback) {}
 
     /** @param shardMetadata returns the metadata that the shard has been told of, on its loop */
-    public ViewReader(ShardRuntime runtime, Supplier<ClusterMetadata> shardMetadata, MetadataService metadataService, ReadThrottle readThrottle, Store store, ViewGate gate, ViewReplicaControl control) {
+    public ViewReader(
+            ShardRuntime runtime,
+            Supplier<ClusterMetadata> shardMetadata,
+            MetadataService metadataService,
+            ReadThrottle readThrottle,
+            Store store,
+            ViewGate gate,
+            ViewReplicaControl control) {
         this.loop = runtime.loop();
         this.shardMetadata = shardMetadata;
         this.metadataService = metadataService;

@@ -1,14 +1,13 @@
 package io.rangeview.simulation.cluster;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.rangeview.simulation.SimulatedTransport;
+import io.rangeview.cluster.job.JobKind;
 import io.rangeview.flow.LoadDirectory;
 import io.rangeview.flow.LoadReport;
-import io.rangeview.cluster.job.JobKind;
 import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.SimulatedNetwork;
 import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.simulation.SimulatedStore;
+import io.rangeview.simulation.SimulatedTransport;
 import io.rangeview.simulation.Simulator;
 import io.rangeview.transport.Channel;
 import java.net.InetSocketAddress;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Causes random overlapping faults. Each ends by itself, some only after the views' staleness bound. */
 final class FaultSchedule {

@@ -27,6 +27,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Load refuses only the requests that it concerns (invariant I11), and retries stay bounded (I16). Times are simulated. */
 final class LocalAdmissionTest {
@@ -112,6 +114,32 @@ final class LocalAdmissionTest {
         }
 
         assertThat(writes).singleElement().matches(LocalAdmissionTest::isRefused);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "40, true"})
+    void refusesWritesForOldProofsOnlyUnderLoadAndThenAtTheCoordinator(int diskLatencyMillis, boolean isRefusing) {
+        cluster = new ShipmentCluster(1, 6, 8);
+        cluster.createView(DRIVER_VIEW);
+        cluster.runFor(Duration.ofSeconds(5));
+        long latencyNanos = Duration.ofMillis(diskLatencyMillis).toNanos();
+        cluster.getMachines().forEach(machine -> machine.getDisk().setLatencyNanos(latencyNanos));
+        // No probe arrives, so each gate ages while no queue grows.
+        cluster.getCluster().getNetwork().setFilter((_, _, channel, _) -> channel == Channel.FEED_SOURCE);
+
+        List<CompletableFuture<Void>> writes = new ArrayList<>();
+        for (int stop = 0; stop < 6000; stop++) {
+            writes.add(cluster.startWrite(cluster.getMachine(0), stop % 16, List.of(createUpsert(stop, stop % 7, 1))));
+            cluster.runFor(Duration.ofMillis(1));
+        }
+        cluster.runFor(Duration.ofSeconds(2));
+
+        List<String> messages =
+                listFailures(writes).stream().map(RequestException::getMessage).toList();
+        assertThat(messages.stream().anyMatch(message -> message.contains("whose replicas lag")))
+                .isEqualTo(isRefusing);
+        assertThat(messages.stream().anyMatch(message -> message.contains("the coordinator has reached")))
+                .isEqualTo(isRefusing);
     }
 
     @Test
