@@ -24,3 +24,16 @@ slow writes seen before the maintenance is tolerated too. The floor of 48 MiB/s 
 `MaintenancePacerTest` checks the rules in simulated time. The constants are reasoned, and the pacer's effect on p99 has not been
 measured by itself: the machine was overloaded while it was written, with write p99 at 29 ms without any maintenance.
 `scripts/benchmark-maintenance` measures the latency with it, and [performance.md](../docs/performance.md) has the results.
+
+## Replaced by a budget for each node
+
+The baseline term switched the pacer off: once half of the writes were slow without maintenance, the condition to slow down could never hold.
+Clients' latency also describes mostly other nodes. `MaintenanceBudget` uses the second option after all, and answers its objection with one
+probe through the loop, the workers and the log's sync. The rate halves when that takes over 20 ms and grows by 3% otherwise, so about 4% of
+the probes meet a queue. One bucket serves all shards, and also replaces the pause of scrubs and the pacer of expiry.
+
+Strict priority would starve a scrub's transfer into its timeout, so a lower priority can be overtaken for 250 ms or a second.
+`MaintenanceBudgetTest` checks the rules in simulated time. The constants are reasoned, not tuned.
+
+Bulk messages got a queue of their own, not a connection: a second connection doubles the sockets and handshakes, and can fail apart from
+the first. They leave in fragments of 128 KiB, and `TCP_NOTSENT_LOWAT` keeps them out of the kernel's buffer. Its gain was not measured.
