@@ -11,7 +11,7 @@ import io.rangeview.repair.digest.DigestFetcher;
 import io.rangeview.replication.RaftHost;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
-import io.rangeview.restore.JobEnvironment;
+import io.rangeview.restore.RestoreEnvironment;
 import io.rangeview.restore.RestoreShard;
 import io.rangeview.runtime.ShardCalls;
 import io.rangeview.runtime.ShardRuntime;
@@ -114,7 +114,7 @@ final class NodeAssembler implements ViewReplicaControl {
         List<RestoreShard> restoreShards =
                 shards.stream().map(Shard::getRestoreShard).toList();
         for (Shard shard : shards) {
-            var shardEnvironment = new JobEnvironment(
+            var shardEnvironment = new RestoreEnvironment(
                     shard.getContext(),
                     createCalls(shard, Shard::getViews),
                     new DigestFetcher(createCalls(shard, Shard::getDigestClient)),

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  * different indexes, and the base range's change log supplies the digest delta between those. No base row is read.
  */
 final class PeerComparison {
-    private final JobEnvironment environment;
+    private final RestoreEnvironment environment;
     private final ViewRangeId id;
     private final Consumer<Result> callback;
     private final List<CopiedSegment> segments;
@@ -40,7 +40,7 @@ final class PeerComparison {
         }
     }
 
-    PeerComparison(JobEnvironment environment, ViewRangeId id, Consumer<Result> callback) {
+    PeerComparison(RestoreEnvironment environment, ViewRangeId id, Consumer<Result> callback) {
         this.environment = environment;
         this.id = id;
         this.callback = callback;

@@ -44,7 +44,7 @@ final class PeerCopy implements PeerTransfer.Listener {
     /** A scan of one base range in this many is cheaper than waiting for the peers' segments to become exact. */
     private static final int SEGMENTS_PER_TOLERATED_REJECTION = 64;
 
-    private final JobEnvironment environment;
+    private final RestoreEnvironment environment;
     private final ShardContext context;
     private final TargetSegments targetSegments;
     private final ViewRangeId id;
@@ -66,7 +66,7 @@ final class PeerCopy implements PeerTransfer.Listener {
         ENDED
     }
 
-    PeerCopy(JobEnvironment environment, TargetSegments targetSegments, ViewRangeId id) {
+    PeerCopy(RestoreEnvironment environment, TargetSegments targetSegments, ViewRangeId id) {
         this.environment = environment;
         this.context = environment.context();
         this.targetSegments = targetSegments;

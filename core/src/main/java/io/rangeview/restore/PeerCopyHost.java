@@ -28,7 +28,7 @@ final class PeerCopyHost {
     private static final int MAX_INCOMING_TRANSFERS = 4;
     private static final int MAX_SOURCES = 16;
 
-    private final JobEnvironment environment;
+    private final RestoreEnvironment environment;
     private final ShardContext context;
     private final TargetSegments targetSegments;
     private final Consumer<ViewRangeId> copyRequester;
@@ -40,7 +40,7 @@ final class PeerCopyHost {
     private boolean isTickScheduled;
 
     /** @param copyRequester calls {@link #requestCopy} of the shard that owns the range; it runs on that shard's loop */
-    PeerCopyHost(JobEnvironment environment, TargetSegments targetSegments, Consumer<ViewRangeId> copyRequester) {
+    PeerCopyHost(RestoreEnvironment environment, TargetSegments targetSegments, Consumer<ViewRangeId> copyRequester) {
         this.copyRequester = copyRequester;
         this.environment = environment;
         this.context = environment.context();

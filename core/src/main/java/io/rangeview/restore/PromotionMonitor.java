@@ -19,7 +19,7 @@ final class PromotionMonitor {
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
-    private final JobEnvironment environment;
+    private final RestoreEnvironment environment;
     private final ShardContext context;
     private final Map<Integer, Long> stallStartNanosByRange = new HashMap<>();
     /** The placement version at which each range was last found ready. */
@@ -27,7 +27,7 @@ final class PromotionMonitor {
 
     private boolean isPolling;
 
-    PromotionMonitor(JobEnvironment environment) {
+    PromotionMonitor(RestoreEnvironment environment) {
         this.environment = environment;
         this.context = environment.context();
     }

@@ -12,7 +12,7 @@ public final class RestoreShard {
 
     /** Starts the work that involves all {@code shards} of the node, and returns its listener for metadata changes. */
     public Runnable startPeerCopies(
-            JobEnvironment environment, TargetSegments targetSegments, List<RestoreShard> shards) {
+            RestoreEnvironment environment, TargetSegments targetSegments, List<RestoreShard> shards) {
         PeerCopyHost host = new PeerCopyHost(
                 environment,
                 targetSegments,
