@@ -12,7 +12,8 @@ import io.rangeview.view.subscriber.ViewHost;
  *
  * @param context that of the calling shard, which also runs the callbacks
  */
-public record RestoreEnvironment(ShardContext context, ShardCalls<ViewHost> views, DigestFetcher digests, Store viewStore) {
+public record RestoreEnvironment(
+        ShardContext context, ShardCalls<ViewHost> views, DigestFetcher digests, Store viewStore) {
     EventLoop getLoop() {
         return context.getRuntime().loop();
     }
