@@ -26,7 +26,8 @@ class RaftSimulationTest {
     @Test
     void findsViolationsWhenOldDisksAreTrusted() {
         List<String> violations = new ArrayList<>();
-        for (long seed = 1; seed <= 100; seed++) {
+        // A run ends at its first violation, which is usually a stale read, so few runs reach a lost entry.
+        for (long seed = 1; seed <= 500; seed++) {
             try {
                 new FaultScenario(seed, OldDisks.TRUSTED).injectFaults();
             } catch (AssertionError | IllegalStateException violation) {

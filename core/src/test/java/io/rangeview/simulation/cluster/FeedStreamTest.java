@@ -99,7 +99,9 @@ final class FeedStreamTest {
         cluster.runFor(Duration.ofSeconds(2));
 
         assertThat(traffic.getMaxLagMillis()).isPositive();
-        assertThat(traffic.countJoinedFeeds()).isZero();
+        // Other nodes may leave the slow node as their source (I18), which needs no catch-up either.
+        assertThat(traffic.countFeedsJoinedBy(subscriber)).isZero();
+        assertThat(traffic.listFrames(FrameKind.CATCH_UP)).isEmpty();
         assertThat(cluster.sumCounter(Counter.FEED_GAPS)).isZero();
         cluster.assertConvergence(70);
     }

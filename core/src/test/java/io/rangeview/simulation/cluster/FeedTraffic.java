@@ -55,8 +55,16 @@ final class FeedTraffic {
     }
 
     long countJoinedFeeds() {
-        return sourceMessages.stream()
-                .flatMap(sent -> sent.message().requests().stream())
+        return countJoinedFeeds(sourceMessages.stream());
+    }
+
+    long countFeedsJoinedBy(Machine subscriber) {
+        long subscriberId = subscriber.getDisk().getNodeId();
+        return countJoinedFeeds(sourceMessages.stream().filter(sent -> sent.senderId() == subscriberId));
+    }
+
+    private static long countJoinedFeeds(Stream<Sent<SourceMessage>> messages) {
+        return messages.flatMap(sent -> sent.message().requests().stream())
                 .mapToLong(request -> request instanceof StreamRequest.Join join
                         ? join.feeds().size()
                         : 0)
