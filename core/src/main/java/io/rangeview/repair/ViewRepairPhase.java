@@ -80,6 +80,8 @@ public final class ViewRepairPhase implements RepairPhase {
         BitSet heldRanges = current.findHeldRanges(nodeId);
         heldViewRangeCount =
                 heldRanges.cardinality() * current.schema().getViews().size();
+        // What a scrub has matched says nothing about a later replica of the same range.
+        unfinishedUnits.keySet().removeIf(id -> !heldRanges.get(id.range()));
         return specification.listViewIds(current.schema()).stream()
                 .flatMap(viewId -> heldRanges.stream().mapToObj(range -> new ViewRangeId(viewId, range).toLong()))
                 .sorted()
@@ -105,10 +107,12 @@ public final class ViewRepairPhase implements RepairPhase {
     @Override
     public void runAttempt(List<Long> unitIds, Consumer<Attempt> callback) {
         List<ViewScrub.Target> targets = new ArrayList<>();
+        Map<ViewRangeId, Unit> units = new HashMap<>();
         for (long unitId : unitIds.stream().sorted().toList()) {
             ViewRangeId id = toRangeId(unitId);
             if (getGateStatus(id).isReady()) {
                 Unit unit = unfinishedUnits.computeIfAbsent(id, _ -> new Unit(specification.getRanges()));
+                units.put(id, unit);
                 targets.add(new ViewScrub.Target(
                         id, (BitSet) unit.uncheckedSegments.clone(), (BitSet) unit.rebuiltSegments.clone()));
             }
@@ -120,7 +124,7 @@ public final class ViewRepairPhase implements RepairPhase {
         }
         scrubber.scrubRanges(targets, specification.isDryRun(), result -> {
             if (result.unavailableBaseRange() == null) {
-                handleComparisons(result, callback);
+                handleComparisons(units, result, callback);
             } else {
                 callback.accept(createStall(targets.getFirst().id(), result.unavailableBaseRange()));
             }
@@ -132,18 +136,22 @@ public final class ViewRepairPhase implements RepairPhase {
         views.<Boolean>callAllShards((host, done) -> host.flushStore(() -> done.accept(true)), _ -> callback.run());
     }
 
-    private void handleComparisons(ViewScrubber.Result result, Consumer<Attempt> callback) {
+    private void handleComparisons(Map<ViewRangeId, Unit> units, ViewScrubber.Result result, Consumer<Attempt> callback) {
         findings.addScannedBytes(result.scannedBytes());
         List<Long> finishedUnitIds = new ArrayList<>();
         Map<ViewRangeId, BitSet> driftedSegments = new LinkedHashMap<>();
         for (ViewScrub.Comparison comparison : result.comparisons()) {
             ViewRangeId id = comparison.id();
-            if (recordComparison(comparison)) {
+            Unit unit = requireNonNull(units.get(id));
+            if (!unit.equals(unfinishedUnits.get(id))) {
+                continue;
+            }
+            if (recordComparison(unit, comparison)) {
                 unfinishedUnits.remove(id);
                 finishedUnitIds.add(id.toLong());
             } else if (!specification.isDryRun()
                     && !comparison.differingSegments().isEmpty()) {
-                recordRebuild(id, comparison.differingSegments());
+                recordRebuild(unit, id, comparison.differingSegments());
                 driftedSegments.put(id, comparison.differingSegments());
             }
         }
@@ -156,8 +164,7 @@ public final class ViewRepairPhase implements RepairPhase {
     }
 
     /** Returns whether the view range is finished. */
-    private boolean recordComparison(ViewScrub.Comparison comparison) {
-        Unit unit = requireNonNull(unfinishedUnits.get(comparison.id()));
+    private boolean recordComparison(Unit unit, ViewScrub.Comparison comparison) {
         long newDriftCount = comparison.differingSegments().stream()
                 .filter(baseRange -> !unit.rebuiltSegments.get(baseRange))
                 .count();
@@ -169,13 +176,12 @@ public final class ViewRepairPhase implements RepairPhase {
         return unit.uncheckedSegments.isEmpty();
     }
 
-    private void recordRebuild(ViewRangeId id, BitSet baseRanges) {
+    private void recordRebuild(Unit unit, ViewRangeId id, BitSet baseRanges) {
         LOGGER.warn(
                 "View {} range {}: rebuilding the drifted segments from base ranges {}",
                 id.viewId(),
                 id.range(),
                 baseRanges);
-        Unit unit = requireNonNull(unfinishedUnits.get(id));
         unit.rebuiltSegments.or(baseRanges);
         if (++unit.rebuildCount > MAX_REBUILD_COUNT) {
             findings.failJob(describeRange(id) + " still differs from base ranges " + baseRanges + " after "
