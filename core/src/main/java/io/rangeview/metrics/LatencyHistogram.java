@@ -16,17 +16,17 @@ public record LatencyHistogram(List<Long> bucketCounts, long totalNanos) {
     private static final long FIRST_BOUND_NANOS = 250_000;
 
     /** The mutable form. Not thread-safe. */
-    static final class Recorder {
+    public static final class Recorder {
         private final long[] bucketCounts = new long[BUCKET_COUNT];
         private long totalNanos;
 
-        void recordLatency(long latencyNanos) {
+        public void recordLatency(long latencyNanos) {
             long multiple = Math.max(0, latencyNanos - 1) / FIRST_BOUND_NANOS;
             bucketCounts[Math.min(BUCKET_COUNT - 1, Long.SIZE - Long.numberOfLeadingZeros(multiple))]++;
             totalNanos += latencyNanos;
         }
 
-        LatencyHistogram toHistogram() {
+        public LatencyHistogram toHistogram() {
             return new LatencyHistogram(Arrays.stream(bucketCounts).boxed().toList(), totalNanos);
         }
     }

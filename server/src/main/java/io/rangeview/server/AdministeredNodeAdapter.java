@@ -1,6 +1,7 @@
 package io.rangeview.server;
 
 import io.rangeview.admin.CqlStatistics;
+import io.rangeview.admin.DiskStatistics;
 import io.rangeview.admin.NodeDescription;
 import io.rangeview.admin.service.AdministeredNode;
 import io.rangeview.admin.service.StatusExchange;
@@ -23,6 +24,7 @@ final class AdministeredNodeAdapter implements AdministeredNode {
     private final NodeIdentity identity;
     private final InetAddress address;
     private final Node node;
+    private final NodeStorage storage;
     private final Supplier<CompletableFuture<NodeStatus>> localStatusSupplier;
     private final StatusExchange statusExchange;
     private final InternodeServer internodeServer;
@@ -32,12 +34,14 @@ final class AdministeredNodeAdapter implements AdministeredNode {
             NodeIdentity identity,
             InetAddress address,
             Node node,
+            NodeStorage storage,
             Supplier<CompletableFuture<NodeStatus>> localStatusSupplier,
             StatusExchange statusExchange,
             InternodeServer internodeServer) {
         this.identity = identity;
         this.address = address;
         this.node = node;
+        this.storage = storage;
         this.localStatusSupplier = localStatusSupplier;
         this.statusExchange = statusExchange;
         this.internodeServer = internodeServer;
@@ -90,6 +94,11 @@ final class AdministeredNodeAdapter implements AdministeredNode {
                 ? CqlStatistics.CLOSED
                 : new CqlStatistics(
                         server.getConnectionCount(), server.getInFlightRequestCount(), server.getErrorCounts());
+    }
+
+    @Override
+    public DiskStatistics getDiskStatistics() {
+        return storage.getStatistics();
     }
 
     @Override

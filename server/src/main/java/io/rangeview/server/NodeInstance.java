@@ -124,12 +124,13 @@ final class NodeInstance {
         directory.markStarted(identity, configuration.getInternodeAddress());
         CompletableFuture<Node> startedNode = Node.start(environment);
         if (awaitUnlessStopped(startedNode)) {
-            serveUntilStopped(startedNode.join(), identity, origin, runtime, internodeServer, security);
+            serveUntilStopped(startedNode.join(), storage, identity, origin, runtime, internodeServer, security);
         }
     }
 
     private void serveUntilStopped(
             Node node,
+            NodeStorage storage,
             NodeIdentity identity,
             DirectoryOrigin origin,
             NettyRuntime runtime,
@@ -144,7 +145,7 @@ final class NodeInstance {
         node.getMetadataService()
                 .addListener(runtime.getLoops().getFirst(), metadata -> observeMembership(identity, origin, metadata));
         AdministeredNodeAdapter adapter = new AdministeredNodeAdapter(
-                identity, configuration.address(), node, localStatusSupplier, statusExchange, internodeServer);
+                identity, configuration.address(), node, storage, localStatusSupplier, statusExchange, internodeServer);
         AdminServer adminServer = startAdminServer(adapter, security);
         if (awaitUnlessStopped(memberSignal) && awaitUnlessStopped(node.awaitReplay())) {
             adapter.setCqlServer(startCqlServer(node, runtime, adminServer.getViewStatusSource(), security));

@@ -1,5 +1,6 @@
 package io.rangeview.server;
 
+import io.rangeview.admin.DiskStatistics;
 import io.rangeview.server.config.MemoryBudget;
 import io.rangeview.server.directory.DataDirectory;
 import io.rangeview.storage.buffer.RocksStores;
@@ -12,8 +13,10 @@ import java.util.concurrent.Executor;
 final class NodeStorage implements AutoCloseable {
     private final CompletableFuture<SegmentedRaftLog> log;
     private final CompletableFuture<RocksStores> stores;
+    private final SyncMeter syncMeter;
 
-    private NodeStorage(CompletableFuture<SegmentedRaftLog> log, CompletableFuture<RocksStores> stores) {
+    private NodeStorage(CompletableFuture<SegmentedRaftLog> log, CompletableFuture<RocksStores> stores, SyncMeter syncMeter) {
+        this.syncMeter = syncMeter;
         this.log = log;
         this.stores = stores;
     }
@@ -21,12 +24,13 @@ final class NodeStorage implements AutoCloseable {
     static NodeStorage startOpening(DataDirectory directory, MemoryBudget memory) {
         long storeBytes = memory.getStoreBytes();
         RaftLogOptions logOptions = RaftLogOptions.forStoreMemory(storeBytes);
+        SyncMeter syncMeter = new SyncMeter();
         return new NodeStorage(
                 CompletableFuture.supplyAsync(
-                        () -> SegmentedRaftLog.open(directory.getLogDirectory(), logOptions),
+                        () -> SegmentedRaftLog.open(directory.getLogDirectory(), logOptions, syncMeter::recordSync),
                         createExecutor("open-log")),
                 CompletableFuture.supplyAsync(
-                        () -> RocksStores.open(directory.getPath(), storeBytes), createExecutor("open-stores")));
+                        () -> RocksStores.open(directory.getPath(), storeBytes), createExecutor("open-stores")), syncMeter);
     }
 
     SegmentedRaftLog awaitLog() {
@@ -35,6 +39,10 @@ final class NodeStorage implements AutoCloseable {
 
     RocksStores awaitStores() {
         return stores.join();
+    }
+
+    DiskStatistics getStatistics() {
+        return new DiskStatistics(syncMeter.getHistogram(), awaitStores().getStatistics());
     }
 
     /** Waits for both to open or fail, and closes what has opened. */

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
 /**
@@ -34,6 +35,8 @@ final class BlobCollector {
     private final LongConsumer pacer;
     private final long targetFileBytes;
     private final CollectionPolicy policy = new CollectionPolicy();
+    private final AtomicLong relocatedBytes = new AtomicLong();
+    private volatile long liveBytes;
     private boolean hasMovedInlineValues;
 
     BlobCollector(
@@ -71,6 +74,11 @@ final class BlobCollector {
         }
     }
 
+    /** Thread-safe. */
+    BlobUsage getUsage() {
+        return new BlobUsage(files.getByteCount(), liveBytes, relocatedBytes.get());
+    }
+
     private List<FileUsage> countLiveBytes() {
         List<BlobFile> countedFiles = files.listCurrentFiles();
         // The newest of them gets its references from a flush that may still be running.
@@ -83,7 +91,7 @@ final class BlobCollector {
         List<FileUsage> usages = countedFiles.stream()
                 .map(file -> new FileUsage(file, count.liveBytesByFile.getOrDefault(file.number(), 0L)))
                 .toList();
-        long liveBytes = usages.stream().mapToLong(FileUsage::liveBytes).sum();
+        liveBytes = usages.stream().mapToLong(FileUsage::liveBytes).sum();
         schedule.recordCount(count.referenceCount, liveBytes, System.nanoTime());
         return usages;
     }
@@ -98,6 +106,7 @@ final class BlobCollector {
                     copiedFiles.add(remainingFiles.remove());
                 }
                 relocator.commitRelocations();
+                relocatedBytes.addAndGet(relocator.getByteCount());
             }
             retireFiles(copiedFiles);
         }

@@ -25,6 +25,7 @@ public final class BlobStore implements AutoCloseable {
     private final ReferenceIndex index;
     private final CollectionSchedule schedule = new CollectionSchedule();
     private @Nullable CollectorThread collectorThread;
+    private volatile @Nullable BlobCollector collector;
     private volatile long blobBytes;
 
     /** Takes over {@code database}. Collection writes files of about {@code targetFileBytes}. */
@@ -82,7 +83,7 @@ public final class BlobStore implements AutoCloseable {
     /** Starts the garbage collection, once. */
     public synchronized void startMaintenance(MaintenancePacer maintenancePacer) {
         CollectorThread thread = new CollectorThread(pacer, maintenancePacer);
-        BlobCollector collector = createCollector(thread::waitForBudget);
+        collector = createCollector(thread::waitForBudget);
         thread.start(
                 database.getDirectory().getFileName() + "-blobs",
                 collector::collectGarbage,
@@ -97,6 +98,11 @@ public final class BlobStore implements AutoCloseable {
 
     public Backlog getCompactionBacklog() {
         return database.getCompactionBacklog();
+    }
+
+    public BlobUsage getBlobUsage() {
+        BlobCollector startedCollector = collector;
+        return startedCollector == null ? new BlobUsage(blobBytes, 0, 0) : startedCollector.getUsage();
     }
 
     public long getDiskBytes() {

@@ -10,6 +10,7 @@ import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.blob.BlobStore;
+import io.rangeview.storage.blob.BlobUsage;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -165,6 +166,10 @@ final class BufferedStore implements Store, AutoCloseable {
     @Override
     public long getDiskBytes() {
         return database.getDiskBytes();
+    }
+
+    BlobUsage getBlobUsage() {
+        return database.getBlobUsage();
     }
 
     Backlog getBacklog() {

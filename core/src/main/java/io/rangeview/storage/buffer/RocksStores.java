@@ -3,7 +3,9 @@ package io.rangeview.storage.buffer;
 import io.rangeview.storage.Backlog;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.Store;
+import io.rangeview.storage.StoreStatistics;
 import io.rangeview.storage.blob.BlobStore;
+import io.rangeview.storage.blob.BlobUsage;
 import io.rangeview.storage.rocks.FlushPacer;
 import io.rangeview.storage.rocks.RocksLibrary;
 import io.rangeview.storage.rocks.RocksOptions;
@@ -88,6 +90,16 @@ public final class RocksStores implements AutoCloseable {
 
     public Store getViewStore() {
         return viewStore;
+    }
+
+    public StoreStatistics getStatistics() {
+        BlobUsage base = baseStore.getBlobUsage();
+        BlobUsage view = viewStore.getBlobUsage();
+        return new StoreStatistics(
+                pacer.getBytesPerSecond(),
+                base.fileBytes() + view.fileBytes(),
+                base.liveBytes() + view.liveBytes(),
+                base.relocatedBytes() + view.relocatedBytes());
     }
 
     /** Flushes and closes both stores. Workers that still use them get a {@link StorageException}. */

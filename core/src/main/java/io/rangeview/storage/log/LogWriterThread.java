@@ -3,6 +3,7 @@ package io.rangeview.storage.log;
 import io.rangeview.storage.StorageException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The thread that writes and syncs the frames of a {@link SegmentedRaftLog}. */
@@ -11,11 +12,13 @@ final class LogWriterThread {
     private static final long UNPACED_FRAME_BYTES = 1 << 20;
 
     private final SyncPacer pacer;
+    private final LongConsumer syncObserver;
     private final Semaphore wakeSignals = new Semaphore(0);
     private volatile boolean isStopping;
     private @Nullable Thread thread;
 
-    LogWriterThread(long maxSyncIntervalNanos) {
+    LogWriterThread(long maxSyncIntervalNanos, LongConsumer syncObserver) {
+        this.syncObserver = syncObserver;
         this.pacer = new SyncPacer(maxSyncIntervalNanos);
     }
 
@@ -46,14 +49,18 @@ final class LogWriterThread {
         do {
             wakeSignals.acquireUninterruptibly();
             isLastRound = isStopping;
+            boolean isFrameDue;
             do {
                 long delayNanos = pacer.getDelayNanos(System.nanoTime());
                 if (delayNanos > 0 && log.getUnsyncedBytes() < UNPACED_FRAME_BYTES) {
                     LockSupport.parkNanos(delayNanos);
                 }
-                pacer.recordSyncStart(System.nanoTime(), log.getPendingEntryCount());
+                long startNanos = System.nanoTime();
+                pacer.recordSyncStart(startNanos, log.getPendingEntryCount());
                 log.writeFrame();
-            } while (log.syncFrame());
+                isFrameDue = log.syncFrame();
+                syncObserver.accept(System.nanoTime() - startNanos);
+            } while (isFrameDue);
         } while (!isLastRound);
     }
 }

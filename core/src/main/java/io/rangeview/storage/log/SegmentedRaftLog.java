@@ -14,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,8 +83,13 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
      * @throws CorruptionException if synced records are damaged or a segment is missing
      */
     public static SegmentedRaftLog open(Path directory, RaftLogOptions options) {
+        return open(directory, options, _ -> {});
+    }
+
+    /** As {@link #open(Path, RaftLogOptions)}. The writer passes {@code syncObserver} the nanoseconds of each frame. */
+    public static SegmentedRaftLog open(Path directory, RaftLogOptions options, LongConsumer syncObserver) {
         try {
-            LogWriterThread thread = new LogWriterThread(options.maxSyncIntervalNanos());
+            LogWriterThread thread = new LogWriterThread(options.maxSyncIntervalNanos(), syncObserver);
             SegmentFiles files = new SegmentFiles(new FileLogDirectory(directory), options, new SplittableRandom());
             SegmentedRaftLog log = recover(files, options, thread::wake, thread);
             thread.start(log);

@@ -30,11 +30,15 @@ public final class FlushPacer implements AutoCloseable {
     private final TokenBucket blobWrites = new TokenBucket(MAX_BYTES_PER_SECOND, BLOB_BURST);
     private final TokenBucket collectionCredit = new TokenBucket(0, COLLECTION_BURST);
 
-    private double requiredBytesPerSecond;
+    private volatile double requiredBytesPerSecond;
 
     /** Returns the limiter of RocksDB's file writes. */
     public RateLimiter getFileLimiter() {
         return fileLimiter;
+    }
+
+    public long getBytesPerSecond() {
+        return (long) requiredBytesPerSecond;
     }
 
     /** Adapts the rate to the last interval. One thread calls this, several times a second. */

@@ -3,6 +3,7 @@ package io.rangeview.admin.metrics;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.admin.CqlStatistics;
+import io.rangeview.admin.DiskStatistics;
 import io.rangeview.admin.JobStatus;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.metrics.Counters.Counter;
@@ -10,6 +11,7 @@ import io.rangeview.node.NodeStatus;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Table;
 import io.rangeview.view.subscriber.SegmentCounts;
+import io.rangeview.storage.StoreStatistics;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -25,7 +27,7 @@ import java.util.function.Predicate;
  * @param reachableNodeCount the members that this node hears from, itself included
  */
 public record NodeMetrics(
-        ClusterMetadata metadata, NodeStatus status, CqlStatistics cql, List<JobStatus> jobs, long reachableNodeCount) {
+        ClusterMetadata metadata, NodeStatus status, CqlStatistics cql, DiskStatistics disk, List<JobStatus> jobs, long reachableNodeCount) {
     public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
     private static final double MILLIS_PER_SECOND = 1000;
@@ -41,6 +43,7 @@ public record NodeMetrics(
         addReplicaMetrics(metrics);
         metadata.schema().getViews().forEach(view -> addViewMetrics(metrics, view));
         addJobMetrics(metrics);
+        addDiskMetrics(metrics);
         addResourceMetrics(metrics);
         return metrics.encodeText();
     }
@@ -178,6 +181,15 @@ public record NodeMetrics(
                 "last_repair_drifted_segments",
                 "Drifted segments that the latest full repair reported.",
                 repair.map(JobStatus::driftedSegments).orElse(0L));
+    }
+
+    private void addDiskMetrics(MetricSet metrics) {
+        StoreStatistics stores = disk.stores();
+        metrics.addHistogram("log_sync_duration_seconds", "Time to write and sync a frame of the log.", disk.logSyncs());
+        metrics.addGauge("flush_limit_bytes_per_second", "The limit on flushes and compactions.", stores.flushBytesPerSecond());
+        metrics.addGauge("blob_bytes", "Size of the files of large cells.", stores.blobBytes());
+        metrics.addGauge("blob_live_bytes", "Their part that was in use at the latest count.", stores.liveBlobBytes());
+        metrics.addCounter("blob_relocated_bytes", "Large cells that garbage collection has copied.", stores.relocatedBlobBytes());
     }
 
     private void addResourceMetrics(MetricSet metrics) {

@@ -1,6 +1,7 @@
 package io.rangeview.admin.service;
 
 import io.rangeview.admin.CqlStatistics;
+import io.rangeview.admin.DiskStatistics;
 import io.rangeview.admin.NodeDescription;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.node.NodeStatus;
@@ -27,6 +28,8 @@ public interface AdministeredNode {
     void confirmDisks();
 
     CqlStatistics getCqlStatistics();
+
+    DiskStatistics getDiskStatistics();
 
     FaultInjector getFaultInjector();
 

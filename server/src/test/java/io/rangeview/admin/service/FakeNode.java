@@ -3,6 +3,7 @@ package io.rangeview.admin.service;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.rangeview.admin.CqlStatistics;
+import io.rangeview.admin.DiskStatistics;
 import io.rangeview.admin.NodeDescription;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.ClusterMetadata;
@@ -29,6 +30,8 @@ import io.rangeview.schema.ViewDefinition;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.transport.netty.TrafficFilter;
 import java.util.ArrayList;
+import io.rangeview.metrics.LatencyHistogram;
+import io.rangeview.storage.StoreStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -183,6 +186,11 @@ final class FakeNode implements AdministeredNode, MetadataService {
     @Override
     public CqlStatistics getCqlStatistics() {
         return CqlStatistics.CLOSED;
+    }
+
+    @Override
+    public DiskStatistics getDiskStatistics() {
+        return new DiskStatistics(LatencyHistogram.EMPTY, new StoreStatistics(0, 0, 0, 0));
     }
 
     @Override
