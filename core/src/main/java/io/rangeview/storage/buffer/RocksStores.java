@@ -141,7 +141,8 @@ public final class RocksStores implements AutoCloseable {
         BufferedStore.WriteVolume volume = new BufferedStore.WriteVolume(
                 base.writeCount() + view.writeCount(), base.byteCount() + view.byteCount());
         pacer.updateRate(
-                (volume.byteCount() - lastVolume.byteCount()) * 1000.0 / STATISTICS_INTERVAL.toMillis(),
+                volume.byteCount() - lastVolume.byteCount(),
+                STATISTICS_INTERVAL,
                 volume.writeCount() > lastVolume.writeCount(),
                 baseStore.getBacklog() != Backlog.NONE || viewStore.getBacklog() != Backlog.NONE);
         lastVolume = volume;

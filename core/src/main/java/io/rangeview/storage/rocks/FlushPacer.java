@@ -1,13 +1,14 @@
 package io.rangeview.storage.rocks;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.rocksdb.RateLimiter;
 
 /**
  * Spreads the file writes of a node's flushes and compactions over time. At full speed they would fill the disk's queue,
- * and the log's syncs would wait behind them. The rate is a multiple of the rate of incoming writes, grows while the
- * stores fall behind, and is unlimited while nothing is written. See journal/flush-pacing.md.
+ * and the log's syncs would wait behind them. The rate is a multiple of the rate of incoming writes, grows while it
+ * makes the stores fall behind, and is unlimited while nothing is written. See journal/flush-pacing.md.
  */
 public final class FlushPacer implements AutoCloseable {
     private static final int MIN_BYTES_PER_SECOND = 48 << 20;
@@ -15,9 +16,15 @@ public final class FlushPacer implements AutoCloseable {
     private static final long REFILL_PERIOD_MICROS = 5000;
 
     private static final double RATE_PER_INCOMING_RATE = 2;
-    private static final double GROWTH_PER_UPDATE = 1.5;
-
+    private static final double GROWTH_PER_UPDATE = 1.25;
     private static final double DECAY_PER_UPDATE = 0.95;
+    private static final double SMOOTHING_FACTOR = 0.2;
+
+    /** Files that are written at a lower share of the rate wait for something else, such as a CPU or the disk itself. */
+    private static final double MIN_LIMITING_FRACTION = 0.75;
+
+    /** A stalled log also stops the writes for a moment, and a burst would prolong that. */
+    private static final double MIN_IDLE_SECONDS = 2;
 
     /** Collection reads about four bytes and writes three for each byte of garbage that uniform overwrites make. */
     private static final double COLLECTION_RATE_PER_INCOMING_RATE = 4;
@@ -30,7 +37,12 @@ public final class FlushPacer implements AutoCloseable {
     private final TokenBucket blobWrites = new TokenBucket(MAX_BYTES_PER_SECOND, BLOB_BURST);
     private final TokenBucket collectionCredit = new TokenBucket(0, COLLECTION_BURST);
 
+    private final AtomicLong blobBytes = new AtomicLong();
+
     private volatile double requiredBytesPerSecond;
+    private double incomingBytesPerSecond;
+    private double idleSeconds;
+    private long lastTotalBytes;
 
     /** Returns the limiter of RocksDB's file writes. */
     public RateLimiter getFileLimiter() {
@@ -42,13 +54,20 @@ public final class FlushPacer implements AutoCloseable {
     }
 
     /** Adapts the rate to the last interval. One thread calls this, several times a second. */
-    public void updateRate(double incomingBytesPerSecond, boolean hasWrites, boolean isBehind) {
-        double adaptedRate = requiredBytesPerSecond * (isBehind ? GROWTH_PER_UPDATE : DECAY_PER_UPDATE);
+    public void updateRate(long incomingBytes, Duration interval, boolean hasWrites, boolean isBehind) {
+        double seconds = interval.toNanos() / 1e9;
+        long totalBytes = fileLimiter.getTotalBytesThrough() + blobBytes.get();
+        boolean wasLimiting = totalBytes - lastTotalBytes >= MIN_LIMITING_FRACTION * requiredBytesPerSecond * seconds;
+        lastTotalBytes = totalBytes;
+        idleSeconds = hasWrites ? 0 : idleSeconds + seconds;
+        incomingBytesPerSecond += SMOOTHING_FACTOR * (incomingBytes / seconds - incomingBytesPerSecond);
+
+        double factor = !isBehind ? DECAY_PER_UPDATE : wasLimiting ? GROWTH_PER_UPDATE : 1;
         requiredBytesPerSecond = Math.clamp(
-                Math.max(adaptedRate, RATE_PER_INCOMING_RATE * incomingBytesPerSecond),
+                Math.max(requiredBytesPerSecond * factor, RATE_PER_INCOMING_RATE * incomingBytesPerSecond),
                 (double) MIN_BYTES_PER_SECOND,
                 (double) MAX_BYTES_PER_SECOND);
-        setWriteRate(hasWrites ? (long) requiredBytesPerSecond : MAX_BYTES_PER_SECOND);
+        setWriteRate(idleSeconds < MIN_IDLE_SECONDS ? (long) requiredBytesPerSecond : MAX_BYTES_PER_SECOND);
         collectionCredit.setRate(COLLECTION_RATE_PER_INCOMING_RATE * incomingBytesPerSecond);
     }
 
@@ -57,6 +76,7 @@ public final class FlushPacer implements AutoCloseable {
         while (!blobWrites.tryTake(byteCount)) {
             LockSupport.parkNanos(BLOB_BURST.toNanos() / 4);
         }
+        blobBytes.addAndGet(byteCount);
     }
 
     /** Returns whether the incoming writes justify {@code byteCount} more bytes of garbage collection. */

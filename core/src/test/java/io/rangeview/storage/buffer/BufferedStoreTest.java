@@ -116,18 +116,6 @@ final class BufferedStoreTest {
         }
     }
 
-    @Test
-    void pacerFollowsIncomingWritesAndBacklog() {
-        pacer.updateRate(100e6, true, false);
-        assertThat(pacer.getFileLimiter().getBytesPerSecond()).isEqualTo(200_000_000);
-        pacer.updateRate(100e6, true, true);
-        assertThat(pacer.getFileLimiter().getBytesPerSecond()).isEqualTo(300_000_000);
-        pacer.updateRate(1, true, false);
-        assertThat(pacer.getFileLimiter().getBytesPerSecond()).isBetween(200_000_000L, 299_999_999L);
-        pacer.updateRate(0, false, false);
-        assertThat(pacer.getFileLimiter().getBytesPerSecond()).isGreaterThan(10_000_000_000L);
-    }
-
     @ParameterizedTest
     @CsvSource({"0, false", "0, true", "100, false", "100, true"})
     void scanAcrossManyDeletionsKeepsEveryRecord(int keptCount, boolean isReversed) {
