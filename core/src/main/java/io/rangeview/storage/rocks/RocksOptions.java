@@ -18,6 +18,7 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
@@ -72,7 +73,7 @@ public final class RocksOptions implements AutoCloseable {
         CompletableFuture.runAsync(starter, Thread.ofPlatform()::start).join();
     }
 
-    DBOptions createDatabaseOptions(boolean isCreationAllowed) {
+    DBOptions createDatabaseOptions(boolean isCreationAllowed, boolean hasOwnBlobFiles) {
         return own(new DBOptions())
                 .setCreateIfMissing(isCreationAllowed)
                 .setCreateMissingColumnFamilies(isCreationAllowed)
@@ -89,9 +90,9 @@ public final class RocksOptions implements AutoCloseable {
                 .setSkipStatsUpdateOnDbOpen(true)
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setAllowFAllocate(false)
-                // RocksDB reads blobs one at a time, so a scan of uncached ones needs the kernel's readahead. See
-                // journal/bulk-reads.md.
-                .setAdviseRandomOnOpen(false)
+                // The kernel takes random reads of a partly cached file for sequential ones. Scans and compactions
+                // read ahead by themselves, except in RocksDB's own blob files. See journal/beyond-memory.md.
+                .setAdviseRandomOnOpen(!hasOwnBlobFiles)
                 // Gradual writeback keeps a finished table file from delaying the log's next sync.
                 .setBytesPerSync(MIB)
                 .setMaxManifestFileSize(16 * MIB)
@@ -128,7 +129,10 @@ public final class RocksOptions implements AutoCloseable {
                 .setBlockCache(cache)
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
-                .setPinL0FilterAndIndexBlocksInCache(true);
+                .setPinL0FilterAndIndexBlocksInCache(true)
+                // A miss then reads one page, and not a file's whole index or filter.
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true);
         // The deletion collector exists only on Options, so the family's options are copied from one.
         Options options = own(new Options())
                 .setCompressionType(CompressionType.NO_COMPRESSION)
@@ -149,8 +153,8 @@ public final class RocksOptions implements AutoCloseable {
     private void tuneRows(Options options, BlockBasedTableConfig table) {
         options.setMaxBytesForLevelBase(4 * bufferBytes);
         if (role == Role.BASE) {
-            table.setFilterPolicy(own(new BloomFilter(10)));
-
+            // A block that starts anywhere spans two pages.
+            table.setFilterPolicy(own(new BloomFilter(10))).setBlockAlign(true);
         } else {
             table.setBlockSize(16 << 10);
             options.setTablePropertiesCollectorFactory(

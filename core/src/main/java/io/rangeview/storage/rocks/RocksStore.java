@@ -13,6 +13,8 @@ import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSink;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -202,7 +204,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
                         + Arrays.toString(version) + ", and this program reads " + Arrays.toString(FORMAT_VERSION));
             }
             RocksDB opened = RocksDB.open(
-                    options.createDatabaseOptions(version == null),
+                    options.createDatabaseOptions(version == null, hasOwnBlobFiles()),
                     directory.toString(),
                     options.createFamilyDescriptors(),
                     families);
@@ -214,6 +216,12 @@ public final class RocksStore implements StoreReader, AutoCloseable {
             throw RocksErrors.translate(directory, exception);
         } catch (IOException exception) {
             throw new StorageException("cannot create " + directory + ": " + exception, exception);
+        }
+    }
+
+    private boolean hasOwnBlobFiles() throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "[0-9]*.blob")) {
+            return files.iterator().hasNext();
         }
     }
 
