@@ -32,3 +32,17 @@ prolonged the time in which scans merge three layers, and a low priority does th
 Three later runs of `full` at 21,000 writes/s had a write p99 of 12, 259 and 261 ms. Each slow run had one stall of 300 to 400 ms,
 while read p99 stayed at 6 ms. So the log's sync is the suspect, perhaps after the pacer has raised its rate for a backlog. Syncs
 were not timed in those runs.
+
+## The rate ran away, but that was not the stall
+
+Once the rate was a metric, a run on busy CPUs showed it at its ceiling of 16 GiB/s. Any backlog had multiplied it, also one that
+it did not cause, and any pause of the writes had lifted it. It now grows only while the files are written at three quarters of
+it, and is lifted only after 2 s without a write.
+
+The stall remains. In one run of `full` at 21,000 writes/s (six nodes, one disk, 150 s) no node's rate exceeded 210 MB/s, but an
+unrelated sync took 993, 552 and 534 ms, and 24,803 writes were refused. Each time the rate was under 100 MB/s a node, and the
+disk was writing 440 to 560 MB/s.
+
+Deletions are not the main cause: two of the three stalls had almost no discards, and unlinking 512 MiB by hand delayed a sync by
+no more than an idle period did (15 to 23 ms). The remaining guess is that this virtual disk cannot sustain about 500 MB/s, a third
+of which is [blob collection](blob-files.md). That was not tested, nor was one disk for each node.

@@ -136,7 +136,8 @@ public final class ViewRepairPhase implements RepairPhase {
         views.<Boolean>callAllShards((host, done) -> host.flushStore(() -> done.accept(true)), _ -> callback.run());
     }
 
-    private void handleComparisons(Map<ViewRangeId, Unit> units, ViewScrubber.Result result, Consumer<Attempt> callback) {
+    private void handleComparisons(
+            Map<ViewRangeId, Unit> units, ViewScrubber.Result result, Consumer<Attempt> callback) {
         findings.addScannedBytes(result.scannedBytes());
         List<Long> finishedUnitIds = new ArrayList<>();
         Map<ViewRangeId, BitSet> driftedSegments = new LinkedHashMap<>();

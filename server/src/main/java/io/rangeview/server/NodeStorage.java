@@ -15,7 +15,8 @@ final class NodeStorage implements AutoCloseable {
     private final CompletableFuture<RocksStores> stores;
     private final SyncMeter syncMeter;
 
-    private NodeStorage(CompletableFuture<SegmentedRaftLog> log, CompletableFuture<RocksStores> stores, SyncMeter syncMeter) {
+    private NodeStorage(
+            CompletableFuture<SegmentedRaftLog> log, CompletableFuture<RocksStores> stores, SyncMeter syncMeter) {
         this.syncMeter = syncMeter;
         this.log = log;
         this.stores = stores;
@@ -30,7 +31,8 @@ final class NodeStorage implements AutoCloseable {
                         () -> SegmentedRaftLog.open(directory.getLogDirectory(), logOptions, syncMeter::recordSync),
                         createExecutor("open-log")),
                 CompletableFuture.supplyAsync(
-                        () -> RocksStores.open(directory.getPath(), storeBytes), createExecutor("open-stores")), syncMeter);
+                        () -> RocksStores.open(directory.getPath(), storeBytes), createExecutor("open-stores")),
+                syncMeter);
     }
 
     SegmentedRaftLog awaitLog() {

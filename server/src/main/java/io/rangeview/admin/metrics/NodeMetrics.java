@@ -10,8 +10,8 @@ import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Table;
-import io.rangeview.view.subscriber.SegmentCounts;
 import io.rangeview.storage.StoreStatistics;
+import io.rangeview.view.subscriber.SegmentCounts;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -27,7 +27,12 @@ import java.util.function.Predicate;
  * @param reachableNodeCount the members that this node hears from, itself included
  */
 public record NodeMetrics(
-        ClusterMetadata metadata, NodeStatus status, CqlStatistics cql, DiskStatistics disk, List<JobStatus> jobs, long reachableNodeCount) {
+        ClusterMetadata metadata,
+        NodeStatus status,
+        CqlStatistics cql,
+        DiskStatistics disk,
+        List<JobStatus> jobs,
+        long reachableNodeCount) {
     public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
     private static final double MILLIS_PER_SECOND = 1000;
@@ -185,11 +190,14 @@ public record NodeMetrics(
 
     private void addDiskMetrics(MetricSet metrics) {
         StoreStatistics stores = disk.stores();
-        metrics.addHistogram("log_sync_duration_seconds", "Time to write and sync a frame of the log.", disk.logSyncs());
-        metrics.addGauge("flush_limit_bytes_per_second", "The limit on flushes and compactions.", stores.flushBytesPerSecond());
+        metrics.addHistogram(
+                "log_sync_duration_seconds", "Time to write and sync a frame of the log.", disk.logSyncs());
+        metrics.addGauge(
+                "flush_limit_bytes_per_second", "The limit on flushes and compactions.", stores.flushBytesPerSecond());
         metrics.addGauge("blob_bytes", "Size of the files of large cells.", stores.blobBytes());
         metrics.addGauge("blob_live_bytes", "Their part that was in use at the latest count.", stores.liveBlobBytes());
-        metrics.addCounter("blob_relocated_bytes", "Large cells that garbage collection has copied.", stores.relocatedBlobBytes());
+        metrics.addCounter(
+                "blob_relocated_bytes", "Large cells that garbage collection has copied.", stores.relocatedBlobBytes());
     }
 
     private void addResourceMetrics(MetricSet metrics) {

@@ -42,7 +42,8 @@ final class MonitoringRoutes {
         NodeMetrics metrics = new NodeMetrics(
                 metadata,
                 status,
-                node.getCqlStatistics(), node.getDiskStatistics(),
+                node.getCqlStatistics(),
+                node.getDiskStatistics(),
                 JobOperations.describeJobs(metadata),
                 countReachable(metadata.members()));
         return new Document(NodeMetrics.CONTENT_TYPE, metrics.encodeText());
