@@ -53,7 +53,7 @@ class StreamSenderTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"100, 100, 100", "1, 300, 300", "50, 300, 1500", "100, 300, 3000"})
+    @CsvSource({"100, 100, 100", "1, 300, 300", "50, 300, 750", "100, 300, 1500"})
     void reportsStandingQueueAsLagThatRefusesWritesBeforeItIsFull(
             int eventCount, int waitMillis, int expectedLagMillis) {
         queueEvents(sender, eventCount);

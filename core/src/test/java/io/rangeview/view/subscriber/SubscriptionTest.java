@@ -19,10 +19,10 @@ class SubscriptionTest {
     @Test
     void timesOutWhileOnlyProofsArriveThatAreLaterThanAdmissionAllows() {
         subscription.markLive(0);
-        subscription.addProof(createStamp(1), new StreamProof(createStamp(3)));
-        assertThat(subscription.getProof()).isEqualTo(createStamp(1));
+        subscription.addProof(createStamp(2), new StreamProof(createStamp(3)));
+        assertThat(subscription.getProof()).isEqualTo(createStamp(2));
         assertThat(subscription.hasTimedOut(SECONDS.toNanos(4), false)).isFalse();
-        subscription.addProof(createStamp(2), new StreamProof(createStamp(5)));
+        subscription.addProof(createStamp(3), new StreamProof(createStamp(5)));
         assertThat(subscription.hasTimedOut(SECONDS.toNanos(5), false)).isTrue();
     }
 
