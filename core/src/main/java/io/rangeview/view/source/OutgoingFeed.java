@@ -43,6 +43,8 @@ final class OutgoingFeed {
         VALIDATING,
         /** Waits for the log entry that creates the view. */
         AWAITING_SCHEMA,
+        /** Its view exists, and it waits for a position or for its first frames. A schema change must not resume it again. */
+        ACCEPTED,
         COPYING,
         /** Takes catch-up frames, or waits until the subscriber has stored them, because live frames could overtake them. */
         CATCHING_UP,
@@ -100,7 +102,7 @@ final class OutgoingFeed {
         }
         if (nextStage == Stage.LIVE) {
             sender.sendDeferrable(new StreamEvent.Live(number));
-        } else if (stage == Stage.AWAITING_SCHEMA && nextStage != Stage.CLOSED) {
+        } else if (stage == Stage.ACCEPTED && nextStage != Stage.CLOSED) {
             sender.sendDeferrable(new StreamEvent.Queued(number));
         }
         stage = nextStage;

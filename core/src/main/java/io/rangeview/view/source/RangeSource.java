@@ -216,6 +216,7 @@ final class RangeSource {
         if (replica.isDropped(feed.getViewId())) {
             control.rejectFeed(feed, RejectionCause.UNAVAILABLE);
         } else if (replica.getSchema().findView(feed.getViewId()) != null) {
+            feed.advanceStage(OutgoingFeed.Stage.ACCEPTED);
             control.advanceFeed(feed);
         }
     }
