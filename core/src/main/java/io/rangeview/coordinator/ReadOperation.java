@@ -21,9 +21,12 @@ record ReadOperation(RangeRequest request, CompletableFuture<@Nullable ReadResul
         return read != null && read.isScan();
     }
 
-    /** The reads of a view's buckets share the weight of one read. */
+    /** The reads of a view's buckets share the weight of one read. A schema barrier returns no rows, so it has none. */
     @Override
     public int getWeightBytes() {
+        if (request instanceof RangeRequest.SchemaBarrier) {
+            return 0;
+        }
         ReadRequest read = findRead();
         return read == null ? WEIGHT_BYTES : WEIGHT_BYTES / read.bucketCount();
     }
