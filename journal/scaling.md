@@ -61,7 +61,7 @@ The repeated attempts used up the machines' time, so the final check was stopped
 small columns of all three tables, about 76 GB with its share of the manifests, and prints no result until the end. The four nodes
 whose views had unrepaired drift were killed before it reached the views.
 
-## Open
+## Open at f151add
 
 - **The view phase of repair** needs R x R digests for each view and slot. It should first compare one sum for each view range
   between the replicas, and ask for segments only where those differ. That was not built.
@@ -71,3 +71,67 @@ whose views had unrepaired drift were killed before it reached the views.
 - A restore's first minute and a build refuse writes on saturated machines, although both are paced.
 - The first run of the restore measurement was spoiled after its second restore: `full` views filled the disks, and the test
   script then erased a stopped node while another was down.
+
+[The next round](locality-measurements.md) took these up.
+
+## The figures of f151add and its predecessors
+
+### 1 TB on 300 nodes
+
+75 machines of 6 cores run 4 nodes each, with 3 GiB and one shard a node, 4,096 ranges and a `node_down_timeout` of 60 s.
+12 clients of 6 cores load 50 million rows with `projected` views in 572 s. **This is one run, so there is no spread.** The
+nodes were restarted twice with fixes; the figures follow the second restart, when one machine had already been destroyed.
+The busiest driver and the busiest depot fall in one range, and its three nodes had a higher CPU priority than their neighbours.
+
+| Writes/s | Seconds | Write p50, p99 (ms) | Read p99 | Lag p99.9, maximum | Errors | CPU per write: nodes, tunnel (µs) |
+| --- | --- | --- | --- | --- | --- | --- |
+| 110,000, during a restore | 140 | 102, 561 | 449 | 1,163, 2,047 | 79 timeouts | 1,899, 1,001 |
+| 150,000 | 40 | 134, 789 | 730 | 1,237, 2,084 | 0 | 1,393, 756 |
+| 119,794, closed loop | 20 | 138, 665 | 758 | 2,241, 5,063 | 4% of writes | 1,977, 881 |
+
+The machines are nearly saturated at each of these rates, because nodes batch less when they have time. 150,000 is about their
+limit: before the last fix, [four of five measurements](#the-run-at-300-nodes) at that rate collapsed. The
+closed loop reached less, since admission control refused writes.
+
+| Step | Load | Result |
+| --- | --- | --- |
+| A base replica silently skips a write | 150,000, of which 49,500 change a view key | Found in 0.3 s and replaced 14 s later. No stale read and no error |
+| A machine with 4 nodes is destroyed | **110,000** | Healthy **352 s** after the kill, 60 s of it the timeout. No read was refused while the nodes were down. **12,312 were refused in the restore's first minute**, and 1.4 million writes in all. At 150,000 this step has only been run before the last fix, and the cluster collapsed |
+| All nodes get SIGKILL in mid-restore | none | Healthy, with the restore finished, 90 s after their start |
+| A new view is built in 4,096 tasks, and three nodes crash | 150,000 offered, no reads | All tasks finished within 3 minutes, but **70% of the writes were refused** meanwhile. A repair overlapped the first minute |
+| Work repeated by those nodes | | They ran 172 to 191 tasks after the restart; 166 to 253 were unfinished just before the crash |
+| Repair of drift on four nodes | 150,000 offered, no reads | The base phase read 1.05 TB in 120 s and replaced 7 replicas of 85 MB, while 15% of the writes were refused. **The view phase finished 20 of 24,576 units in 75 s and was cancelled** |
+| Automatic repair of one base range | up to 150,000 | 105 GB read in 294 and 298 s. A third failed during a collapse |
+| Final check of the base and both views | none | **No result.** It was stopped after 9 minutes, among the views, when the machines' time ran out |
+
+The restore moved 164 replicas. After 165 s of it three quarters were copied, but
+none was finished: about a hundred segments of each view range were still catching up.
+
+One machine filled its disk at the end of the build, because it held the hottest range. Its nodes stopped and their share moved, so the build job ended only after 312 s.
+
+### Restore rate
+
+Six nodes on machines of 8 cores, with 4 shards and 12 GiB each, hold `full` views and take 15,000 writes/s, the production
+rate per node. One node is killed, loses its disk and starts again, so it is the only receiver. The time ends when `status` is healthy.
+
+| Build | Copied: base and views | Seconds | MB/s | Refused reads in both restores |
+| --- | --- | --- | --- | --- |
+| a03b7f6 | 14.5 GB, 12.3 GB | 129, 102 | 112, 121 | 0 |
+| Later, with lower priorities for worker threads | 9.5 GB, 9.5 GB | 161, 124 | 59, 77 | 2,505 |
+
+**Both miss the target of 175 MB/s**, and the 50 ms limit on write p99. They ran on different machines, so the difference may
+not be the build's. `full` views took up to twice their live size on disk. That filled three disks after the first two
+restores, so that run has no final check; the second run passed it.
+
+### Costs of a node in the simulation
+
+| | 60 nodes, 1,024 ranges | 300 nodes, 4,096 ranges | 1,000 nodes, 4,096 ranges |
+| --- | --- | --- | --- |
+| Replicas, leaders | 51-52, 17-18 | 40-41, 13-14 | 12-13, 4-5 |
+| First range map | 20 ms | 76 ms | 729 ms |
+| Metadata file | 30 KB | 156 KB | 384 KB |
+| Connections for each shard | 59 | 299 | 999 |
+| Idle, with two views: proofs, probes and Raft messages a second | 3,891, 38, 279 | 16,170, 198, 281 | One view: 8,055, 526, 169 |
+| Idle bytes a second | 187 KB | 717 KB | 365 KB |
+| Heap | 7 MB | 26 MB | 20 MB |
+| Writes acknowledged, of 100 a second | 99 | 92 | **1**; the cause is not known |
