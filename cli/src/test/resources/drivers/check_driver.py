@@ -53,6 +53,17 @@ def retry_until_success(action):
             time.sleep(0.1)
 
 
+@contextlib.contextmanager
+def execute_without_response(statement):
+    """Yields the future of statement and the connection that dropped its response.
+
+    Each call has its own Cluster, because the driver marks a host as down when the caller closes that connection.
+    """
+    with create_cluster(connection_class=ResponseDroppingConnection, protocol_version=4) as cluster:
+        write = cluster.connect(wait_for_all_pools=True).execute_async(f"{statement} {DROP_MARKER}")
+        yield write, ResponseDroppingConnection.dropped_responses.get(timeout=TIMEOUT_SECONDS)
+
+
 class DriverChecks:
     def __init__(self):
         self.cluster = create_cluster()
@@ -120,10 +131,8 @@ class DriverChecks:
     def check_resent_write(self):
         """The driver sends a write again when its connection breaks before the response."""
         update = "UPDATE fleet.trucks SET owner = 'first' WHERE id = {}".format
-        with create_cluster(connection_class=ResponseDroppingConnection, protocol_version=4) as cluster:
-            for statement in [update(-1), f"BEGIN BATCH {update(-1)}; {update(-2)}; APPLY BATCH"]:
-                write = cluster.connect(wait_for_all_pools=True).execute_async(f"{statement} {DROP_MARKER}")
-                connection = ResponseDroppingConnection.dropped_responses.get(timeout=TIMEOUT_SECONDS)
+        for statement in [update(-1), f"BEGIN BATCH {update(-1)}; {update(-2)}; APPLY BATCH"]:
+            with execute_without_response(statement) as (write, connection):
                 assert self.read_owner(-1) == "first"
                 self.session.execute(self.assign, ["second", -1])
                 connection.defunct(ConnectionException("closed by the test"))
@@ -132,9 +141,8 @@ class DriverChecks:
                 assert len(write.attempted_hosts) == 2
                 assert self.read_owner(-1) == "second", f"a later write was replaced by the resend of {statement}"
 
-            insert = f"INSERT INTO fleet.trucks (id, owner) VALUES (-3, 'first') IF NOT EXISTS {DROP_MARKER}"
-            write = cluster.connect(wait_for_all_pools=True).execute_async(insert)
-            connection = ResponseDroppingConnection.dropped_responses.get(timeout=TIMEOUT_SECONDS)
+        insert = "INSERT INTO fleet.trucks (id, owner) VALUES (-3, 'first') IF NOT EXISTS"
+        with execute_without_response(insert) as (write, connection):
             connection.defunct(ConnectionException("closed by the test"))
             with contextlib.suppress(WriteTimeout):
                 assert write.result().was_applied, "the resend of a first insert reported an existing row"
