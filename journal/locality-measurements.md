@@ -47,6 +47,9 @@ points the other way: on three busy CPUs at 500 writes/s, write p99 was 74 and 9
 - Ten times, a schema change's 64 barriers filled a small read queue, and a client's read was refused. I first took that for a wrong test,
   whose queue was too small for 64 ranges. But a barrier returns no rows, and was charged as a page.
 
+With both fixes (9f6a68b), the same seeds had no failure. The profiler's run at 1,000 nodes was still building its view after about 15 minutes,
+and ended with its machine before it gave a result.
+
 ## Open
 
 - At 300 nodes the first 20 s of a restore and of a build refuse writes, and so did the end of a repair. At 60 they do not.
