@@ -96,10 +96,10 @@ public record CollectionType(Kind kind, List<CqlType> elementTypes, boolean isFr
 
     @Override
     public int compare(byte[] left, byte[] right) {
-        List<byte[]> leftElements = decodeElements(left);
-        List<byte[]> rightElements = decodeElements(right);
+        List<byte @Nullable []> leftElements = decodeNullableElements(left);
+        List<byte @Nullable []> rightElements = decodeNullableElements(right);
         for (int index = 0; index < Math.min(leftElements.size(), rightElements.size()); index++) {
-            int order = getElementType(index).compare(leftElements.get(index), rightElements.get(index));
+            int order = getElementType(index).compareNullable(leftElements.get(index), rightElements.get(index));
             if (order != 0) {
                 return order;
             }
@@ -142,6 +142,17 @@ public record CollectionType(Kind kind, List<CqlType> elementTypes, boolean isFr
         } catch (DecodingException exception) {
             throw new InvalidValueException("a " + getCqlName() + " value is truncated or has a null element");
         }
+    }
+
+    /** Decodes a valid value. Only the list of the TTLs or timestamps of a column's elements holds nulls. */
+    public List<byte @Nullable []> decodeNullableElements(byte[] value) {
+        ByteReader reader = new ByteReader(value);
+        List<byte @Nullable []> elements = new ArrayList<>();
+        for (int remainingCount = reader.readInt() * elementTypes.size(); remainingCount > 0; remainingCount--) {
+            int length = reader.readInt();
+            elements.add(length < 0 ? null : reader.readRaw(length));
+        }
+        return elements;
     }
 
     /** Encodes elements, or a map's alternating keys and values, in the given order. */

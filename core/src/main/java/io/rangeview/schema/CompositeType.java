@@ -70,11 +70,7 @@ public sealed interface CompositeType extends CqlType permits TupleType, UserTyp
         List<byte @Nullable []> leftFields = decodeFields(left);
         List<byte @Nullable []> rightFields = decodeFields(right);
         for (int index = 0; index < leftFields.size(); index++) {
-            byte[] leftField = leftFields.get(index);
-            byte[] rightField = rightFields.get(index);
-            int order = leftField == null || rightField == null
-                    ? Boolean.compare(leftField != null, rightField != null)
-                    : fieldTypes().get(index).compare(leftField, rightField);
+            int order = fieldTypes().get(index).compareNullable(leftFields.get(index), rightFields.get(index));
             if (order != 0) {
                 return order;
             }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import io.rangeview.codec.ByteWriter;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The type of a CQL value. Values are byte arrays in the encoding of the native protocol. */
 public sealed interface CqlType permits ScalarType, CollectionType, CompositeType {
@@ -21,6 +22,11 @@ public sealed interface CqlType permits ScalarType, CollectionType, CompositeTyp
 
     /** Compares two valid, normalized values in Cassandra's ascending order. */
     int compare(byte[] left, byte[] right);
+
+    /** As {@link #compare}, with null lower than any value. */
+    default int compareNullable(byte @Nullable [] left, byte @Nullable [] right) {
+        return left == null || right == null ? Boolean.compare(left != null, right != null) : compare(left, right);
+    }
 
     /**
      * Writes bytes whose unsigned order is that of {@link #compare}, or its reverse with {@code isDescending}. No

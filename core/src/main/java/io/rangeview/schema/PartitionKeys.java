@@ -79,9 +79,7 @@ public final class PartitionKeys {
         if (type instanceof CompositeType composite) {
             return composite.decodeFields(value);
         }
-        List<byte @Nullable []> elements = new ArrayList<>();
-        ((CollectionType) type).decodeElements(value).forEach(elements::add);
-        return elements;
+        return ((CollectionType) type).decodeNullableElements(value);
     }
 
     private static CqlType getPartType(CqlType type, int index) {

@@ -1,12 +1,10 @@
 package io.rangeview.schema;
 
-import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -101,17 +99,6 @@ public final class Values {
     /** Encodes a map from alternating keys and values, in ascending key order. */
     public static byte[] encodeMap(List<byte[]> keysAndValues) {
         return encodeCollection(keysAndValues.size() / 2, keysAndValues);
-    }
-
-    /** Decodes a list or set. Only the list of the TTLs or timestamps of a column's elements holds nulls. */
-    public static List<byte @Nullable []> decodeNullableElements(byte[] value) {
-        ByteReader reader = new ByteReader(value);
-        List<byte @Nullable []> elements = new ArrayList<>();
-        for (int remainingCount = reader.readInt(); remainingCount > 0; remainingCount--) {
-            int length = reader.readInt();
-            elements.add(length < 0 ? null : reader.readRaw(length));
-        }
-        return elements;
     }
 
     /** Encodes a value of a tuple or user type. */

@@ -46,6 +46,35 @@ class ExpressionTest {
                 .containsExactly(expectedJson);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ttl(tags)                        | [null, 10, 30]
+            collection_min(ttl(tags))        | 10
+            collection_max(ttl(tags))        | 30
+            collection_sum(ttl(tags))        | 40
+            collection_avg(ttl(tags))        | 20
+            collection_count(ttl(tags))      | 3
+            collection_max(ttl(size))        | null
+            collection_avg(ttl(size))        | 0
+            collection_min(writetime(size))  | 5
+            {ttl(tags), ttl(size)}           | [[null, null], [null, 10, 30]]
+            min(ttl(tags))                   | [null, 10, 30]
+            max(ttl(tags))                   | [30]
+            max(writetime(size))             | [null, 5]
+            """)
+    void computesSelectorOverListOfCellAttributesWithNulls(String selector, String expectedJson) {
+        QueryFixture parcels = new QueryFixture(
+                "CREATE TYPE size (width int, height int)",
+                "CREATE TABLE parcels (depot int, id int, tags set<int>, size size, PRIMARY KEY (depot, id))",
+                "INSERT INTO parcels (depot, id, tags, size) VALUES (0, 1, {1}, {height: 2}) USING TIMESTAMP 5",
+                "INSERT INTO parcels (depot, id, size) VALUES (0, 2, {height: 2}) USING TIMESTAMP 4",
+                "UPDATE parcels USING TTL 10 SET tags += {2} WHERE depot = 0 AND id = 1",
+                "UPDATE parcels USING TTL 30 SET tags += {3} WHERE depot = 0 AND id IN (1, 2)");
+
+        assertThat(parcels.selectValues("SELECT toJson(" + selector + ") FROM parcels LIMIT 1"))
+                .containsExactly(expectedJson);
+    }
+
     @Test
     void computesLiteralsInTypeOfTheirColumn() {
         fixture.executeQuery("UPDATE t SET weight = 1 / 2, seen = '1970-01-02' - 1d + 1ms WHERE id = 7");

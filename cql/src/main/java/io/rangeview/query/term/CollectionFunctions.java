@@ -125,7 +125,7 @@ final class CollectionFunctions {
                 name,
                 List.of(type),
                 type.getValueType(),
-                (arguments, _) -> type.decodeElements(arguments.getFirst()).stream()
+                (arguments, _) -> decodeNonNullElements(type, arguments.getFirst()).stream()
                         .min(order)
                         .orElse(null));
     }
@@ -136,7 +136,7 @@ final class CollectionFunctions {
         }
         ScalarType sumType = elementType == ScalarType.FLOAT ? ScalarType.DOUBLE : elementType;
         return new Function(name, List.of(type), elementType, (arguments, _) -> {
-            List<byte[]> elements = type.decodeElements(arguments.getFirst());
+            List<byte[]> elements = decodeNonNullElements(type, arguments.getFirst());
             Number sum = 0L;
             for (byte[] element : elements) {
                 sum = Numbers.applyOperator('+', sumType, sum, Numbers.decodeNumber(elementType, element));
@@ -145,5 +145,16 @@ final class CollectionFunctions {
             return Numbers.encodeNumber(
                     elementType, isDivided ? Numbers.applyOperator('/', sumType, sum, (long) elements.size()) : sum);
         });
+    }
+
+    /** Like the aggregates, the functions ignore the nulls in a list of TTLs or timestamps. */
+    private static List<byte[]> decodeNonNullElements(CollectionType type, byte[] collection) {
+        List<byte[]> elements = new ArrayList<>();
+        for (byte[] element : type.decodeNullableElements(collection)) {
+            if (element != null) {
+                elements.add(element);
+            }
+        }
+        return elements;
     }
 }

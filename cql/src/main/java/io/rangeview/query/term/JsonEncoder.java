@@ -52,7 +52,7 @@ public final class JsonEncoder {
             case CollectionType map
             when map.kind() == CollectionType.Kind.MAP -> appendMap(map, map.decodeElements(value));
             case CollectionType collection ->
-                appendArray(_ -> collection.getValueType(), Values.decodeNullableElements(value));
+                appendArray(_ -> collection.getValueType(), collection.decodeNullableElements(value));
             case TupleType tuple -> appendArray(tuple.fieldTypes()::get, tuple.decodeFields(value));
             case UserType userType ->
                 appendObject(userType.fieldNames(), userType.fieldTypes(), userType.decodeFields(value));

@@ -77,8 +77,8 @@ public record ValuePart(CqlType containerType, Term key, CqlType type, String na
             if (findValue(arguments.get(0), arguments.get(1)) == null) {
                 return null;
             }
-            return containerType.isMultiCell()
-                    ? getNullableElement(arguments.get(2), findIndex(arguments.get(0), arguments.get(1)))
+            return attribute.type() instanceof CollectionType listType
+                    ? getNullableElement(listType, arguments.get(2), findIndex(arguments.get(0), arguments.get(1)))
                     : arguments.get(2);
         });
     }
@@ -89,7 +89,7 @@ public record ValuePart(CqlType containerType, Term key, CqlType type, String na
         }
         CollectionType collection = (CollectionType) containerType;
         return collection.kind() == CollectionType.Kind.LIST
-                ? getNullableElement(container, findIndex(container, keyValue))
+                ? getNullableElement(collection, container, findIndex(container, keyValue))
                 : collection.findValue(container, keyValue);
     }
 
@@ -107,8 +107,8 @@ public record ValuePart(CqlType containerType, Term key, CqlType type, String na
         return index / entrySize;
     }
 
-    private static byte @Nullable [] getNullableElement(byte[] list, int elementIndex) {
-        List<byte @Nullable []> elements = Values.decodeNullableElements(list);
+    private static byte @Nullable [] getNullableElement(CollectionType type, byte[] list, int elementIndex) {
+        List<byte @Nullable []> elements = type.decodeNullableElements(list);
         return elementIndex >= 0 && elementIndex < elements.size() ? elements.get(elementIndex) : null;
     }
 }

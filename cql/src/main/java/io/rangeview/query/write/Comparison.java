@@ -64,7 +64,9 @@ record Comparison(
         List<byte @Nullable []> values = new ArrayList<>(operands.size());
         for (Term operand : operands) {
             if (isListMarker) {
-                values.addAll(Values.decodeNullableElements(operand.evaluateRequired(scope, "IN on " + column.name())));
+                CollectionType listType = (CollectionType) operand.type();
+                values.addAll(
+                        listType.decodeNullableElements(operand.evaluateRequired(scope, "IN on " + column.name())));
             } else {
                 values.add(operand.evaluate(scope));
             }
