@@ -56,6 +56,11 @@ public record ClusterMetadata(
         return new ClusterMetadata(0, identity, List.of(), List.of(), Schema.EMPTY, List.of());
     }
 
+    /** Returns the replicas of {@code range} in slot order; empty until the cluster has a range map. */
+    public List<Long> getReplicas(int range) {
+        return ranges.isEmpty() ? List.of() : ranges.get(range).replicas();
+    }
+
     public RangeLayout getLayout() {
         return new RangeLayout(identity.rangeCount());
     }

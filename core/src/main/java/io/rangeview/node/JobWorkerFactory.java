@@ -14,37 +14,36 @@ import io.rangeview.repair.ViewRepairPhase;
 import io.rangeview.repair.ViewScrubber;
 import io.rangeview.repair.digest.DigestFetcher;
 import io.rangeview.runtime.ShardCalls;
-import io.rangeview.table.replica.ShardContext;
 import io.rangeview.view.subscriber.ViewHost;
 
 /** Wires the worker of a job's current phase, on shard 0. */
 record JobWorkerFactory(
-        ShardContext context,
+        Shard shard,
         Shard.SharedState shared,
         ShardCalls<ViewHost> views,
         ShardCalls<BaseScrubber> scrubbers,
         DigestFetcher digests) {
 
     JobWorker createWorker(Job job) {
-        long nodeId = context.getNodeId();
+        long nodeId = shard.getRuntime().nodeId();
         if (job.getKind() != JobKind.REPAIR) {
             return new BuildWorker(nodeId, views, shared.gate(), job);
         }
-        var findings = new RepairFindings(nodeId, context.getMetadataService(), context.getCounters(), job);
+        var findings = new RepairFindings(nodeId, shard.getMetadataService(), shard.getCounters(), job);
         RepairPhase phase = job.phase() == 0
-                ? new BaseRepairPhase(nodeId, context::getMetadata, scrubbers, digests, job.specification(), findings)
+                ? new BaseRepairPhase(nodeId, shard::getMetadata, scrubbers, digests, job.specification(), findings)
                 : new ViewRepairPhase(
-                        nodeId, context::getMetadata, createViewScrubber(), views, job.specification(), findings);
-        return new RepairWorker(context.getRuntime(), job, phase, findings);
+                        nodeId, shard::getMetadata, createViewScrubber(), views, job.specification(), findings);
+        return new RepairWorker(shard.getRuntime(), job, phase, findings);
     }
 
     private ViewScrubber createViewScrubber() {
         return new ViewScrubber(
-                context.getRuntime().backgroundWorkers(),
-                new ScrubPacer(context.getMaintenanceBudget(), context.getFaults()),
+                shard.getRuntime().backgroundWorkers(),
+                new ScrubPacer(shard.getMaintenanceBudget(), shard.getFaults()),
                 shared.viewStorage(),
                 shared.gate(),
                 digests,
-                context.getStatistics().getLargestPartitions());
+                shard.getStatistics().getLargestPartitions());
     }
 }

@@ -57,12 +57,12 @@ public final class Node {
     }
 
     public FaultInjector getFaultInjector() {
-        return shards.getFirst().getContext().getFaults();
+        return shards.getFirst().getFaults();
     }
 
     public CompletableFuture<NodeStatus> getLocalStatus() {
         NodeStatusBuilder builder = new NodeStatusBuilder(
-                environment, gate, shards.getFirst().getContext().getCounters(), metadataService.getMetadata());
+                environment, gate, shards.getFirst().getCounters(), metadataService.getMetadata());
         return this.<NodeStatusBuilder.ShardStatus>callShards(
                         (shard, future) -> future.complete(builder.describeShard(shard)))
                 .thenApply(builder::buildStatus);
@@ -95,8 +95,7 @@ public final class Node {
                 .map(RangeMember::getRaftGroup)
                 .toList();
         groups.forEach(group -> group.setEligibleForLeadership(false));
-        boolean hasSuccessor =
-                !shard.getContext().getTransport().getReachablePeers().isEmpty();
+        boolean hasSuccessor = !shard.getTransport().getReachablePeers().isEmpty();
         if (remainingPollCount == 0 || !hasSuccessor || groups.stream().noneMatch(RaftGroup::isLeader)) {
             future.complete(true);
         } else {

@@ -4,7 +4,6 @@ import io.rangeview.cluster.metadata.ReplicatedMetadataService;
 import io.rangeview.cluster.time.ClockSynchronizer;
 import io.rangeview.coordinator.ClusterDatabase;
 import io.rangeview.flow.MaintenanceBucket;
-import io.rangeview.flow.MaintenanceBudget;
 import io.rangeview.job.JobRunner;
 import io.rangeview.metrics.Counters;
 import io.rangeview.repair.digest.DigestFetcher;
@@ -19,7 +18,6 @@ import io.rangeview.schema.RangeLayout;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.replica.PartSender;
-import io.rangeview.table.replica.ShardContext;
 import io.rangeview.transport.Transport;
 import io.rangeview.view.gate.ViewGate;
 import io.rangeview.view.gate.ViewReplicaControl;
@@ -36,6 +34,7 @@ final class NodeAssembler implements ViewReplicaControl {
     private final NodeEnvironment environment;
     private final FaultInjector faults = new FaultInjector();
     private final Counters counters = new Counters();
+    private final RangeLayout layout;
     private final ViewGate gate;
     private final MaintenanceBucket maintenanceBucket;
     private final Shard.SharedState sharedState;
@@ -45,14 +44,19 @@ final class NodeAssembler implements ViewReplicaControl {
 
     NodeAssembler(NodeEnvironment environment) {
         int shardCount = environment.shards().size();
-        RangeLayout layout =
-                new RangeLayout(environment.metadataOptions().identity().rangeCount());
+        this.layout = new RangeLayout(environment.metadataOptions().identity().rangeCount());
         this.environment = environment;
         this.gate = new ViewGate(shardCount);
         this.maintenanceBucket =
                 new MaintenanceBucket(environment.shards().getFirst().clock());
-        this.sharedState =
-                new Shard.SharedState(new ViewStorage(environment.viewStore(), layout, shardCount), gate, this);
+        this.sharedState = new Shard.SharedState(
+                new ViewStorage(environment.viewStore(), layout, shardCount),
+                gate,
+                this,
+                maintenanceBucket,
+                this::sendPart,
+                faults,
+                counters);
     }
 
     CompletableFuture<Node> assembleNode() {
@@ -64,7 +68,7 @@ final class NodeAssembler implements ViewReplicaControl {
                     runtime, transport, raftHost, environment.metadataFile(), environment.metadataOptions());
             metadataService.start();
             new ClockSynchronizer(runtime, transport).start(metadataService);
-            addShard(createContext(runtime, transport, metadataService), raftHost, metadataService);
+            addShard(runtime, transport, raftHost, metadataService);
         });
         return future;
     }
@@ -81,9 +85,13 @@ final class NodeAssembler implements ViewReplicaControl {
         owner.getLoop().execute(() -> owner.getRestoreShard().replaceViewRange(id, cause));
     }
 
-    private void addShard(ShardContext context, RaftHost raftHost, ReplicatedMetadataService metadataService) {
-        metadataService.supplyDiskEvidence(context.getRuntime(), context.getTransport(), raftHost);
-        Shard shard = new Shard(context, raftHost, environment, sharedState);
+    private void addShard(
+            ShardRuntime shardRuntime,
+            Transport shardTransport,
+            RaftHost raftHost,
+            ReplicatedMetadataService metadataService) {
+        metadataService.supplyDiskEvidence(shardRuntime, shardTransport, raftHost);
+        Shard shard = new Shard(shardRuntime, shardTransport, raftHost, metadataService, environment, sharedState);
         shard.start();
         shards.add(shard);
         if (shards.size() == environment.shards().size()) {
@@ -95,27 +103,32 @@ final class NodeAssembler implements ViewReplicaControl {
             Transport transport = createTransport(runtime.shardIndex());
             RaftHost nextRaftHost = new RaftHost(runtime, transport, environment.raftLog());
             metadataService.maintainPeerAddresses(runtime.loop(), transport);
-            addShard(createContext(runtime, transport, metadataService), nextRaftHost, metadataService);
+            addShard(runtime, transport, nextRaftHost, metadataService);
         });
     }
 
     private void finishNode(ReplicatedMetadataService metadataService) {
-        ShardContext context = shards.getFirst().getContext();
         Shard firstShard = shards.getFirst();
         var workerFactory = new JobWorkerFactory(
-                context,
+                firstShard,
                 sharedState,
                 createCalls(firstShard, Shard::getViews),
                 createCalls(firstShard, Shard::getScrubber),
                 new DigestFetcher(createCalls(firstShard, Shard::getDigestClient)));
-        var jobRunner =
-                new JobRunner(context.getRuntime(), metadataService, context::getMetadata, workerFactory::createWorker);
+        var jobRunner = new JobRunner(
+                firstShard.getRuntime(), metadataService, firstShard::getMetadata, workerFactory::createWorker);
         shards.getFirst().addMetadataListener(jobRunner::handleMetadataChange);
         List<RestoreShard> restoreShards =
                 shards.stream().map(Shard::getRestoreShard).toList();
         for (Shard shard : shards) {
             var shardEnvironment = new RestoreEnvironment(
-                    shard.getContext(),
+                    shard.getRuntime(),
+                    shard.getTransport(),
+                    layout,
+                    shard::getMetadata,
+                    shard.getMaintenanceBudget(),
+                    faults,
+                    counters,
                     createCalls(shard, Shard::getViews),
                     new DigestFetcher(createCalls(shard, Shard::getDigestClient)),
                     environment.viewStore());
@@ -123,8 +136,8 @@ final class NodeAssembler implements ViewReplicaControl {
                     .execute(() -> shard.addMetadataListener(shard.getRestoreShard()
                             .startPeerCopies(shardEnvironment, shard.getViews().getTargetSegments(), restoreShards)));
         }
-        environment.baseStore().startMaintenance(context.getMaintenanceBudget()::paceStoreWork);
-        environment.viewStore().startMaintenance(context.getMaintenanceBudget()::paceStoreWork);
+        environment.baseStore().startMaintenance(firstShard.getMaintenanceBudget()::paceStoreWork);
+        environment.viewStore().startMaintenance(firstShard.getMaintenanceBudget()::paceStoreWork);
         ClusterDatabase database = new ClusterDatabase(
                 metadataService, shards.stream().map(Shard::getCoordinator).toList());
         partSender = database.getPartSender();
@@ -136,19 +149,6 @@ final class NodeAssembler implements ViewReplicaControl {
                 caller.getLoop(),
                 shards.stream().map(Shard::getLoop).toList(),
                 shards.stream().map(componentGetter).toList());
-    }
-
-    private ShardContext createContext(
-            ShardRuntime runtime, Transport transport, ReplicatedMetadataService metadataService) {
-        return new ShardContext(
-                runtime,
-                transport,
-                metadataService,
-                faults,
-                counters,
-                new MaintenanceBudget(maintenanceBucket, runtime, environment.raftLog()),
-                this::sendPart,
-                environment.options().queueBytes());
     }
 
     /** A part may belong to any shard. Until all have started it fails, and its leader retries it. */

@@ -19,7 +19,6 @@ import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.RangeMember;
-import io.rangeview.table.replica.ShardContext;
 import io.rangeview.view.gate.GateStatus;
 import io.rangeview.view.gate.ViewGate;
 import io.rangeview.view.subscriber.SegmentCounts;
@@ -48,7 +47,7 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
 
     /** Call this on the shard's loop. */
     ShardStatus describeShard(Shard shard) {
-        ShardStatistics statistics = shard.getContext().getStatistics();
+        ShardStatistics statistics = shard.getStatistics();
         List<NodeStatus.Replica> replicas = new ArrayList<>();
         for (RangeMember member : shard.getReplicas().listMembers()) {
             replicas.add(describeReplica(member));
@@ -68,7 +67,7 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                 shard.getRaftHost().listQuorumStatuses(),
                 viewsById,
                 statistics.getLatencies(),
-                describePartitions(shard.getContext()));
+                describePartitions(shard));
     }
 
     /** The result has no free disk space, because measuring that blocks. */
@@ -131,11 +130,11 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                 group.getCommitIndex());
     }
 
-    private static PartitionReport describePartitions(ShardContext context) {
-        Schema schema = context.getMetadata().schema();
+    private static PartitionReport describePartitions(Shard shard) {
+        Schema schema = shard.getMetadata().schema();
         List<PartitionReport.Busy> busyPartitions = new ArrayList<>();
         for (Access access : Access.values()) {
-            context.getStatistics().getSampler(access).estimateRates().forEach((partition, ratePerSecond) -> {
+            shard.getStatistics().getSampler(access).estimateRates().forEach((partition, ratePerSecond) -> {
                 Table table = schema.findTable(partition.tableId());
                 if (table != null) {
                     busyPartitions.add(new PartitionReport.Busy(
@@ -148,9 +147,9 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
             });
         }
         List<PartitionReport.Large> largePartitions = new ArrayList<>();
-        for (PartitionSize size : context.getStatistics()
+        for (PartitionSize size : shard.getStatistics()
                 .getLargestPartitions()
-                .listPartitions(context.getMetadata(), context.getNodeId())) {
+                .listPartitions(shard.getMetadata(), shard.getRuntime().nodeId())) {
             Table table = requireNonNull(schema.findTable(size.partition().tableId()));
             largePartitions.add(new PartitionReport.Large(
                     table.getQualifiedName(),

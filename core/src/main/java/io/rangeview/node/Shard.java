@@ -1,6 +1,8 @@
 package io.rangeview.node;
 
+import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.LocalReplica;
+import io.rangeview.cluster.MetadataService;
 import io.rangeview.cluster.ReplicaReconciler;
 import io.rangeview.coordinator.CoordinatorEnvironment;
 import io.rangeview.coordinator.ShardCoordinator;
@@ -8,9 +10,13 @@ import io.rangeview.coordinator.admission.ReplayMonitor;
 import io.rangeview.coordinator.admission.ViewLagMeter;
 import io.rangeview.flow.LoadDirectory;
 import io.rangeview.flow.LoadReport;
+import io.rangeview.flow.MaintenanceBucket;
+import io.rangeview.flow.MaintenanceBudget;
 import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.flow.NodeHealth;
 import io.rangeview.flow.QueueProbe;
+import io.rangeview.metrics.Counters;
+import io.rangeview.metrics.ShardStatistics;
 import io.rangeview.repair.BaseScrubber;
 import io.rangeview.repair.OmittedRowFinder;
 import io.rangeview.repair.ScrubPacer;
@@ -22,12 +28,18 @@ import io.rangeview.replication.RaftHost;
 import io.rangeview.restore.RestoreShard;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.table.FaultInjector;
 import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.table.replica.ApplyBacklog;
 import io.rangeview.table.replica.BaseReplica;
+import io.rangeview.table.replica.PartSender;
+import io.rangeview.table.replica.ProposalQuota;
+import io.rangeview.table.replica.ProposerEnvironment;
 import io.rangeview.table.replica.RangeMember;
+import io.rangeview.table.replica.ReplicaEnvironment;
 import io.rangeview.table.replica.ReplicaHost;
-import io.rangeview.table.replica.ShardContext;
+import io.rangeview.table.replica.StepScheduler;
+import io.rangeview.transport.Transport;
 import io.rangeview.view.gate.ViewGate;
 import io.rangeview.view.gate.ViewReader;
 import io.rangeview.view.gate.ViewReplicaControl;
@@ -36,7 +48,6 @@ import io.rangeview.view.source.SourceEnvironment;
 import io.rangeview.view.subscriber.SubscriberEnvironment;
 import io.rangeview.view.subscriber.ViewHost;
 import io.rangeview.view.subscriber.ViewStorage;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +61,13 @@ final class Shard {
     /** A learner this close to the commit index does not hold up commits once it votes. */
     private static final long MAX_PROMOTION_LAG_ENTRIES = 1000;
 
-    private final ShardContext context;
+    private final ShardRuntime runtime;
+    private final Transport transport;
+    private final MetadataService metadataService;
+    private final SharedState shared;
+    private final MaintenanceBudget maintenanceBudget;
+    private final ShardStatistics statistics;
+    private final LoadDirectory loads;
     private final RaftHost raftHost;
     private final ApplyBacklog applyBacklog;
     private final ViewLagMeter lagMeter;
@@ -65,64 +82,86 @@ final class Shard {
     private final DigestClient digestClient;
     private final RestoreShard restoreShard = new RestoreShard();
     private final List<Runnable> metadataListeners = new ArrayList<>();
+    private ClusterMetadata metadata;
 
     /** What all shards of a node share besides its environment. */
-    record SharedState(ViewStorage viewStorage, ViewGate gate, ViewReplicaControl viewControl) {}
+    record SharedState(
+            ViewStorage viewStorage,
+            ViewGate gate,
+            ViewReplicaControl viewControl,
+            MaintenanceBucket maintenanceBucket,
+            PartSender partSender,
+            FaultInjector faults,
+            Counters counters) {}
 
-    Shard(ShardContext context, RaftHost raftHost, NodeEnvironment environment, SharedState shared) {
+    Shard(
+            ShardRuntime runtime,
+            Transport transport,
+            RaftHost raftHost,
+            MetadataService metadataService,
+            NodeEnvironment environment,
+            SharedState shared) {
         NodeOptions options = environment.options();
-        ShardRuntime runtime = context.getRuntime();
-        this.context = context;
+        this.runtime = runtime;
+        this.transport = transport;
+        this.metadataService = metadataService;
+        this.shared = shared;
+        this.maintenanceBudget = new MaintenanceBudget(shared.maintenanceBucket(), runtime, environment.raftLog());
+        this.statistics = new ShardStatistics(runtime);
+        this.loads = new LoadDirectory(runtime, transport);
+        this.metadata = metadataService.getMetadata();
         this.raftHost = raftHost;
         raftHost.setMaxCachedBytes(options.queueBytes());
         raftHost.setLoadPacer((byteCount, entryCount, next) ->
-                context.getMaintenanceBudget().paceRead(MaintenancePriority.RESTORE, byteCount, entryCount, next));
+                maintenanceBudget.paceRead(MaintenancePriority.RESTORE, byteCount, entryCount, next));
         ViewGate gate = shared.gate();
         this.applyBacklog = new ApplyBacklog(runtime);
         this.lagMeter = new ViewLagMeter(runtime, gate);
-        context.getTransport().addPeerListener((_, isReachable) -> {
+        transport.addPeerListener((_, isReachable) -> {
             if (!isReachable) {
                 lagMeter.recordPeerLoss();
             }
         });
         this.health = new NodeHealth(
                 runtime,
-                context.getTransport(),
+                transport,
                 new QueueProbe(runtime, environment.raftLog()),
                 () -> applyBacklog.measureBacklogNanos(getReplicas().listReplicas()));
         this.feedSource = new FeedSource(
-                new SourceEnvironment(
-                        runtime, context.getMaintenanceBudget(), context.getFaults(), context.getCounters()),
-                context.getTransport(),
-                context.getLayout().rangeCount(),
+                new SourceEnvironment(runtime, maintenanceBudget, shared.faults(), shared.counters()),
+                transport,
+                metadata.getLayout().rangeCount(),
                 options.queueBytes(),
                 this::findReplica);
         this.scrubber = new BaseScrubber(
                 runtime,
-                context::getMetadata,
+                this::getMetadata,
                 this::findReplica,
-                new ScrubPacer(context.getMaintenanceBudget(), context.getFaults()),
-                context.getStatistics().getLargestPartitions());
-        this.replicas =
-                new ReplicaHost(context, environment.baseStore(), raftHost, new ReplicaObservers(feedSource, scrubber));
+                new ScrubPacer(maintenanceBudget, shared.faults()),
+                statistics.getLargestPartitions());
+        this.replicas = new ReplicaHost(
+                createReplicaEnvironment(options.queueBytes()),
+                createProposerEnvironment(options.queueBytes()),
+                environment.baseStore(),
+                raftHost,
+                new ReplicaObservers(feedSource, scrubber));
         this.views = new ViewHost(createSubscriberEnvironment(options.queueBytes()), shared.viewStorage(), gate);
-        this.omittedRowFinder = new OmittedRowFinder(
-                runtime, context.getMaintenanceBudget(), context.getCounters(), replicas::listReplicas);
-        this.digestClient = new DigestClient(runtime, context.getTransport(), context::getMetadata);
-        var digestServer =
-                new DigestServer(runtime, context.getTransport(), context.getLayout(), this::findReplica, scrubber);
-        DigestMessage.routeMessages(context.getTransport(), digestServer, digestClient);
+        this.omittedRowFinder =
+                new OmittedRowFinder(runtime, maintenanceBudget, shared.counters(), replicas::listReplicas);
+        this.digestClient = new DigestClient(runtime, transport, this::getMetadata);
+        var digestServer = new DigestServer(runtime, transport, metadata.getLayout(), this::findReplica, scrubber);
+        DigestMessage.routeMessages(transport, digestServer, digestClient);
         ReadThrottle readThrottle = new ReadThrottle(runtime, options.queueBytes());
         ViewReader viewReader = new ViewReader(
                 runtime,
-                context::getMetadata,
-                context.getMetadataService(),
+                this::getMetadata,
+                metadataService,
                 readThrottle,
                 environment.viewStore(),
                 gate,
                 shared.viewControl());
-        this.coordinator = createCoordinator(viewReader, readThrottle, options.requestTimeout());
-        this.replayMonitor = new ReplayMonitor(runtime, context::getMetadata, replicas);
+        this.coordinator = createCoordinator(viewReader, readThrottle, options);
+        this.replayMonitor = new ReplayMonitor(runtime, this::getMetadata, replicas);
         runtime.loop().scheduleRepeatedly(LoadDirectory.TICK_NANOS, this::publishLoad);
         raftHost.setLeadershipListener(coordinator::announceLeadership);
         long changeLogBytes = options.changeLogMaxBytes() / runtime.shardCount();
@@ -139,17 +178,11 @@ final class Shard {
         omittedRowFinder.start();
         addMetadataListener(replicas::handleMetadataChange);
         addMetadataListener(views::handleMetadataChange);
-        context.getMetadataService().addListener(getLoop(), metadata -> {
-            context.setMetadata(metadata);
+        metadataService.addListener(getLoop(), newMetadata -> {
+            metadata = newMetadata;
             metadataListeners.forEach(Runnable::run);
         });
-        new ReplicaReconciler(
-                        context.getRuntime(),
-                        context.getTransport(),
-                        context.getMetadataService(),
-                        this::findLocalReplica,
-                        health::isSlow)
-                .start();
+        new ReplicaReconciler(runtime, transport, metadataService, this::findLocalReplica, health::isSlow).start();
     }
 
     /** Runs {@code listener} now and after each change of the shard's metadata. */
@@ -159,11 +192,40 @@ final class Shard {
     }
 
     EventLoop getLoop() {
-        return context.getRuntime().loop();
+        return runtime.loop();
     }
 
-    ShardContext getContext() {
-        return context;
+    ShardRuntime getRuntime() {
+        return runtime;
+    }
+
+    Transport getTransport() {
+        return transport;
+    }
+
+    MetadataService getMetadataService() {
+        return metadataService;
+    }
+
+    /** Returns the metadata that this shard's components have been told of. */
+    ClusterMetadata getMetadata() {
+        return metadata;
+    }
+
+    MaintenanceBudget getMaintenanceBudget() {
+        return maintenanceBudget;
+    }
+
+    ShardStatistics getStatistics() {
+        return statistics;
+    }
+
+    FaultInjector getFaults() {
+        return shared.faults();
+    }
+
+    Counters getCounters() {
+        return shared.counters();
     }
 
     RaftHost getRaftHost() {
@@ -207,42 +269,66 @@ final class Shard {
         return replayMonitor.getCompletion();
     }
 
-    private ShardCoordinator createCoordinator(
-            ViewReader viewReader, ReadThrottle readThrottle, Duration requestTimeout) {
+    private ReplicaEnvironment createReplicaEnvironment(long queueBytes) {
+        return new ReplicaEnvironment(
+                runtime,
+                transport,
+                metadata.getLayout(),
+                this::getMetadata,
+                metadataService,
+                maintenanceBudget,
+                shared.faults(),
+                shared.counters(),
+                queueBytes);
+    }
+
+    private ProposerEnvironment createProposerEnvironment(long queueBytes) {
+        var deleteSteps = new StepScheduler(runtime.loop(), maintenanceBudget, MaintenancePriority.REBUILD, loads);
+        var cleanupSteps = new StepScheduler(runtime.loop(), maintenanceBudget, MaintenancePriority.SCRUB, loads);
+        return new ProposerEnvironment(
+                runtime,
+                () -> metadata.schema(),
+                loads,
+                new ProposalQuota(queueBytes),
+                shared.partSender(),
+                deleteSteps,
+                cleanupSteps);
+    }
+
+    private ShardCoordinator createCoordinator(ViewReader viewReader, ReadThrottle readThrottle, NodeOptions options) {
         var environment = new CoordinatorEnvironment(
-                context.getRuntime(),
-                context.getTransport(),
-                context::getMetadata,
-                context.getLoads(),
+                runtime,
+                transport,
+                this::getMetadata,
+                loads,
                 health::isSlow,
-                context.getMaintenanceBudget(),
-                context.getCounters(),
-                context.getStatistics(),
-                context.getQueueBytes());
-        return new ShardCoordinator(environment, replicas, viewReader, readThrottle, requestTimeout);
+                maintenanceBudget,
+                shared.counters(),
+                statistics,
+                options.queueBytes());
+        return new ShardCoordinator(environment, replicas, viewReader, readThrottle, options.requestTimeout());
     }
 
     private SubscriberEnvironment createSubscriberEnvironment(long queueBytes) {
         return new SubscriberEnvironment(
-                context.getRuntime(),
-                context.getTransport(),
-                context::getMetadata,
-                context.getMetadataService(),
-                context.getMaintenanceBudget(),
-                context.getCounters(),
-                context.getStatistics(),
+                runtime,
+                transport,
+                this::getMetadata,
+                metadataService,
+                maintenanceBudget,
+                shared.counters(),
+                statistics,
                 health::isSlow,
-                context.getLoads()::isBehind,
+                loads::isBehind,
                 queueBytes);
     }
 
     private void publishLoad() {
         // A write waits to be applied, and then to be stored in its views. The gate shows later what both queues miss.
         long queueLagNanos = applyBacklog.getCommonBacklogNanos() + views.getBacklogNanos();
-        long gateLagNanos =
-                lagMeter.measureLagNanos(context.getMetadata().schema().getViews(), health.getQueueNanos());
+        long gateLagNanos = lagMeter.measureLagNanos(metadata.schema().getViews(), health.getQueueNanos());
         LoadReport load = new LoadReport(Math.max(queueLagNanos, gateLagNanos), replayMonitor.pollReplay());
-        context.getLoads().publishReport(load, context.getMetadata().ranges());
+        loads.publishReport(load, metadata.ranges());
         coordinator.adjustWriteLimit();
     }
 

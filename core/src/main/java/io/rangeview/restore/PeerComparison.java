@@ -44,7 +44,7 @@ final class PeerComparison {
         this.environment = environment;
         this.id = id;
         this.callback = callback;
-        int rangeCount = environment.context().getLayout().rangeCount();
+        int rangeCount = environment.layout().rangeCount();
         this.segments = new ArrayList<>(Collections.nCopies(rangeCount, CopiedSegment.REJECTED));
     }
 

@@ -2,7 +2,6 @@ package io.rangeview.restore;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.flow.MaintenancePriority;
@@ -10,7 +9,6 @@ import io.rangeview.metrics.Counters;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.table.replica.ShardContext;
 import io.rangeview.table.replica.WriteBarrier;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.ViewRow;
@@ -45,7 +43,6 @@ final class PeerCopy implements PeerTransfer.Listener {
     private static final int SEGMENTS_PER_TOLERATED_REJECTION = 64;
 
     private final RestoreEnvironment environment;
-    private final ShardContext context;
     private final TargetSegments targetSegments;
     private final ViewRangeId id;
     private final KeyRange keys;
@@ -68,20 +65,13 @@ final class PeerCopy implements PeerTransfer.Listener {
 
     PeerCopy(RestoreEnvironment environment, TargetSegments targetSegments, ViewRangeId id) {
         this.environment = environment;
-        this.context = environment.context();
         this.targetSegments = targetSegments;
         this.id = id;
-        this.keys = id.getKeys(context.getLayout());
+        this.keys = id.getKeys(environment.layout());
         this.checkpoint = new PeerCopyCheckpoint(List.of(), keys.start());
-        this.nextSlot = context.getRuntime().random().nextInt(2 * RangePlacement.REPLICA_COUNT);
-        this.retryNanos = context.getNowNanos();
+        this.nextSlot = environment.runtime().random().nextInt(2 * RangePlacement.REPLICA_COUNT);
+        this.retryNanos = environment.runtime().getNowNanos();
         targetSegments.holdRange(id);
-    }
-
-    static boolean isHeld(ShardContext context, ViewRangeId id) {
-        ClusterMetadata metadata = context.getMetadata();
-        return metadata.schema().findTable(id.viewId()) != null
-                && metadata.ranges().get(id.range()).isHeldBy(context.getNodeId());
     }
 
     ViewRangeId getId() {
@@ -100,7 +90,7 @@ final class PeerCopy implements PeerTransfer.Listener {
         if (stage == Stage.BUSY || stage == Stage.ENDED) {
             return;
         }
-        if (!isHeld(context, id)) {
+        if (!environment.isHeld(id)) {
             closeTransfer();
             releaseRange();
         } else if (stage == Stage.AWAITING_ACCESS) {
@@ -114,12 +104,12 @@ final class PeerCopy implements PeerTransfer.Listener {
     }
 
     void startTransferIfDue(TransferEndpoint endpoint) {
-        if (stage != Stage.COPYING || transfer != null || context.getNowNanos() - retryNanos < 0) {
+        if (stage != Stage.COPYING || transfer != null || environment.runtime().getNowNanos() - retryNanos < 0) {
             return;
         }
-        List<Long> peerIds = new ArrayList<>(context.getReplicas(id.range()));
-        peerIds.removeIf(nodeId ->
-                nodeId == context.getNodeId() || !context.getTransport().isReachable(nodeId));
+        List<Long> peerIds = new ArrayList<>(environment.getMetadata().getReplicas(id.range()));
+        peerIds.removeIf(nodeId -> nodeId == environment.runtime().nodeId()
+                || !environment.transport().isReachable(nodeId));
         if (peerIds.size() < 2) {
             handleFailure(false);
         } else {
@@ -133,7 +123,7 @@ final class PeerCopy implements PeerTransfer.Listener {
                     peerIds,
                     id,
                     checkpoint.nextKey(),
-                    context.getLayout().rangeCount(),
+                    environment.layout().rangeCount(),
                     this);
         }
     }
@@ -149,7 +139,7 @@ final class PeerCopy implements PeerTransfer.Listener {
         if (current.isClosed()) {
             return;
         }
-        int toleratedCount = context.getLayout().rangeCount() / SEGMENTS_PER_TOLERATED_REJECTION;
+        int toleratedCount = environment.layout().rangeCount() / SEGMENTS_PER_TOLERATED_REJECTION;
         if (result.countUnavailableSegments() > toleratedCount && failureCount < MAX_FAILURE_COUNT) {
             handleFailure(false);
             return;
@@ -161,7 +151,8 @@ final class PeerCopy implements PeerTransfer.Listener {
                     id.range(),
                     current.getPeerIds(),
                     result.differingSegments());
-            context.getCounters()
+            environment
+                    .counters()
                     .add(
                             Counters.Counter.DRIFTED_SEGMENTS,
                             result.differingSegments().cardinality());
@@ -179,7 +170,7 @@ final class PeerCopy implements PeerTransfer.Listener {
     public void handleRows(PeerCopyChunk.Rows chunk, Runnable acknowledgement) {
         failureCount = 0;
         long byteCount = chunk.countBytes();
-        context.getCounters().add(Counters.Counter.COPIED_VIEW_BYTES, byteCount);
+        environment.counters().add(Counters.Counter.COPIED_VIEW_BYTES, byteCount);
         List<RowMutation> rows =
                 chunk.mutations().stream().filter(this::isConfirmed).toList();
         checkpoint = new PeerCopyCheckpoint(checkpoint.segments(), chunk.nextKey());
@@ -188,7 +179,8 @@ final class PeerCopy implements PeerTransfer.Listener {
         areSegmentsStored |= !rows.isEmpty();
         runOnWorker(() -> storeRows(rows, reached, storesSegments), () -> {
             targetSegments.recordProgress();
-            context.getMaintenanceBudget()
+            environment
+                    .maintenanceBudget()
                     .paceWrite(
                             MaintenancePriority.RESTORE,
                             environment.viewStore(),
@@ -203,7 +195,7 @@ final class PeerCopy implements PeerTransfer.Listener {
     @Override
     public void handleFailure(boolean isPeerBusy) {
         closeTransfer();
-        retryNanos = context.getNowNanos() + (FIRST_RETRY_DELAY_NANOS << failureCount);
+        retryNanos = environment.runtime().getNowNanos() + (FIRST_RETRY_DELAY_NANOS << failureCount);
         if (!isPeerBusy && ++failureCount > MAX_FAILURE_COUNT) {
             LOGGER.warn(
                     "View {} range {}: no two peers can be compared; rebuilding it from the base",
@@ -218,7 +210,7 @@ final class PeerCopy implements PeerTransfer.Listener {
         return record != null
                 && checkpoint
                         .segments()
-                        .get(context.getLayout().getRange(ViewRow.getBaseToken(record)))
+                        .get(environment.layout().getRange(ViewRow.getBaseToken(record)))
                         .isComplete();
     }
 
@@ -228,10 +220,11 @@ final class PeerCopy implements PeerTransfer.Listener {
             stage = Stage.AWAITING_ACCESS;
         } else if (access == Access.SHARED) {
             runOnWorker(() -> PeerCopyCheckpoint.deleteCheckpoint(store, keys), this::rejectAllSegments);
-        } else if (context.getReplicas(id.range()).size() < 2 || hasUnfinishedBuild()) {
+        } else if (environment.getMetadata().getReplicas(id.range()).size() < 2 || hasUnfinishedBuild()) {
             rebuildFromBase();
         } else {
-            context.getRuntime()
+            environment
+                    .runtime()
                     .backgroundWorkers()
                     .submit(() -> PeerCopyCheckpoint.loadOrReset(store, keys), loaded -> {
                         checkpoint = loaded;
@@ -242,7 +235,7 @@ final class PeerCopy implements PeerTransfer.Listener {
     }
 
     private boolean hasUnfinishedBuild() {
-        return context.getMetadata().jobs().stream()
+        return environment.getMetadata().jobs().stream()
                 .anyMatch(job -> job.getKind() == JobKind.BUILD
                         && !job.state().isTerminal()
                         && job.specification().containsView(id.viewId()));
@@ -265,7 +258,7 @@ final class PeerCopy implements PeerTransfer.Listener {
     private void finishIfComplete() {
         if (Arrays.equals(checkpoint.nextKey(), keys.end())) {
             closeTransfer();
-            context.getCounters().increment(Counters.Counter.PEER_COPIES);
+            environment.counters().increment(Counters.Counter.PEER_COPIES);
             runOnWorker(
                     () -> PeerCopyCheckpoint.deleteCheckpoint(environment.viewStore(), keys),
                     () -> installCopiedSegments(checkpoint.segments()));
@@ -280,7 +273,7 @@ final class PeerCopy implements PeerTransfer.Listener {
     }
 
     private void rejectAllSegments() {
-        installCopiedSegments(Collections.nCopies(context.getLayout().rangeCount(), CopiedSegment.REJECTED));
+        installCopiedSegments(Collections.nCopies(environment.layout().rangeCount(), CopiedSegment.REJECTED));
     }
 
     private void installCopiedSegments(List<CopiedSegment> segments) {
@@ -306,6 +299,6 @@ final class PeerCopy implements PeerTransfer.Listener {
 
     /** Runs the tasks one at a time, in the order of the calls. */
     private void runOnWorker(Runnable task, Runnable callback) {
-        barrier.runExclusively(context.getRuntime().backgroundWorkers(), task, callback);
+        barrier.runExclusively(environment.runtime().backgroundWorkers(), task, callback);
     }
 }

@@ -2,7 +2,6 @@ package io.rangeview.restore;
 
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.codec.ByteReader;
-import io.rangeview.table.replica.ShardContext;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.transfer.ChunkSource;
 import io.rangeview.transport.transfer.TransferEndpoint;
@@ -29,7 +28,6 @@ final class PeerCopyHost {
     private static final int MAX_SOURCES = 16;
 
     private final RestoreEnvironment environment;
-    private final ShardContext context;
     private final TargetSegments targetSegments;
     private final Consumer<ViewRangeId> copyRequester;
     /** By range first, so that the views of one move finish together. */
@@ -43,11 +41,10 @@ final class PeerCopyHost {
     PeerCopyHost(RestoreEnvironment environment, TargetSegments targetSegments, Consumer<ViewRangeId> copyRequester) {
         this.copyRequester = copyRequester;
         this.environment = environment;
-        this.context = environment.context();
         this.targetSegments = targetSegments;
         this.endpoint = new TransferEndpoint(
-                context.getRuntime(),
-                context.getTransport(),
+                environment.runtime(),
+                environment.transport(),
                 Channel.PEER_COPY,
                 MAX_SOURCES,
                 (_, request) -> createSource(request));
@@ -62,7 +59,7 @@ final class PeerCopyHost {
 
     /** Starts a copy of a range that has awaiting segments on some shard, unless one is running. */
     void requestCopy(ViewRangeId id) {
-        if (!copies.containsKey(id) && PeerCopy.isHeld(context, id)) {
+        if (!copies.containsKey(id) && environment.isHeld(id)) {
             copies.put(id, new PeerCopy(environment, targetSegments, id));
             copies.get(id).handleTick();
             scheduleTick();
@@ -74,8 +71,8 @@ final class PeerCopyHost {
      * a later read asks again. Only a range that has no two peers is rebuilt from the whole base table.
      */
     void replaceRange(ViewRangeId id, String cause) {
-        List<Long> replicaIds = context.getReplicas(id.range());
-        if (copies.containsKey(id) || !replicaIds.stream().allMatch(context.getTransport()::isReachable)) {
+        List<Long> replicaIds = environment.getMetadata().getReplicas(id.range());
+        if (copies.containsKey(id) || !replicaIds.stream().allMatch(environment.transport()::isReachable)) {
             return;
         }
         LOGGER.warn("View {} range {} has drifted and will be replaced: {}", id.viewId(), id.range(), cause);
@@ -119,15 +116,15 @@ final class PeerCopyHost {
 
     private @Nullable ChunkSource createSource(ByteReader content) {
         PeerCopyRequest request = PeerCopyRequest.readFrom(content);
-        if (request.id().range() >= context.getMetadata().ranges().size() || !PeerCopy.isHeld(context, request.id())) {
+        if (request.id().range() >= environment.getMetadata().ranges().size() || !environment.isHeld(request.id())) {
             return null;
         }
         var sourceEnvironment = new PeerCopySource.Environment(
-                context.getRuntime(),
-                context.getMaintenanceBudget(),
-                context.getFaults(),
+                environment.runtime(),
+                environment.maintenanceBudget(),
+                environment.faults(),
                 environment.viewStore(),
-                context.getLayout(),
+                environment.layout(),
                 this::storeCurrentCursors);
         return new PeerCopySource(sourceEnvironment, request);
     }

@@ -3,7 +3,6 @@ package io.rangeview.restore;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaMove;
-import io.rangeview.table.replica.ShardContext;
 import io.rangeview.view.subscriber.TargetSegments;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +19,6 @@ final class PromotionMonitor {
     private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
     private final RestoreEnvironment environment;
-    private final ShardContext context;
     private final Map<Integer, Long> stallStartNanosByRange = new HashMap<>();
     /** The placement version at which each range was last found ready. */
     private final Map<Integer, Long> readyVersionsByRange = new HashMap<>();
@@ -29,12 +27,11 @@ final class PromotionMonitor {
 
     PromotionMonitor(RestoreEnvironment environment) {
         this.environment = environment;
-        this.context = environment.context();
     }
 
     /** Returns whether the views allow the current step of the range's move to end. */
     boolean areViewsReady(int range) {
-        RangePlacement placement = context.getMetadata().ranges().get(range);
+        RangePlacement placement = environment.getMetadata().ranges().get(range);
         ReplicaMove move = placement.move();
         return (move != null && !move.awaitsViews())
                 || readyVersionsByRange.getOrDefault(range, 0L) == placement.version();
@@ -47,9 +44,11 @@ final class PromotionMonitor {
     }
 
     private void pollShards() {
-        ClusterMetadata metadata = context.getMetadata();
-        List<Integer> ranges = TargetSegments.findTargetRanges(metadata, context.getNodeId()).stream()
-                .filter(context.getRuntime()::ownsRange)
+        ClusterMetadata metadata = environment.getMetadata();
+        List<Integer> ranges = TargetSegments.findTargetRanges(
+                        metadata, environment.runtime().nodeId())
+                .stream()
+                .filter(environment.runtime()::ownsRange)
                 .boxed()
                 .toList();
         stallStartNanosByRange.keySet().retainAll(ranges);
@@ -76,8 +75,9 @@ final class PromotionMonitor {
         boolean isStalled = !isBusy
                 && reports.stream().anyMatch(report -> report.stalledRanges().get(range));
         if (isStalled) {
-            long startNanos = stallStartNanosByRange.computeIfAbsent(range, _ -> context.getNowNanos());
-            isBusy = context.getNowNanos() - startNanos < STALL_TIMEOUT_NANOS;
+            long startNanos = stallStartNanosByRange.computeIfAbsent(
+                    range, _ -> environment.runtime().getNowNanos());
+            isBusy = environment.runtime().getNowNanos() - startNanos < STALL_TIMEOUT_NANOS;
         } else {
             stallStartNanosByRange.remove(range);
         }

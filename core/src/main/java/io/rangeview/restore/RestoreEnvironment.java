@@ -1,20 +1,48 @@
 package io.rangeview.restore;
 
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.flow.MaintenanceBudget;
+import io.rangeview.metrics.Counters;
 import io.rangeview.repair.digest.DigestFetcher;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardCalls;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.schema.RangeLayout;
 import io.rangeview.storage.Store;
-import io.rangeview.table.replica.ShardContext;
+import io.rangeview.table.FaultInjector;
+import io.rangeview.transport.Transport;
 import io.rangeview.view.subscriber.ViewHost;
+import io.rangeview.view.subscriber.ViewRangeId;
+import java.util.function.Supplier;
 
 /**
  * What a shard's peer copies use.
  *
- * @param context that of the calling shard, which also runs the callbacks
+ * @param runtime that of the calling shard, which also runs the callbacks
  */
 public record RestoreEnvironment(
-        ShardContext context, ShardCalls<ViewHost> views, DigestFetcher digests, Store viewStore) {
+        ShardRuntime runtime,
+        Transport transport,
+        RangeLayout layout,
+        Supplier<ClusterMetadata> metadataSupplier,
+        MaintenanceBudget maintenanceBudget,
+        FaultInjector faults,
+        Counters counters,
+        ShardCalls<ViewHost> views,
+        DigestFetcher digests,
+        Store viewStore) {
     EventLoop getLoop() {
-        return context.getRuntime().loop();
+        return runtime.loop();
+    }
+
+    ClusterMetadata getMetadata() {
+        return metadataSupplier.get();
+    }
+
+    /** Returns whether the view exists and this node holds the range. */
+    boolean isHeld(ViewRangeId id) {
+        ClusterMetadata metadata = getMetadata();
+        return metadata.schema().findTable(id.viewId()) != null
+                && metadata.ranges().get(id.range()).isHeldBy(runtime.nodeId());
     }
 }

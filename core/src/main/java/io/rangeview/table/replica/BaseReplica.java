@@ -36,7 +36,7 @@ public final class BaseReplica {
     private static final int MAX_BATCH_ENTRIES = 256;
     private static final int CHAIN_HISTORY_LENGTH = 512;
 
-    private final ShardContext context;
+    private final ReplicaEnvironment environment;
     private final Store store;
     private final RangeMember member;
     private final RangeState state;
@@ -57,9 +57,14 @@ public final class BaseReplica {
     /** The end of the change log, and the index from which a restart needs it. */
     record ChangeLogExtent(long checkpointIndex, long byteCount) {}
 
-    BaseReplica(ShardContext context, Store store, RangeMember member, RangeState state, ReplicaObserver observer) {
-        state.useSchemaCache(context.getSchemaCache());
-        this.context = context;
+    BaseReplica(
+            ReplicaEnvironment environment,
+            ProposerEnvironment proposerEnvironment,
+            Store store,
+            RangeMember member,
+            RangeState state,
+            ReplicaObserver observer) {
+        this.environment = environment;
         this.store = store;
         this.member = member;
         this.state = state;
@@ -71,9 +76,9 @@ public final class BaseReplica {
         this.changeLogExtent = new ChangeLogExtent(state.getCheckpointIndex(), state.getChangeLogBytes());
         this.pendingWork = state.getPendingWork().getSummary();
         this.chainHistory[getHistorySlot(openingIndex)] = state.getChain();
-        this.applyCost = new ApplyCost(context.getNowNanos());
-        this.proposer = new WriteProposer(context, this);
-        this.verifier = new ChainVerifier(context, this, observer);
+        this.applyCost = new ApplyCost(environment.runtime().getNowNanos());
+        this.proposer = new WriteProposer(proposerEnvironment, this);
+        this.verifier = new ChainVerifier(environment.runtime(), environment.transport(), this, observer);
     }
 
     public int getRange() {
@@ -149,7 +154,7 @@ public final class BaseReplica {
         if (isClosed || index <= getAppliedIndex()) {
             callback.handleResult(!isClosed);
         } else {
-            appliedWaiters.addWaiter(index, context.getNowNanos(), callback);
+            appliedWaiters.addWaiter(index, environment.runtime().getNowNanos(), callback);
         }
     }
 
@@ -179,7 +184,8 @@ public final class BaseReplica {
             return;
         }
         ChangeLog changeLog = new ChangeLog(store, getKeyspace());
-        context.getRuntime()
+        environment
+                .runtime()
                 .foregroundWorkers()
                 .submit(
                         () -> Optional.ofNullable(changeLog.findChain(index)),
@@ -255,7 +261,7 @@ public final class BaseReplica {
 
     /** Applies entries on a worker. At most one batch is between this call and {@link #publishBatch}. */
     AppliedBatch applyEntries(List<Entry> entries, WriteSet writes, BooleanSupplier isTimeUp) {
-        return new BatchApplier(store, state, context.getFaults(), context.getCounters())
+        return new BatchApplier(store, state, environment.faults(), environment.counters())
                 .applyEntries(entries, writes, isTimeUp);
     }
 
@@ -279,8 +285,8 @@ public final class BaseReplica {
     }
 
     void handleTick() {
-        appliedWaiters.failExpired(context.getNowNanos());
-        applyCost.handleTick(context.getNowNanos());
+        appliedWaiters.failExpired(environment.runtime().getNowNanos());
+        applyCost.handleTick(environment.runtime().getNowNanos());
         verifier.handleTick();
         proposer.handleTick();
     }

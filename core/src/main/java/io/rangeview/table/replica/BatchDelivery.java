@@ -2,6 +2,7 @@ package io.rangeview.table.replica;
 
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
+import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.Family;
 import io.rangeview.table.apply.Command;
 import io.rangeview.table.changelog.WriteId;
@@ -33,7 +34,8 @@ final class BatchDelivery {
     /** Bounds the batches whose size is not known yet. */
     private static final int MAX_LOADING_ROUNDS = 4;
 
-    private final ShardContext context;
+    private final ShardRuntime runtime;
+    private final PartSender partSender;
     private final BaseReplica replica;
     private final NavigableMap<Long, Delivery> deliveriesByIndex = new TreeMap<>();
     private final ArrayDeque<Delivery> waitingDeliveries = new ArrayDeque<>();
@@ -79,14 +81,15 @@ final class BatchDelivery {
             this.delivery = delivery;
             this.parts = BatchLog.decodeParts(record);
             this.partRanges = parts.stream()
-                    .mapToInt(part -> context.getLayout().getRange(part.computeToken()))
+                    .mapToInt(part -> replica.getKeyspace().layout().getRange(part.computeToken()))
                     .toArray();
             this.byteCount = record.length;
         }
     }
 
-    BatchDelivery(ShardContext context, BaseReplica replica) {
-        this.context = context;
+    BatchDelivery(ShardRuntime runtime, PartSender partSender, BaseReplica replica) {
+        this.runtime = runtime;
+        this.partSender = partSender;
         this.replica = replica;
     }
 
@@ -128,7 +131,7 @@ final class BatchDelivery {
         runningRoundCount++;
         loadingRoundCount++;
         replica.readSnapshot(
-                context.getRuntime().foregroundWorkers(),
+                runtime.foregroundWorkers(),
                 snapshot -> Optional.ofNullable(snapshot.get(Family.ROWS, rowKey))
                         .map(record -> new Round(delivery, record)),
                 round -> {
@@ -173,10 +176,10 @@ final class BatchDelivery {
             int range = round.partRanges[partIndex];
             WriteId id =
                     round.delivery.key.createPartId(replica.getRange(), partIndex, findLowestUnconfirmedIndex(range));
-            var _ = context.getPartSender()
+            var _ = partSender
                     .sendPart(range, id, round.parts.get(partIndex))
-                    .whenComplete((_, failure) ->
-                            context.getRuntime().loop().execute(() -> handleResult(round, partIndex, failure)));
+                    .whenComplete(
+                            (_, failure) -> runtime.loop().execute(() -> handleResult(round, partIndex, failure)));
         }
         if (round.inFlightCount == 0) {
             finishRound(round);

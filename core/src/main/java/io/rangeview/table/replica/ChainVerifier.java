@@ -1,7 +1,9 @@
 package io.rangeview.table.replica;
 
 import io.rangeview.raft.Membership;
+import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Channel;
+import io.rangeview.transport.Transport;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,7 +20,8 @@ public final class ChainVerifier {
     private static final Logger LOGGER = LoggerFactory.getLogger(ChainVerifier.class);
     private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    private final ShardContext context;
+    private final ShardRuntime runtime;
+    private final Transport transport;
     private final BaseReplica replica;
     private final ReplicaObserver observer;
     private final IndexWaiters waiters = new IndexWaiters();
@@ -30,12 +33,13 @@ public final class ChainVerifier {
     private long lastCheckNanos;
     private long mismatchIndex;
 
-    ChainVerifier(ShardContext context, BaseReplica replica, ReplicaObserver observer) {
-        this.context = context;
+    ChainVerifier(ShardRuntime runtime, Transport transport, BaseReplica replica, ReplicaObserver observer) {
+        this.runtime = runtime;
+        this.transport = transport;
         this.replica = replica;
         this.observer = observer;
         this.openingIndex = replica.getAppliedIndex();
-        this.lastCheckNanos = context.getNowNanos() - CHECK_INTERVAL_NANOS;
+        this.lastCheckNanos = runtime.getNowNanos() - CHECK_INTERVAL_NANOS;
     }
 
     /** Waits until the replica has applied {@code index} and its chain has matched at that index or later. */
@@ -43,7 +47,7 @@ public final class ChainVerifier {
         if (replica.isClosed() || index <= verifiedIndex) {
             callback.handleResult(!replica.isClosed());
         } else {
-            waiters.addWaiter(index, context.getNowNanos(), callback);
+            waiters.addWaiter(index, runtime.getNowNanos(), callback);
             startCheckIfAwaited();
         }
     }
@@ -60,7 +64,7 @@ public final class ChainVerifier {
 
     /** Returns how far the fastest other voter is behind this replica. */
     long getFollowerLagNanos() {
-        return followerLag.getLagNanos(context.getNowNanos());
+        return followerLag.getLagNanos(runtime.getNowNanos());
     }
 
     /** Tells the voters the chain after a batch with view deltas. They do the same, so no reply is needed. */
@@ -75,7 +79,7 @@ public final class ChainVerifier {
     }
 
     void handleTick() {
-        long nowNanos = context.getNowNanos();
+        long nowNanos = runtime.getNowNanos();
         waiters.failExpired(nowNanos);
         if (replica.getAppliedIndex() > verifiedIndex && nowNanos - lastCheckNanos >= CHECK_INTERVAL_NANOS) {
             startCheck();
@@ -109,7 +113,7 @@ public final class ChainVerifier {
 
     private void startCheck() {
         checkedIndex = replica.getAppliedIndex();
-        lastCheckNanos = context.getNowNanos();
+        lastCheckNanos = runtime.getNowNanos();
         reportToVoters(ChainReport.Kind.CHECK);
     }
 
@@ -118,7 +122,7 @@ public final class ChainVerifier {
             return;
         }
         if (replica.getAppliedIndex() > verifiedIndex) {
-            followerLag.recordReport(replica.getAppliedIndex(), context.getNowNanos());
+            followerLag.recordReport(replica.getAppliedIndex(), runtime.getNowNanos());
         }
         Membership membership = replica.getRaftGroup().getMembership();
         if (isOnlyVoter(membership)) {
@@ -127,7 +131,7 @@ public final class ChainVerifier {
         for (long nodeId : membership.isJoint() ? membership.listMembers() : membership.voters()) {
             if (kind != ChainReport.Kind.ANNOUNCEMENT) {
                 sendReport(nodeId, kind, replica.getAppliedIndex(), replica.getAppliedChain());
-            } else if (nodeId != context.getNodeId()) {
+            } else if (nodeId != runtime.nodeId()) {
                 // Only view deltas wait for it. A read that needs a confirmation starts a check.
                 var report = new ChainReport(
                         kind,
@@ -135,13 +139,13 @@ public final class ChainVerifier {
                         replica.getEpoch(),
                         replica.getAppliedIndex(),
                         replica.getAppliedChain());
-                context.getTransport().sendDeferrable(nodeId, Channel.CHAIN, report);
+                transport.sendDeferrable(nodeId, Channel.CHAIN, report);
             }
         }
     }
 
     private boolean isOnlyVoter(Membership membership) {
-        return !membership.isJoint() && membership.voters().size() == 1 && membership.isVoter(context.getNodeId());
+        return !membership.isJoint() && membership.voters().size() == 1 && membership.isVoter(runtime.nodeId());
     }
 
     private void compareChains(long senderId, ChainReport report, long ownChain) {
@@ -183,7 +187,7 @@ public final class ChainVerifier {
         if (index > verifiedIndex) {
             verifiedIndex = index;
             verifiedChain = chain;
-            followerLag.recordConfirmation(index, context.getNowNanos());
+            followerLag.recordConfirmation(index, runtime.getNowNanos());
             observer.handleVerified(replica, index, chain);
             waiters.releaseUpTo(index);
             startCheckIfAwaited();
@@ -191,12 +195,9 @@ public final class ChainVerifier {
     }
 
     private void sendReport(long nodeId, ChainReport.Kind kind, long index, long chain) {
-        if (nodeId != context.getNodeId()) {
-            context.getTransport()
-                    .send(
-                            nodeId,
-                            Channel.CHAIN,
-                            new ChainReport(kind, replica.getRange(), replica.getEpoch(), index, chain));
+        if (nodeId != runtime.nodeId()) {
+            transport.send(
+                    nodeId, Channel.CHAIN, new ChainReport(kind, replica.getRange(), replica.getEpoch(), index, chain));
         }
     }
 }

@@ -31,7 +31,7 @@ public final class RangeMember implements StateMachine {
     /** Up to this many missed entries cost less to apply than the flush and the round trips of a snapshot. */
     private static final int MAX_REPLAYED_ENTRIES = 2048;
 
-    private final ShardContext context;
+    private final ReplicaEnvironment environment;
     private final ReplicaHost host;
     private final RangeKeyspace keyspace;
     private final int epoch;
@@ -44,14 +44,18 @@ public final class RangeMember implements StateMachine {
     private boolean isClosed;
 
     RangeMember(
-            ShardContext context, ReplicaHost host, RangeKeyspace keyspace, WriteBarrier barrier, StoredRange stored) {
-        this.context = context;
+            ReplicaEnvironment environment,
+            ReplicaHost host,
+            RangeKeyspace keyspace,
+            WriteBarrier barrier,
+            StoredRange stored) {
+        this.environment = environment;
         this.host = host;
         this.keyspace = keyspace;
         this.epoch = stored.epoch();
         this.barrier = barrier;
-        this.trimmer = new ChangeLogTrimmer(context.getRuntime());
-        this.absenceDetector = new AbsenceDetector(context.getNowNanos());
+        this.trimmer = new ChangeLogTrimmer(environment.runtime());
+        this.absenceDetector = new AbsenceDetector(environment.runtime().getNowNanos());
         this.group = host.getRaftHost().openGroup(keyspace.range(), epoch, stored.position(), this);
         if (stored.state() == null) {
             startRestoring(stored.position(), null, false);
@@ -137,10 +141,11 @@ public final class RangeMember implements StateMachine {
         if (!group.getMembership().isVoter(nodeId)) {
             return;
         }
-        OptionalLong reachedIndex = absenceDetector.addReport(nodeId, appliedIndex, context.getNowNanos());
+        OptionalLong reachedIndex = absenceDetector.addReport(
+                nodeId, appliedIndex, environment.runtime().getNowNanos());
         if (reachedIndex.isPresent() && replica != null && !group.isLeader()) {
             long missedEntryCount = reachedIndex.getAsLong() - replica.getAppliedIndex();
-            if (missedEntryCount > context.getFaults().getChunkSize(MAX_REPLAYED_ENTRIES)) {
+            if (missedEntryCount > environment.faults().getChunkSize(MAX_REPLAYED_ENTRIES)) {
                 handleSnapshotRequired(replica.getAppliedIndex() + 1);
             }
         }
@@ -148,9 +153,11 @@ public final class RangeMember implements StateMachine {
 
     void handleDrift(String cause) {
         LOGGER.warn("Range {}: this replica has drifted and will be replaced: {}", keyspace.range(), cause);
-        context.getCounters().increment(Counters.Counter.DRIFTED_BASE_REPLICAS);
-        context.getMetadataService()
-                .submit(new MetadataCommand.ReportDriftedReplica(context.getNodeId(), keyspace.range()));
+        environment.counters().increment(Counters.Counter.DRIFTED_BASE_REPLICAS);
+        environment
+                .metadataService()
+                .submit(new MetadataCommand.ReportDriftedReplica(
+                        environment.runtime().nodeId(), keyspace.range()));
         startRestoring(requireNonNull(replica).getPosition(), null, true);
     }
 
@@ -179,14 +186,14 @@ public final class RangeMember implements StateMachine {
 
     private void startServing(RangeState state) {
         receiver = null;
-        replica = new BaseReplica(context, host.getStore(), this, state, host.getObserver());
+        replica = host.createReplica(this, state);
         group.setEligibleForLeadership(true);
         handleCommit();
     }
 
     private void startRestoring(AppliedPosition position, @Nullable SnapshotBase base, boolean isDrifted) {
         closeReplica();
-        receiver = new SnapshotReceiver(context, host.getStore(), this, position, base, isDrifted);
+        receiver = new SnapshotReceiver(environment, host.getStore(), this, position, base, isDrifted);
         group.setEligibleForLeadership(false);
     }
 

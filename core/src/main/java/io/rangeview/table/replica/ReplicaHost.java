@@ -4,6 +4,8 @@ import io.rangeview.cluster.RangePlacement;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.replication.RaftHost;
 import io.rangeview.storage.Store;
+import io.rangeview.table.apply.RangeState;
+import io.rangeview.table.apply.SchemaCache;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.transfer.TransferEndpoint;
@@ -29,10 +31,12 @@ public final class ReplicaHost {
     private static final int MAX_INCOMING_SNAPSHOTS = 4;
     private static final int MAX_OUTGOING_SNAPSHOTS = 4;
 
-    private final ShardContext context;
+    private final ReplicaEnvironment environment;
+    private final ProposerEnvironment proposerEnvironment;
     private final Store store;
     private final RaftHost raftHost;
     private final ReplicaObserver observer;
+    private final SchemaCache schemaCache = new SchemaCache();
     private final StoreFlusher flusher;
     private final ApplyScheduler applyScheduler;
     private final SnapshotSender snapshotSender;
@@ -47,22 +51,32 @@ public final class ReplicaHost {
     private boolean isFlushing;
 
     /** Creates the host. It blocks on the disk, so call it before the shard serves. */
-    public ReplicaHost(ShardContext context, Store store, RaftHost raftHost, ReplicaObserver observer) {
-        this.context = context;
+    public ReplicaHost(
+            ReplicaEnvironment environment,
+            ProposerEnvironment proposerEnvironment,
+            Store store,
+            RaftHost raftHost,
+            ReplicaObserver observer) {
+        this.environment = environment;
+        this.proposerEnvironment = proposerEnvironment;
         this.store = store;
         this.raftHost = raftHost;
         this.observer = observer;
-        this.flusher = new StoreFlusher(context.getRuntime(), store);
-        this.applyScheduler = new ApplyScheduler(context.getRuntime(), store, context.getQueueBytes());
-        this.snapshotSender = new SnapshotSender(context, this::findReplica);
+        this.flusher = new StoreFlusher(environment.runtime(), store);
+        this.applyScheduler = new ApplyScheduler(environment.runtime(), store, environment.queueBytes());
+        this.snapshotSender = new SnapshotSender(environment, this::findReplica);
         this.snapshotTransfers = new TransferEndpoint(
-                context.getRuntime(), context.getTransport(), Channel.SNAPSHOT, MAX_OUTGOING_SNAPSHOTS, snapshotSender);
-        unopenedRanges.addAll(RangeKeyspace.listStoredRanges(store, context.getLayout()));
+                environment.runtime(),
+                environment.transport(),
+                Channel.SNAPSHOT,
+                MAX_OUTGOING_SNAPSHOTS,
+                snapshotSender);
+        unopenedRanges.addAll(RangeKeyspace.listStoredRanges(store, environment.layout()));
         unopenedRanges.addAll(raftHost.getStoredGroupIds());
-        unopenedRanges.removeIf(range -> range < 0 || !context.getRuntime().ownsRange(range));
-        context.getTransport().setHandler(Channel.CHAIN, this::handleChainReport);
-        context.getRuntime().loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
-        context.getRuntime().loop().scheduleRepeatedly(FLUSH_INTERVAL_NANOS, this::flushReplicas);
+        unopenedRanges.removeIf(range -> range < 0 || !environment.runtime().ownsRange(range));
+        environment.transport().setHandler(Channel.CHAIN, this::handleChainReport);
+        environment.runtime().loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
+        environment.runtime().loop().scheduleRepeatedly(FLUSH_INTERVAL_NANOS, this::flushReplicas);
     }
 
     public @Nullable RangeMember findMember(int range) {
@@ -91,8 +105,8 @@ public final class ReplicaHost {
     }
 
     public void handleMetadataChange() {
-        for (int range = 0; range < context.getMetadata().ranges().size(); range++) {
-            if (context.getRuntime().ownsRange(range)) {
+        for (int range = 0; range < environment.getMetadata().ranges().size(); range++) {
+            if (environment.runtime().ownsRange(range)) {
                 reconcileRange(range);
             }
         }
@@ -104,6 +118,11 @@ public final class ReplicaHost {
         for (BaseReplica replica : listReplicas()) {
             replica.getMember().getChangeLogTrimmer().trimChangeLog(replica, retention, maxBytes / members.size());
         }
+    }
+
+    BaseReplica createReplica(RangeMember member, RangeState state) {
+        state.useSchemaCache(schemaCache);
+        return new BaseReplica(environment, proposerEnvironment, store, member, state, observer);
     }
 
     Store getStore() {
@@ -153,7 +172,7 @@ public final class ReplicaHost {
             }
         }
         // A random order keeps ranges that have no source from starving the others.
-        Collections.shuffle(idleReceivers, context.getRuntime().random());
+        Collections.shuffle(idleReceivers, environment.runtime().random());
         idleReceivers.stream()
                 .limit(Math.max(0, MAX_INCOMING_SNAPSHOTS - transferCount))
                 .forEach(receiver -> receiver.startTransfer(snapshotTransfers));
@@ -163,8 +182,8 @@ public final class ReplicaHost {
         if (busyRanges.contains(range)) {
             return;
         }
-        RangePlacement placement = context.getMetadata().ranges().get(range);
-        boolean isHeld = placement.isHeldBy(context.getNodeId());
+        RangePlacement placement = environment.getMetadata().ranges().get(range);
+        boolean isHeld = placement.isHeldBy(environment.runtime().nodeId());
         RangeMember member = members.get(range);
         if (member != null && (!isHeld || member.getEpoch() != placement.epoch())) {
             members.remove(range);
@@ -172,7 +191,7 @@ public final class ReplicaHost {
             raftHost.closeGroup(range);
             unopenedRanges.add(range);
         }
-        RangeKeyspace keyspace = new RangeKeyspace(context.getLayout(), range);
+        RangeKeyspace keyspace = new RangeKeyspace(environment.layout(), range);
         if (isHeld && !members.containsKey(range)) {
             unopenedRanges.remove(range);
             loadRange(keyspace, placement);
@@ -183,12 +202,17 @@ public final class ReplicaHost {
 
     private void loadRange(RangeKeyspace keyspace, RangePlacement placement) {
         int range = keyspace.range();
-        RangeLoader loader = new RangeLoader(store, raftHost.getRaftLog(), keyspace, placement, context.getNodeId());
+        RangeLoader loader = new RangeLoader(
+                store,
+                raftHost.getRaftLog(),
+                keyspace,
+                placement,
+                environment.runtime().nodeId());
         busyRanges.add(range);
         WriteBarrier barrier = getBarrier(range);
-        barrier.runWhenIdle(() -> context.getRuntime().foregroundWorkers().submit(loader::loadRange, stored -> {
+        barrier.runWhenIdle(() -> environment.runtime().foregroundWorkers().submit(loader::loadRange, stored -> {
             busyRanges.remove(range);
-            members.put(range, new RangeMember(context, this, keyspace, barrier, stored));
+            members.put(range, new RangeMember(environment, this, keyspace, barrier, stored));
             reconcileRange(range);
             if (stored.state() == null) {
                 startSnapshotTransfers();
@@ -203,7 +227,7 @@ public final class ReplicaHost {
         busyRanges.add(range);
         getBarrier(range)
                 .runExclusively(
-                        context.getRuntime().backgroundWorkers(),
+                        environment.runtime().backgroundWorkers(),
                         () -> store.write(StoredRange.planDeletion(store, keyspace)),
                         () -> {
                             busyRanges.remove(range);

@@ -14,6 +14,7 @@ import io.rangeview.table.snapshot.SnapshotRequest;
 import io.rangeview.transport.transfer.ChunkSink;
 import io.rangeview.transport.transfer.IncomingTransfer;
 import io.rangeview.transport.transfer.TransferEndpoint;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
 final class SnapshotReceiver {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotReceiver.class);
 
-    private final ShardContext context;
+    private final ReplicaEnvironment environment;
     private final Store store;
     private final RangeMember member;
     private final StoredRange marker;
@@ -54,20 +55,20 @@ final class SnapshotReceiver {
 
     /** Creates a receiver for a replica that had reached {@code position}, with an {@code intactBase} if its rows are right. */
     SnapshotReceiver(
-            ShardContext context,
+            ReplicaEnvironment environment,
             Store store,
             RangeMember member,
             AppliedPosition position,
             @Nullable SnapshotBase intactBase,
             boolean isDrifted) {
-        this.context = context;
+        this.environment = environment;
         this.store = store;
         this.member = member;
         this.marker = new StoredRange(member.getEpoch(), position, null);
         this.intactBase = intactBase;
         this.isDrifted = isDrifted;
         this.minIndex = Math.max(1, position.index());
-        this.nextSlot = context.getRuntime().random().nextInt(RangePlacement.REPLICA_COUNT);
+        this.nextSlot = environment.runtime().random().nextInt(RangePlacement.REPLICA_COUNT);
     }
 
     void requireIndex(long index) {
@@ -84,7 +85,8 @@ final class SnapshotReceiver {
 
     void startTransfer(TransferEndpoint endpoint) {
         long sourceId = findNextSource();
-        if (sourceId == ShardRuntime.NO_NODE || sourceId == context.getNodeId()) {
+        if (sourceId == ShardRuntime.NO_NODE
+                || sourceId == environment.runtime().nodeId()) {
             return;
         }
         stage = Stage.TRANSFERRING;
@@ -105,8 +107,20 @@ final class SnapshotReceiver {
 
     private long findNextSource() {
         int range = member.getKeyspace().range();
-        long sourceId = context.findReachableReplica(range, nextSlot++);
-        return sourceId == context.getNodeId() ? context.findReachableReplica(range, nextSlot++) : sourceId;
+        long sourceId = findReachableReplica(range, nextSlot++);
+        return sourceId == environment.runtime().nodeId() ? findReachableReplica(range, nextSlot++) : sourceId;
+    }
+
+    /** Tries the slots in turn from {@code firstSlot}, modulo the replica count. Returns {@code NO_NODE} if none is reachable. */
+    private long findReachableReplica(int range, int firstSlot) {
+        List<Long> replicas = environment.getMetadata().getReplicas(range);
+        for (int offset = 0; offset < replicas.size(); offset++) {
+            long nodeId = replicas.get(Math.floorMod(firstSlot + offset, replicas.size()));
+            if (environment.transport().isReachable(nodeId)) {
+                return nodeId;
+            }
+        }
+        return ShardRuntime.NO_NODE;
     }
 
     private void closeTransfer() {
@@ -135,13 +149,13 @@ final class SnapshotReceiver {
     }
 
     private void paceWrite(long byteCount, int rowCount, Runnable next) {
-        context.getMaintenanceBudget().paceWrite(MaintenancePriority.RESTORE, store, byteCount, rowCount, next);
+        environment.maintenanceBudget().paceWrite(MaintenancePriority.RESTORE, store, byteCount, rowCount, next);
     }
 
     /** Runs the tasks one at a time, in the order of the calls. Once the receiver has ended, it starts none. */
     private <T> void runOnWorker(Supplier<T> task, Consumer<T> callback) {
         if (stage != Stage.ENDED) {
-            member.getBarrier().submitExclusively(context.getRuntime().backgroundWorkers(), task, result -> {
+            member.getBarrier().submitExclusively(environment.runtime().backgroundWorkers(), task, result -> {
                 if (stage != Stage.ENDED) {
                     callback.accept(result);
                 }
@@ -164,7 +178,7 @@ final class SnapshotReceiver {
                 closeTransfer();
             }
             runOnWorker(() -> writer.storeChunk(chunk), byteCount -> {
-                context.getCounters().add(Counters.Counter.RESTORED_BYTES, byteCount);
+                environment.counters().add(Counters.Counter.RESTORED_BYTES, byteCount);
                 paceWrite(
                         byteCount,
                         chunk.rows().size(),

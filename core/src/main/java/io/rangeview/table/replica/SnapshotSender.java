@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotSender implements TransferEndpoint.SourceFactory {
     private static final long REQUESTER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    private final ShardContext context;
+    private final ReplicaEnvironment environment;
     private final IntFunction<@Nullable BaseReplica> replicaFinder;
 
     /** The replicas that have recently asked for a snapshot. */
@@ -29,15 +29,17 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
 
     private record Requester(long nodeId, int range) {}
 
-    SnapshotSender(ShardContext context, IntFunction<@Nullable BaseReplica> replicaFinder) {
-        this.context = context;
+    SnapshotSender(ReplicaEnvironment environment, IntFunction<@Nullable BaseReplica> replicaFinder) {
+        this.environment = environment;
         this.replicaFinder = replicaFinder;
     }
 
     @Override
     public @Nullable ChunkSource createSource(long receiverId, ByteReader content) {
         SnapshotRequest request = SnapshotRequest.readFrom(content);
-        requestNanosByRequester.put(new Requester(receiverId, request.range()), context.getNowNanos());
+        requestNanosByRequester.put(
+                new Requester(receiverId, request.range()),
+                environment.runtime().getNowNanos());
         BaseReplica replica = replicaFinder.apply(request.range());
         if (replica == null
                 || replica.getEpoch() != request.epoch()
@@ -50,7 +52,8 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
     void handleTick() {
         requestNanosByRequester
                 .values()
-                .removeIf(requestNanos -> context.getNowNanos() - requestNanos >= REQUESTER_TIMEOUT_NANOS);
+                .removeIf(
+                        requestNanos -> environment.runtime().getNowNanos() - requestNanos >= REQUESTER_TIMEOUT_NANOS);
     }
 
     /** Its first read opens a store snapshot, and waits until that can be trusted. */
@@ -73,7 +76,8 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
                 startRead(scan, callback);
                 return;
             }
-            context.getRuntime()
+            environment
+                    .runtime()
                     .backgroundWorkers()
                     .submit(
                             () -> RangeScan.open(replica.getStore(), replica.getKeyspace()),
@@ -112,11 +116,14 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
         private boolean hasThirdVoter() {
             Membership membership = replica.getRaftGroup().getMembership();
             for (long nodeId : membership.listMembers()) {
-                Member member = context.getMetadata().findMember(nodeId);
+                Member member = environment.getMetadata().findMember(nodeId);
                 boolean canAnswer = member != null
-                        && (member.isActive() || context.getTransport().isReachable(nodeId))
+                        && (member.isActive() || environment.transport().isReachable(nodeId))
                         && !requestNanosByRequester.containsKey(new Requester(nodeId, request.range()));
-                if (canAnswer && membership.isVoter(nodeId) && nodeId != context.getNodeId() && nodeId != receiverId) {
+                if (canAnswer
+                        && membership.isVoter(nodeId)
+                        && nodeId != environment.runtime().nodeId()
+                        && nodeId != receiverId) {
                     return true;
                 }
             }
@@ -124,7 +131,8 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
         }
 
         private void startRead(RangeScan openedScan, Consumer<@Nullable Chunk> callback) {
-            context.getRuntime()
+            environment
+                    .runtime()
                     .backgroundWorkers()
                     .submit(() -> CheckedRead.run(() -> readNextChunk(openedScan)), read -> finishRead(read, callback));
         }
@@ -132,7 +140,7 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
         private SnapshotChunk readNextChunk(RangeScan openedScan) {
             if (chunker == null) {
                 chunker = new SnapshotChunker(
-                        openedScan, request, context.getFaults().getChunkSize(CHUNK_BYTES));
+                        openedScan, request, environment.faults().getChunkSize(CHUNK_BYTES));
             }
             return chunker.readChunk();
         }
@@ -147,7 +155,8 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
                 return;
             }
             Chunk chunk = new Chunk(content, content.countBytes(), content.isLast());
-            context.getMaintenanceBudget()
+            environment
+                    .maintenanceBudget()
                     .paceRead(
                             MaintenancePriority.RESTORE,
                             chunk.byteCount(),

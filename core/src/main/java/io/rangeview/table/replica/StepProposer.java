@@ -6,23 +6,25 @@ import java.util.function.LongFunction;
 
 /** Proposes the steps of a leader's range deletes, expiry and sweeps, each when its {@link StepScheduler} allows. */
 final class StepProposer {
-    private final ShardContext context;
+    private final StepScheduler deleteSteps;
+    private final StepScheduler cleanupSteps;
     private final BaseReplica replica;
     private final StepScheduler.Step deleteStep = this::startDeleteStep;
     private final StepScheduler.Step cleanupStep = this::startCleanupStep;
     private boolean isSweepNext;
 
-    StepProposer(ShardContext context, BaseReplica replica) {
-        this.context = context;
+    StepProposer(StepScheduler deleteSteps, StepScheduler cleanupSteps, BaseReplica replica) {
+        this.deleteSteps = deleteSteps;
+        this.cleanupSteps = cleanupSteps;
         this.replica = replica;
     }
 
     void proposeSteps() {
         if (replica.getPendingWork().hasDeletes()) {
-            context.getDeleteSteps().requestStep(deleteStep);
+            deleteSteps.requestStep(deleteStep);
         }
         if (replica.getPendingWork().hasSweeps() || isExpiryDue()) {
-            context.getCleanupSteps().requestStep(cleanupStep);
+            cleanupSteps.requestStep(cleanupStep);
         }
     }
 

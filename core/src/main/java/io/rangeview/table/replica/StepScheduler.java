@@ -13,7 +13,7 @@ import java.util.LinkedHashSet;
  * <p>No client can be refused for these steps, and each changes hundreds of rows on nodes whose queues the budget does not
  * see. So a step ends only when a follower has applied it, and the next one waits for as long as any view range lags.
  */
-final class StepScheduler {
+public final class StepScheduler {
     /** A step's 512 rows are changed on three base replicas and in their views. Each costs as much as scanning 8 KiB. */
     private static final long STEP_COST_BYTES = 4 << 20;
 
@@ -31,7 +31,7 @@ final class StepScheduler {
         boolean startStep(Runnable completion);
     }
 
-    StepScheduler(EventLoop loop, MaintenanceBudget budget, MaintenancePriority priority, LoadDirectory loads) {
+    public StepScheduler(EventLoop loop, MaintenanceBudget budget, MaintenancePriority priority, LoadDirectory loads) {
         this.loop = loop;
         this.budget = budget;
         this.priority = priority;

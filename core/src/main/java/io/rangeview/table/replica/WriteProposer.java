@@ -35,7 +35,7 @@ public final class WriteProposer {
     private static final int GUARANTEED_PENDING_WRITES = 512;
     private static final long MAX_QUEUE_NANOS = ServiceLimits.VIEW_LAG_NANOS * 4 / 10;
 
-    private final ShardContext context;
+    private final ProposerEnvironment environment;
     private final BaseReplica replica;
     private final SequencedMap<WriteKey, PendingWrite> pendingWrites = new LinkedHashMap<>();
     private final StepProposer stepProposer;
@@ -55,11 +55,11 @@ public final class WriteProposer {
         }
     }
 
-    WriteProposer(ShardContext context, BaseReplica replica) {
-        this.context = context;
+    WriteProposer(ProposerEnvironment environment, BaseReplica replica) {
+        this.environment = environment;
         this.replica = replica;
-        this.stepProposer = new StepProposer(context, replica);
-        this.batchDelivery = new BatchDelivery(context, replica);
+        this.stepProposer = new StepProposer(environment.deleteSteps(), environment.cleanupSteps(), replica);
+        this.batchDelivery = new BatchDelivery(environment.runtime(), environment.partSender(), replica);
     }
 
     /** Proposes a write. A retry of a pending write shares its entry and its answer. */
@@ -77,14 +77,19 @@ public final class WriteProposer {
         }
         // A logged batch is checked before it is logged, and must be applied afterwards.
         boolean isRefusable = write.kind() != WriteKind.BATCH_LOG && write.kind() != WriteKind.BATCH_PART;
-        BitSet refusedViewRanges = isRefusable ? context.getLoads().drawRefusedViewRanges() : null;
+        BitSet refusedViewRanges = isRefusable ? environment.loads().drawRefusedViewRanges() : null;
         long index = propose(Command.encodeWrite(getLeaderTimeMicros(), id, write, refusedViewRanges));
         if (index < 0) {
             callback.accept(createRetry(RequestException.Kind.UNAVAILABLE, "its leadership is being transferred"));
         } else {
             pendingWrites.put(
                     key,
-                    new PendingWrite(write.kind(), write.payload().length, context.getNowNanos(), index, callback));
+                    new PendingWrite(
+                            write.kind(),
+                            write.payload().length,
+                            environment.runtime().getNowNanos(),
+                            index,
+                            callback));
             addPendingBytes(write.payload().length);
         }
     }
@@ -155,7 +160,7 @@ public final class WriteProposer {
     private void answerWrite(PendingWrite pending, WriteOutcome outcome) {
         RequestException failure = outcome.failure();
         if (failure != null && outcome.refusedIndex() != 0) {
-            answerWhenVerified(new Reply.Retry(failure, context.getNodeId()), pending.callback());
+            answerWhenVerified(new Reply.Retry(failure, environment.runtime().nodeId()), pending.callback());
         } else if (pending.kind() == WriteKind.CONDITIONAL) {
             answerWhenVerified(outcome.toReply(), pending.callback());
         } else {
@@ -167,7 +172,9 @@ public final class WriteProposer {
     private void postponeDeletes() {
         List<WriteKey> keys = pendingWrites.entrySet().stream()
                 .takeWhile(entry -> entry.getValue().index() <= replica.getAppliedIndex()
-                        && context.getNowNanos() - entry.getValue().startNanos() >= ServiceLimits.MAX_QUEUE_DELAY_NANOS)
+                        && environment.runtime().getNowNanos()
+                                        - entry.getValue().startNanos()
+                                >= ServiceLimits.MAX_QUEUE_DELAY_NANOS)
                 .filter(entry -> entry.getValue().kind() != WriteKind.BATCH_LOG)
                 .map(Map.Entry::getKey)
                 .toList();
@@ -180,7 +187,7 @@ public final class WriteProposer {
     }
 
     private void proposeSchema() {
-        Schema schema = context.getMetadata().schema();
+        Schema schema = environment.schemaSupplier().get();
         if (schema.version() > getSchemaVersion()
                 && propose(Command.encodeSetSchema(getLeaderTimeMicros(), schema)) >= 0) {
             proposedSchemaVersion = schema.version();
@@ -238,7 +245,7 @@ public final class WriteProposer {
         if (lagNanos > ServiceLimits.MIN_REFUSAL_LAG_NANOS
                 && lagNanos
                         > ServiceLimits.drawToleratedLagNanos(
-                                context.getRuntime().random())) {
+                                environment.runtime().random())) {
             return createRetry(
                     RequestException.Kind.OVERLOADED,
                     "its followers are " + TimeUnit.NANOSECONDS.toMillis(lagNanos) + " ms behind");
@@ -253,7 +260,7 @@ public final class WriteProposer {
         }
         // Ranges that cannot commit must not block the others, so a range with few bytes pending ignores the shard's
         // total.
-        if (pendingBytes >= GUARANTEED_PENDING_BYTES && context.getProposedBytes() >= context.getQueueBytes()) {
+        if (pendingBytes >= GUARANTEED_PENDING_BYTES && environment.quota().isExhausted()) {
             return true;
         }
         if (pendingWrites.size() * replica.getApplyCost().getNanosPerEntry() >= MAX_QUEUE_NANOS) {
@@ -261,12 +268,14 @@ public final class WriteProposer {
         }
         // A coordinator's limit does not fall for one hot range, as long as the other ranges answer quickly.
         return pendingWrites.size() >= GUARANTEED_PENDING_WRITES
-                && context.getNowNanos() - pendingWrites.firstEntry().getValue().startNanos() >= MAX_QUEUE_NANOS;
+                && environment.runtime().getNowNanos()
+                                - pendingWrites.firstEntry().getValue().startNanos()
+                        >= MAX_QUEUE_NANOS;
     }
 
     private void addPendingBytes(long byteCount) {
         pendingBytes += byteCount;
-        context.addProposedBytes(byteCount);
+        environment.quota().addBytes(byteCount);
     }
 
     private long getSchemaVersion() {
@@ -285,10 +294,10 @@ public final class WriteProposer {
 
     /** Call this only after {@link #isClockSynchronized} has returned true. */
     long getLeaderTimeMicros() {
-        return context.getRuntime().clusterClock().getTimeMicros();
+        return environment.runtime().clusterClock().getTimeMicros();
     }
 
     private boolean isClockSynchronized() {
-        return context.getRuntime().clusterClock().isSynchronized();
+        return environment.runtime().clusterClock().isSynchronized();
     }
 }

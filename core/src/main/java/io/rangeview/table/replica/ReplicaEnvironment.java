@@ -1,0 +1,32 @@
+package io.rangeview.table.replica;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.MetadataService;
+import io.rangeview.flow.MaintenanceBudget;
+import io.rangeview.metrics.Counters;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.schema.RangeLayout;
+import io.rangeview.table.FaultInjector;
+import io.rangeview.transport.Transport;
+import java.util.function.Supplier;
+
+/**
+ * What a shard needs to open, apply and restore its base replicas.
+ *
+ * @param metadataSupplier returns the metadata that the shard's components have been told of
+ * @param queueBytes the size limit of the entries that are being applied, however many ranges share it
+ */
+public record ReplicaEnvironment(
+        ShardRuntime runtime,
+        Transport transport,
+        RangeLayout layout,
+        Supplier<ClusterMetadata> metadataSupplier,
+        MetadataService metadataService,
+        MaintenanceBudget maintenanceBudget,
+        FaultInjector faults,
+        Counters counters,
+        long queueBytes) {
+    ClusterMetadata getMetadata() {
+        return metadataSupplier.get();
+    }
+}
