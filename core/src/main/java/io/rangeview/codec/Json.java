@@ -2,7 +2,9 @@ package io.rangeview.codec;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -23,19 +25,39 @@ public final class Json {
             .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
             .build();
 
+    private static final ObjectMapper REDACTING_MAPPER = MAPPER.copy().setAnnotationIntrospector(new RowDataRedactor());
+
     private Json() {}
 
     public static byte[] encode(Object value) {
+        return writeValue(MAPPER, value);
+    }
+
+    /** Encodes {@code value} with a placeholder for each {@link RowData} component. */
+    public static byte[] encodeWithoutRowData(Object value) {
+        return writeValue(REDACTING_MAPPER, value);
+    }
+
+    public static <T> T decode(byte[] bytes, Class<T> type) {
+        return readValue(MAPPER.reader(), bytes, type);
+    }
+
+    /** Decodes a status report, to which a node of a later version may have added fields. */
+    public static <T> T decodeKnownFields(byte[] bytes, Class<T> type) {
+        return readValue(MAPPER.reader().without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES), bytes, type);
+    }
+
+    private static byte[] writeValue(ObjectMapper mapper, Object value) {
         try {
-            return MAPPER.writeValueAsBytes(value);
+            return mapper.writeValueAsBytes(value);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
     }
 
-    public static <T> T decode(byte[] bytes, Class<T> type) {
+    private static <T> T readValue(ObjectReader reader, byte[] bytes, Class<T> type) {
         try {
-            T value = MAPPER.readValue(bytes, type);
+            T value = reader.readValue(bytes, type);
             if (value == null) {
                 throw new DecodingException("expected JSON for " + type.getSimpleName() + ", found null");
             }

@@ -1,5 +1,6 @@
 package io.rangeview.node;
 
+import io.rangeview.codec.RowData;
 import io.rangeview.metrics.Access;
 import io.rangeview.metrics.Counters;
 import io.rangeview.metrics.LatencyHistogram;
@@ -69,7 +70,7 @@ public record NodeStatus(
             long oldestProofAgeMillis,
             int taskCount,
             int finishedTaskCount,
-            List<String> omittedRows,
+            @RowData List<String> omittedRows,
             List<SegmentCounts.Block> unreadableSegments,
             long refusedReadCount) {}
 

@@ -1,5 +1,6 @@
 package io.rangeview.node;
 
+import io.rangeview.codec.RowData;
 import io.rangeview.metrics.Access;
 import io.rangeview.metrics.PartitionSizeCollector;
 import java.util.ArrayList;
@@ -22,10 +23,12 @@ public record PartitionReport(List<Busy> busiest, List<Large> largest) {
     static final int MAX_LIST_LENGTH = 50;
 
     /** An estimate over the last 10 to 20 s. {@code token} distinguishes the buckets of a view partition. */
-    public record Busy(String table, String key, long token, Access access, double ratePerSecond) {}
+    public record Busy(
+            String table, @RowData String key, @RowData long token, Access access, double ratePerSecond) {}
 
     /** A finding of the latest scrub. {@code token} distinguishes the buckets of a view partition. */
-    public record Large(String table, String key, long token, long rowCount, long byteCount) {}
+    public record Large(
+            String table, @RowData String key, @RowData long token, long rowCount, long byteCount) {}
 
     /** Keeps the first few of each table and kind of access. */
     public static PartitionReport rankPartitions(Collection<Busy> busy, Collection<Large> large) {

@@ -1,13 +1,9 @@
 package io.rangeview.protocol;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.rangeview.cluster.role.PasswordHash;
-import io.rangeview.cluster.role.Role;
 import io.rangeview.coordinator.Database;
+import io.rangeview.query.log.AuditLog;
 import io.rangeview.query.system.MetadataRefresh;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.SecureRandom;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -32,7 +28,8 @@ final class Authenticator implements AutoCloseable {
     }
 
     private final Database database;
-    private final @Nullable Credentials superuser;
+    private final @Nullable Superuser superuser;
+    private final LoginVerifier verifier;
     private final ThreadPoolExecutor hashExecutor = new ThreadPoolExecutor(
             THREAD_COUNT,
             THREAD_COUNT,
@@ -41,19 +38,20 @@ final class Authenticator implements AutoCloseable {
             new ArrayBlockingQueue<>(MAX_QUEUED_LOGINS),
             new DefaultThreadFactory("cql-login", true));
 
-    Authenticator(Database database, @Nullable Credentials superuser) {
+    Authenticator(Database database, @Nullable Superuser superuser, AuditLog auditLog) {
         this.database = database;
         this.superuser = superuser;
+        this.verifier = new LoginVerifier(superuser, auditLog, THREAD_COUNT);
         hashExecutor.allowCoreThreadTimeOut(true);
     }
 
-    CompletableFuture<Outcome> checkCredentials(Credentials credentials) {
-        if (superuser != null
-                && superuser.name().equals(credentials.name())
-                && MessageDigest.isEqual(encodePassword(credentials), encodePassword(superuser))) {
-            return CompletableFuture.completedFuture(Outcome.SUPERUSER);
+    CompletableFuture<Outcome> checkCredentials(Credentials credentials, String clientAddress) {
+        if (superuser == null || !verifier.isSuperuserName(credentials.name())) {
+            return MetadataRefresh.tryRefresh(database).thenCompose(_ -> submitCheck(credentials, clientAddress));
         }
-        return MetadataRefresh.tryRefresh(database).thenCompose(_ -> submitRoleCheck(credentials));
+        return superuser.matchesClearPassword(credentials.password())
+                ? CompletableFuture.completedFuture(Outcome.SUPERUSER)
+                : submitCheck(credentials, clientAddress);
     }
 
     @Override
@@ -61,27 +59,18 @@ final class Authenticator implements AutoCloseable {
         hashExecutor.shutdownNow();
     }
 
-    private CompletableFuture<Outcome> submitRoleCheck(Credentials credentials) {
+    private CompletableFuture<Outcome> submitCheck(Credentials credentials, String clientAddress) {
         try {
-            return CompletableFuture.supplyAsync(() -> checkRole(credentials), hashExecutor);
+            return CompletableFuture.supplyAsync(() -> verifyLogin(credentials, clientAddress), hashExecutor);
         } catch (RejectedExecutionException _) {
             return CompletableFuture.completedFuture(Outcome.OVERLOADED);
         }
     }
 
-    private Outcome checkRole(Credentials credentials) {
-        boolean isSuperuserName = superuser != null && superuser.name().equals(credentials.name());
-        Role role = isSuperuserName ? null : database.getMetadata().findRole(credentials.name());
-        PasswordHash hash = role == null ? null : role.findLoginHash();
-        if (hash == null) {
-            // Takes as long as a wrong password, so that the delay does not reveal which names exist.
-            PasswordHash.create(credentials.password(), new SecureRandom());
+    private Outcome verifyLogin(Credentials credentials, String clientAddress) {
+        if (!verifier.verifyLogin(credentials, database.getMetadata(), clientAddress)) {
             return Outcome.REFUSED;
         }
-        return hash.matchesPassword(credentials.password()) ? Outcome.ROLE : Outcome.REFUSED;
-    }
-
-    private static byte[] encodePassword(Credentials credentials) {
-        return credentials.password().getBytes(StandardCharsets.UTF_8);
+        return verifier.isSuperuserName(credentials.name()) ? Outcome.SUPERUSER : Outcome.ROLE;
     }
 }

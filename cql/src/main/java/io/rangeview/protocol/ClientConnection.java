@@ -10,6 +10,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.protocol.codec.FrameCompression;
 import io.rangeview.protocol.codec.FrameHeader;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +43,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private final List<Future<?>> timers = new ArrayList<>();
     private long previousIncompleteFrameNumber;
     private long previousUnsentSliceNumber;
+    private boolean hasTlsFailed;
 
     /** @param isOverConnectionLimit whether to refuse the first request and close */
     ClientConnection(ServerContext server, Channel channel, boolean isOverConnectionLimit) {
@@ -110,6 +113,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (!(cause instanceof IOException || cause instanceof DecoderException)) {
             LOGGER.error("The CQL connection from {} failed with an internal error", channel.remoteAddress(), cause);
+        }
+        if (cause.getCause() instanceof SSLException failure && !hasTlsFailed) {
+            hasTlsFailed = true;
+            // The message of NotSslRecordException may hold the received bytes, which can include a password.
+            String reason = failure instanceof NotSslRecordException
+                    ? "the client does not use TLS"
+                    : String.valueOf(failure.getMessage());
+            server.auditLog().logFailedHandshake(session.getClientAddress(), reason);
         }
         closeChannel(cause.getClass().getName());
     }

@@ -79,13 +79,17 @@ final class ClientSession {
         this.server = server;
         this.loop = channel.eventLoop();
         this.requests = new RequestTracker(server.database());
-        this.client = createClient(
-                channel.remoteAddress() instanceof InetSocketAddress address
-                        ? address.getAddress().getHostAddress()
-                        : "");
+        String address = channel.remoteAddress() instanceof InetSocketAddress socketAddress
+                ? socketAddress.getAddress().getHostAddress()
+                : "-";
+        this.client = createClient(address, address);
         this.responses = responses;
         this.usage = usage;
         this.readWindow = readWindow;
+    }
+
+    String getClientAddress() {
+        return client.address();
     }
 
     boolean isReady() {
@@ -125,17 +129,19 @@ final class ClientSession {
     }
 
     private void executeStatement(FrameHeader header, Message request) {
+        long arrivalNanos = System.nanoTime();
         if (request instanceof StatementRequest && server.statements().isReadOnly(request)) {
             ClientState arrivalClient = requests.startRequest(request, client);
-            readWindow.submitRead(header.streamId(), () -> dispatchStatement(header, request, arrivalClient), cause -> {
-                requests.finishRequest(request);
-                refuseStatement(header, cause);
-            });
+            readWindow.submitRead(
+                    header.streamId(), () -> dispatchStatement(header, request, arrivalClient, arrivalNanos), cause -> {
+                        requests.finishRequest(request);
+                        refuseStatement(header, cause);
+                    });
         } else if (header.opcode() == ProtocolConstants.Opcode.EXECUTE
                 && server.database().refuseIfOverloaded(true)) {
             refuseStatement(header, "the node has reached its limit of unfinished writes");
         } else {
-            dispatchStatement(header, request, requests.startRequest(request, client));
+            dispatchStatement(header, request, requests.startRequest(request, client), arrivalNanos);
         }
     }
 
@@ -144,18 +150,22 @@ final class ClientSession {
         usage.removeRequest(header.bodyLength());
     }
 
-    private void dispatchStatement(FrameHeader header, Message request, ClientState arrivalClient) {
+    private void dispatchStatement(FrameHeader header, Message request, ClientState arrivalClient, long arrivalNanos) {
         server.statements().dispatchRequest(request, arrivalClient).whenComplete((result, failure) -> {
             if (loop.inEventLoop()) {
-                finishStatement(header, request, result, failure);
+                finishStatement(header, request, arrivalNanos, result, failure);
             } else {
-                loop.execute(() -> finishStatement(header, request, result, failure));
+                loop.execute(() -> finishStatement(header, request, arrivalNanos, result, failure));
             }
         });
     }
 
     private void finishStatement(
-            FrameHeader header, Message request, @Nullable Object result, @Nullable Throwable failure) {
+            FrameHeader header,
+            Message request,
+            long arrivalNanos,
+            @Nullable Object result,
+            @Nullable Throwable failure) {
         int streamId = header.streamId();
         requests.finishRequest(request);
         readWindow.recordResponse(
@@ -176,6 +186,7 @@ final class ClientSession {
         } finally {
             usage.removeRequest(header.bodyLength());
         }
+        server.statements().logRequest(request, client, System.nanoTime() - arrivalNanos, failure);
     }
 
     private void writeFailure(int streamId, Message request, Throwable failure) {
@@ -204,7 +215,7 @@ final class ClientSession {
         isShell = CqlServer.SHELL_APPLICATION_NAME.equals(options.get("APPLICATION_NAME"));
         String clientId = options.get("CLIENT_ID");
         if (clientId != null) {
-            client = createClient(clientId);
+            client = createClient(clientId, client.address());
         }
         if (options.getOrDefault("DRIVER_NAME", "").contains("Python Driver")) {
             requests.expectResends();
@@ -218,10 +229,12 @@ final class ClientSession {
         state = State.CHECKING_LOGIN;
         Credentials credentials = Credentials.parseSaslPlain(login.token);
         if (credentials == null) {
+            server.auditLog().logFailedLogin(null, client.address());
             refuseLogin(streamId, "the token must be SASL PLAIN");
             return;
         }
-        CompletableFuture<Authenticator.Outcome> check = server.authenticator().checkCredentials(credentials);
+        CompletableFuture<Authenticator.Outcome> check =
+                server.authenticator().checkCredentials(credentials, client.address());
         check.exceptionally(_ -> Authenticator.Outcome.REFUSED)
                 .thenAcceptAsync(outcome -> finishLogin(streamId, credentials.name(), outcome), loop);
     }
@@ -264,8 +277,8 @@ final class ClientSession {
     }
 
     /** All connections with one {@code writerName} are one writer. Writer id 0 means no writer. */
-    private static ClientState createClient(String writerName) {
+    private static ClientState createClient(String writerName, String address) {
         long hash = Hashing.komihash5_0().hashCharsToLong(writerName);
-        return new ClientState(null, hash == 0 ? 1 : hash, null);
+        return new ClientState(null, hash == 0 ? 1 : hash, null).withAddress(address);
     }
 }

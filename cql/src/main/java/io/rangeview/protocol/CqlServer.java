@@ -62,8 +62,9 @@ public final class CqlServer implements AutoCloseable {
         this.context = new ServerContext(
                 options,
                 database,
-                new StatementDispatcher(processor),
-                new Authenticator(database, options.superuser()),
+                new StatementDispatcher(processor, options.slowRequestThreshold()),
+                new Authenticator(database, options.superuser(), processor.getAuditLog()),
+                processor.getAuditLog(),
                 new ConnectionRegistry(),
                 InFlightUsage.createForNode(options.limits()),
                 new ErrorCounters(),

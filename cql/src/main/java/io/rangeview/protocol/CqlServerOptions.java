@@ -2,7 +2,9 @@ package io.rangeview.protocol;
 
 import io.netty.handler.ssl.SslContext;
 import io.rangeview.query.api.VirtualTable;
+import io.rangeview.query.log.SlowRequestLog;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,39 +16,51 @@ import org.jspecify.annotations.Nullable;
  * @param isLoginRequired whether clients must log in as the superuser or as a role
  * @param superuser a login that may do everything and is not stored in the metadata; it hides a role of the same name
  * @param extraTables system tables whose rows come from outside the {@code Database}
+ * @param slowRequestThreshold a request that takes this long is logged; zero logs none
  */
 public record CqlServerOptions(
         InetSocketAddress bindAddress,
         @Nullable SslContext sslContext,
         boolean isLoginRequired,
-        @Nullable Credentials superuser,
+        @Nullable Superuser superuser,
         CqlLimits limits,
-        List<VirtualTable> extraTables) {
+        List<VirtualTable> extraTables,
+        Duration slowRequestThreshold) {
 
     /** Returns options without TLS or login, with the default limits for this JVM's heap. */
     public static CqlServerOptions createDefault(InetSocketAddress bindAddress) {
         CqlLimits limits = CqlLimits.createForHeap(Runtime.getRuntime().maxMemory());
-        return new CqlServerOptions(bindAddress, null, false, null, limits, List.of());
+        return new CqlServerOptions(
+                bindAddress, null, false, null, limits, List.of(), SlowRequestLog.DEFAULT_THRESHOLD);
     }
 
     public CqlServerOptions withSslContext(@Nullable SslContext newSslContext) {
-        return new CqlServerOptions(bindAddress, newSslContext, isLoginRequired, superuser, limits, extraTables);
+        return new CqlServerOptions(
+                bindAddress, newSslContext, isLoginRequired, superuser, limits, extraTables, slowRequestThreshold);
     }
 
     public CqlServerOptions withLoginRequired(boolean isRequired) {
-        return new CqlServerOptions(bindAddress, sslContext, isRequired, superuser, limits, extraTables);
+        return new CqlServerOptions(
+                bindAddress, sslContext, isRequired, superuser, limits, extraTables, slowRequestThreshold);
     }
 
-    public CqlServerOptions withSuperuser(String name, String password) {
+    public CqlServerOptions withSuperuser(Superuser newSuperuser) {
         return new CqlServerOptions(
-                bindAddress, sslContext, isLoginRequired, new Credentials(name, password), limits, extraTables);
+                bindAddress, sslContext, isLoginRequired, newSuperuser, limits, extraTables, slowRequestThreshold);
     }
 
     public CqlServerOptions withLimits(CqlLimits newLimits) {
-        return new CqlServerOptions(bindAddress, sslContext, isLoginRequired, superuser, newLimits, extraTables);
+        return new CqlServerOptions(
+                bindAddress, sslContext, isLoginRequired, superuser, newLimits, extraTables, slowRequestThreshold);
+    }
+
+    public CqlServerOptions withSlowRequestThreshold(Duration threshold) {
+        return new CqlServerOptions(
+                bindAddress, sslContext, isLoginRequired, superuser, limits, extraTables, threshold);
     }
 
     public CqlServerOptions withExtraTables(List<VirtualTable> tables) {
-        return new CqlServerOptions(bindAddress, sslContext, isLoginRequired, superuser, limits, tables);
+        return new CqlServerOptions(
+                bindAddress, sslContext, isLoginRequired, superuser, limits, tables, slowRequestThreshold);
     }
 }

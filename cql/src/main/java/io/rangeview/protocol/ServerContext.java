@@ -2,6 +2,7 @@ package io.rangeview.protocol;
 
 import io.rangeview.coordinator.Database;
 import io.rangeview.protocol.codec.FrameCompression;
+import io.rangeview.query.log.AuditLog;
 
 /** What all connections of one server share. Every component is thread-safe. */
 record ServerContext(
@@ -9,6 +10,7 @@ record ServerContext(
         Database database,
         StatementDispatcher statements,
         Authenticator authenticator,
+        AuditLog auditLog,
         ConnectionRegistry connections,
         InFlightUsage nodeUsage,
         ErrorCounters errors,

@@ -15,15 +15,20 @@ import io.rangeview.query.api.ClientState;
 import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryOptions;
+import io.rangeview.query.log.LogThrottle;
+import io.rangeview.query.log.SlowRequestLog;
 import io.rangeview.query.parse.UnsupportedFeatures;
+import io.rangeview.query.plan.Failures;
+import io.rangeview.runtime.netty.SystemClock;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,19 +38,22 @@ final class StatementDispatcher {
     private static final Logger LOGGER = LoggerFactory.getLogger(StatementDispatcher.class);
     private static final List<String> READ_PREFIXES = List.of("SELECT", "DESC");
     private static final int MAX_REMEMBERED_READ_IDS = 10_000;
-    private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final Duration LOG_INTERVAL = Duration.ofSeconds(1);
+    private static final int MAX_LOGGED_BATCH_ENTRIES = 5;
 
     private final QueryProcessor processor;
-    private final AtomicLong nextRefusalLogNanos = new AtomicLong(System.nanoTime());
-    private final AtomicLong nextInternalErrorLogNanos = new AtomicLong(System.nanoTime());
+    private final SlowRequestLog slowRequestLog;
+    private final LogThrottle refusalThrottle = new LogThrottle(new SystemClock(), 1, LOG_INTERVAL);
+    private final LogThrottle internalErrorThrottle = new LogThrottle(new SystemClock(), 1, LOG_INTERVAL);
     /** The prepared ids known to be read-only. Any other id is treated as a write. */
     private final Cache<ByteBuffer, Boolean> readIds = Caffeine.newBuilder()
             .maximumSize(MAX_REMEMBERED_READ_IDS)
             .executor(Runnable::run)
             .build();
 
-    StatementDispatcher(QueryProcessor processor) {
+    StatementDispatcher(QueryProcessor processor, Duration slowRequestThreshold) {
         this.processor = processor;
+        this.slowRequestLog = new SlowRequestLog(slowRequestThreshold, new SystemClock());
     }
 
     /** Returns a future of a {@code QueryResult}, or of a {@link PreparedStatement} for PREPARE. It never throws. */
@@ -72,6 +80,20 @@ final class StatementDispatcher {
         return request instanceof Prepare;
     }
 
+    /** Logs a finished request if it was slow or denied. */
+    void logRequest(Message request, ClientState client, long durationNanos, @Nullable Throwable failure) {
+        if (slowRequestLog.isSlow(durationNanos)) {
+            slowRequestLog.logRequest(client, durationNanos, failure, () -> formatForLog(request, client));
+        }
+        if (failure != null
+                && Failures.getCause(failure) instanceof QueryException exception
+                && exception.getKind() == QueryException.Kind.UNAUTHORIZED) {
+            processor
+                    .getAuditLog()
+                    .logDeniedRequest(client.roleName(), client.address(), () -> formatForLog(request, client));
+        }
+    }
+
     Message describeFailure(Message request, Throwable failure) {
         Throwable cause =
                 failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
@@ -81,12 +103,12 @@ final class StatementDispatcher {
                 preparedId = unprepared.getId();
             }
             Message response = ErrorResponses.convertException(exception, getConsistency(request), preparedId);
-            if (ErrorResponses.isTextDiscardedByDrivers(response) && tryAcquireLogPermit(nextRefusalLogNanos)) {
+            if (ErrorResponses.isTextDiscardedByDrivers(response) && refusalThrottle.tryAcquirePermit()) {
                 LOGGER.info("A CQL request failed with {}: {}", exception.getKind(), exception.getMessage());
             }
             return response;
         }
-        if (tryAcquireLogPermit(nextInternalErrorLogNanos)) {
+        if (internalErrorThrottle.tryAcquirePermit()) {
             // The statement's text is not logged, because it may contain a password.
             LOGGER.error("A CQL request with opcode {} failed with an internal error", request.opcode, cause);
         }
@@ -133,10 +155,25 @@ final class StatementDispatcher {
         }
     }
 
-    private static boolean tryAcquireLogPermit(AtomicLong nextLogNanos) {
-        long nowNanos = System.nanoTime();
-        long dueNanos = nextLogNanos.get();
-        return nowNanos - dueNanos >= 0 && nextLogNanos.compareAndSet(dueNanos, nowNanos + LOG_INTERVAL_NANOS);
+    private String formatForLog(Message request, ClientState client) {
+        return switch (request) {
+            case StatementRequest statement ->
+                formatStatement(Objects.requireNonNullElse(statement.text, statement.preparedId), client);
+            case Prepare prepare -> "PREPARE " + formatStatement(prepare.cqlQuery, client);
+            case Batch batch ->
+                batch.queriesOrIds.stream()
+                        .limit(MAX_LOGGED_BATCH_ENTRIES)
+                        .map(textOrId -> formatStatement(textOrId, client))
+                        .distinct()
+                        .collect(Collectors.joining("; ", "BATCH of " + batch.queriesOrIds.size() + ": ", ""));
+            default -> "opcode " + request.opcode;
+        };
+    }
+
+    private String formatStatement(Object textOrId, ClientState client) {
+        return textOrId instanceof String text
+                ? processor.formatQueryForLog(text, client)
+                : processor.formatPreparedForLog((byte[]) textOrId);
     }
 
     private static boolean isRead(String text) {

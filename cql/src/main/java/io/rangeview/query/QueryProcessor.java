@@ -10,8 +10,10 @@ import io.rangeview.query.api.QueryException.Kind;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.api.VirtualTable;
+import io.rangeview.query.log.AuditLog;
 import io.rangeview.query.parse.ParsedStatement;
 import io.rangeview.query.parse.RoleStatement;
+import io.rangeview.query.parse.SchemaStatement;
 import io.rangeview.query.parse.Statement;
 import io.rangeview.query.parse.StatementParser;
 import io.rangeview.query.plan.Execution;
@@ -56,6 +58,7 @@ public final class QueryProcessor {
     private final ValueGenerator generator;
     private final Planner planner;
     private final Authorizer authorizer;
+    private final AuditLog auditLog;
     private final StatementCache cache = new StatementCache();
 
     /** With {@code isLoginRequired}, every statement is checked against the client's role. */
@@ -81,6 +84,28 @@ public final class QueryProcessor {
         this.generator = new ValueGenerator(database::findClusterTimeMicros, random);
         this.planner = new Planner(virtualTables, new PasswordHasher(ForkJoinPool.commonPool(), random));
         this.authorizer = new Authorizer(isLoginRequired, planner.getVirtualKeyspaces());
+        this.auditLog = new AuditLog("cql", clock);
+    }
+
+    public AuditLog getAuditLog() {
+        return auditLog;
+    }
+
+    /** Returns {@code text} without values and passwords. */
+    public String formatQueryForLog(String text, ClientState client) {
+        try {
+            return StatementParser.parseStatement(text, client.keyspace()).formatForLog();
+        } catch (QueryException _) {
+            return "(an invalid statement)";
+        }
+    }
+
+    /** Returns the text of a prepared statement, without values. */
+    public String formatPreparedForLog(byte[] id) {
+        CachedStatement statement = cache.findPrepared(id);
+        return statement == null
+                ? "(an unknown prepared statement)"
+                : statement.getParsedStatement().formatForLog();
     }
 
     public CompletableFuture<PreparedStatement> prepareStatement(String text, ClientState client) {
@@ -119,7 +144,7 @@ public final class QueryProcessor {
             String text, ParsedStatement parsedStatement, ClientState client) {
         ClusterMetadata metadata = database.getMetadata();
         authorizer.checkAccess(parsedStatement.statement(), client, metadata);
-        UUID textHash = PreparedIds.hashText(text, parsedStatement.usesClientKeyspace() ? client.keyspace() : null);
+        UUID textHash = PreparedIds.hashText(text, parsedStatement.impliedKeyspace());
         CachedStatement statement = new CachedStatement(parsedStatement, textHash);
         PreparedStatement description =
                 statement.describeStatement(metadata.schema(), planner, client.readsResultMetadata());
@@ -133,7 +158,13 @@ public final class QueryProcessor {
         boolean isRead = syntax instanceof Statement.Select
                 || syntax instanceof Statement.Describe
                 || syntax instanceof RoleStatement.ListRoles;
-        return runWithRefresh(() -> executeOnce(statement, preparedId, options, client), isRead, 0);
+        CompletableFuture<QueryResult> result =
+                runWithRefresh(() -> executeOnce(statement, preparedId, options, client), isRead, 0);
+        if (!isRead && (syntax instanceof SchemaStatement || syntax instanceof RoleStatement)) {
+            return result.whenComplete((_, failure) ->
+                    auditLog.logStatement(client, statement.getParsedStatement().formatForLog(), failure));
+        }
+        return result;
     }
 
     private CompletableFuture<QueryResult> executeOnce(

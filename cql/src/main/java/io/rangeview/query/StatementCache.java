@@ -15,9 +15,9 @@ final class StatementCache {
     private static final long MAX_PREPARED_BYTES = 32 << 20;
     private static final long MAX_UNPREPARED_BYTES = 4 << 20;
 
-    // Estimates of the heap that a syntax tree and its plan take.
+    // Estimates of the heap that a text, its syntax tree and its plan take.
     private static final int ENTRY_BYTES = 1024;
-    private static final int BYTES_PER_CHARACTER = 4;
+    private static final int BYTES_PER_CHARACTER = 6;
     private static final int BYTES_PER_TOKEN = 128;
     private static final int BYTES_PER_RESULT_COLUMN = 96;
 

@@ -24,11 +24,15 @@ import io.rangeview.cluster.role.PasswordHash;
 import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.query.log.AuditLog;
+import io.rangeview.query.log.CapturedLog;
+import io.rangeview.runtime.netty.SystemClock;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -68,10 +72,15 @@ class LoginTest {
             session.execute("SELECT * FROM shop.items WHERE id = 1");
             assertThatThrownBy(() -> session.execute(INSERT)).isInstanceOf(UnauthorizedException.class);
         }
-        assertThatThrownBy(() -> cluster.createSessionBuilder()
-                        .withAuthCredentials("dispatcher", "secret")
-                        .build())
-                .isInstanceOf(AllNodesFailedException.class);
+        try (CapturedLog log = new CapturedLog()) {
+            assertThatThrownBy(() -> cluster.createSessionBuilder()
+                            .withAuthCredentials("dispatcher", "secret")
+                            .build())
+                    .isInstanceOf(AllNodesFailedException.class);
+            assertThat(log.takeMessage())
+                    .isEqualTo("event=tls_failed port=cql role=- client=127.0.0.1"
+                            + " cause=\"the client does not use TLS\"");
+        }
     }
 
     @Test
@@ -139,12 +148,51 @@ class LoginTest {
     }
 
     @Test
+    void logsFailedLoginsButNoUnknownName() throws IOException {
+        startCluster(null);
+        try (CapturedLog log = new CapturedLog()) {
+            for (String token : List.of("|dispatcher|wrong", "|secret|dispatcher")) {
+                try (RawClient client = connectUntilLogin()) {
+                    client.exchangeMessage(createLogin(token));
+                }
+            }
+            assertThat(log.drainMessages())
+                    .containsExactly(
+                            "event=login_failed port=cql role=\"dispatcher\" client=127.0.0.1",
+                            "event=login_failed port=cql role=- client=127.0.0.1");
+        }
+    }
+
+    @Test
+    void logsDeniedRequestsAndChanges() throws Exception {
+        startCluster(null);
+        try (CapturedLog log = new CapturedLog();
+                RawClient dispatcher = connectUntilLogin();
+                RawClient superuser = connectUntilLogin()) {
+            dispatcher.exchangeMessage(createLogin("|dispatcher|secret"));
+            superuser.exchangeMessage(createLogin("|admin|generated"));
+
+            dispatcher.exchangeMessage(new Query("TRUNCATE shop.items"));
+            assertThat(log.takeMessage())
+                    .isEqualTo("event=request_denied port=cql role=\"dispatcher\" client=127.0.0.1"
+                            + " request=\"TRUNCATE shop.items\"");
+            superuser.exchangeMessage(new Query(INSERT));
+            superuser.exchangeMessage(new Query("DROP TABLE shop.absent"));
+            superuser.exchangeMessage(new Query("TRUNCATE shop.items"));
+            assertThat(log.takeMessage())
+                    .isEqualTo("event=change port=cql role=\"admin\" client=127.0.0.1 outcome=ok"
+                            + " request=\"TRUNCATE shop.items\"");
+        }
+    }
+
+    @Test
     void refusesLoginsBeyondTheQueueLimit() {
         startCluster(null);
         List<CompletableFuture<Authenticator.Outcome>> checks = new ArrayList<>();
-        try (Authenticator authenticator = new Authenticator(cluster.database.createNodeView(1), null)) {
+        try (Authenticator authenticator =
+                new Authenticator(cluster.database.createNodeView(1), null, new AuditLog("cql", new SystemClock()))) {
             for (int index = 0; index < 10 * Authenticator.MAX_QUEUED_LOGINS; index++) {
-                checks.add(authenticator.checkCredentials(new Credentials("dispatcher", "wrong")));
+                checks.add(authenticator.checkCredentials(new Credentials("dispatcher", "wrong"), "127.0.0.1"));
             }
         }
         assertThat(checks).anyMatch(check -> check.getNow(null) == Authenticator.Outcome.OVERLOADED);
@@ -154,7 +202,8 @@ class LoginTest {
         cluster = new TestCluster(
                 1,
                 options -> options.withLoginRequired(true)
-                        .withSuperuser("admin", "generated")
+                        .withSuperuser(Superuser.createWithPassword("admin", "generated"))
+                        .withSlowRequestThreshold(Duration.ZERO)
                         .withSslContext(sslContext));
         cluster.setRoles(List.of(DISPATCHER, DISABLED));
     }

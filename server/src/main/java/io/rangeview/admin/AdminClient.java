@@ -139,7 +139,7 @@ public final class AdminClient {
                 throw new AdminException(statusCode, readErrorMessage(connection));
             }
             try (InputStream input = connection.getInputStream()) {
-                return Json.decode(input.readAllBytes(), responseType);
+                return Json.decodeKnownFields(input.readAllBytes(), responseType);
             }
         } catch (IOException | URISyntaxException | DecodingException exception) {
             throw new AdminException(describeFailure(exception), exception);
@@ -155,7 +155,7 @@ public final class AdminClient {
     }
 
     private HttpURLConnection openConnection(String method, String path) throws IOException, URISyntaxException {
-        // The server refuses DNS names in the Host header, and its certificate names its IP address.
+        // Without TLS the server refuses DNS names in the Host header, and every node certificate names its IP address.
         String address = InetAddress.getByName(host).getHostAddress();
         URI uri = new URI(credentials == null ? "http" : "https", null, address, port, path, null, null);
         HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);

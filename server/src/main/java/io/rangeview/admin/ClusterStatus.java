@@ -1,5 +1,6 @@
 package io.rangeview.admin;
 
+import io.rangeview.codec.RowData;
 import io.rangeview.node.PartitionReport;
 import io.rangeview.replication.QuorumStatus.WaitCause;
 import java.util.List;
@@ -99,5 +100,5 @@ public record ClusterStatus(
             int completeReplicaCount,
             int freshReplicaCount,
             long maxLagMillis,
-            List<String> omittedRows) {}
+            @RowData List<String> omittedRows) {}
 }

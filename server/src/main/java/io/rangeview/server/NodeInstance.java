@@ -222,12 +222,12 @@ final class NodeInstance {
                 .withMaxFrameBytes(configuration.memory().getMaxRequestBytes());
         CqlServerOptions options = CqlServerOptions.createDefault(address)
                 .withLimits(limits)
+                .withSlowRequestThreshold(configuration.slowRequestThreshold())
                 .withExtraTables(List.of(new ViewStatusTable(viewStatusSource)));
         if (security != null) {
             options = options.withSslContext(security.cql())
                     .withLoginRequired(true)
-                    .withSuperuser(
-                            security.admin().superuserName(), security.admin().superuserPassword());
+                    .withSuperuser(security.admin().superuser());
         }
         CqlServer server = new CqlServer(
                 node.getDatabase(),

@@ -14,7 +14,10 @@ import org.slf4j.LoggerFactory;
  * output. A full queue drops messages. It is configured in code, which starts faster than Logback's XML parser.
  */
 final class NodeLogging {
-    private static final String PATTERN = "%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level [%thread] %logger{0}: %msg%n";
+    /** A message may quote a peer's certificate or a client's text, so its control characters are replaced. */
+    private static final String PATTERN =
+            "%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level [%thread] %logger{0}: %replace(%msg){'[\\p{Cc}\\p{Zl}\\p{Zp}]', ' '}%n";
+
     private static final int QUEUE_CAPACITY = 4096;
 
     private final LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
@@ -36,6 +39,8 @@ final class NodeLogging {
         queue.setContext(context);
         queue.setQueueSize(QUEUE_CAPACITY);
         queue.setNeverBlock(true);
+        // By default, a nearly full queue drops INFO messages, which include the audit log's changes.
+        queue.setDiscardingThreshold(0);
         queue.addAppender(console);
         queue.start();
 

@@ -8,14 +8,16 @@ import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
 
 /**
- * A salted PBKDF2-HMAC-SHA256 hash. Creating or checking one takes tens of milliseconds, so never do it on an event
+ * A salted PBKDF2-HMAC-SHA256 hash. Creating or checking one takes about 100 ms, so never do it on an event
  * loop.
  *
  * @param salt Base64
  * @param hash Base64
  */
 public record PasswordHash(int iterationCount, String salt, String hash) {
-    private static final int DEFAULT_ITERATION_COUNT = 210_000;
+    /** OWASP's recommendation. A stored hash keeps the count that it was created with. */
+    private static final int DEFAULT_ITERATION_COUNT = 600_000;
+
     private static final int SALT_BYTES = 16;
     private static final int HASH_BITS = 256;
 

@@ -6,6 +6,8 @@ public enum Permission {
     WRITE,
     /** Schema changes. */
     SCHEMA,
+    /** The admin API's status, metrics and status page. It exists only on all keyspaces. */
+    MONITOR,
     /** On all keyspaces, also roles and the admin API. */
     ADMIN
 }

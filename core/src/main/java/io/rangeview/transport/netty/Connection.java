@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
@@ -248,6 +249,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void handleSocketError(Throwable cause) {
         Throwable failure = cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause;
         switch (failure) {
+            case NotSslRecordException _ ->
+                failStop.runTask(() -> closeAfterError("TLS failed: it sent no TLS record"));
             case SSLException _ -> failStop.runTask(() -> closeAfterError("TLS failed: " + failure.getMessage()));
             case IOException _ -> failStop.runTask(this::close);
             default -> failStop.reportFailure(failure);
@@ -300,11 +303,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** Reports {@code reason} even after the close: the TLS handler closes the socket before its error arrives here. */
     private void closeAfterError(String reason) {
-        if (!isClosed) {
-            listener.handleProtocolError(this, reason);
-            close();
-        }
+        listener.handleProtocolError(this, reason);
+        close();
     }
 
     /** Closes below the TLS handler, which would otherwise wait to flush its closure alert to a stalled peer. */

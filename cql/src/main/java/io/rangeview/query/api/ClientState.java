@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param isSuperuser whether the client logged in with the cluster's generated credentials, which allow everything
  * @param origin of the request that is being executed
  * @param readsResultMetadata whether the driver is known to decode rows by the columns that each result states
+ * @param address the IP address of the client, for the log
  */
 public record ClientState(
         @Nullable String keyspace,
@@ -20,25 +21,30 @@ public record ClientState(
         @Nullable String roleName,
         boolean isSuperuser,
         RequestOrigin origin,
-        boolean readsResultMetadata) {
+        boolean readsResultMetadata,
+        String address) {
     public ClientState(@Nullable String keyspace, long writerId, @Nullable String roleName) {
-        this(keyspace, writerId, roleName, false, RequestOrigin.UNKNOWN, false);
+        this(keyspace, writerId, roleName, false, RequestOrigin.UNKNOWN, false, "-");
     }
 
     public ClientState withKeyspace(String newKeyspace) {
-        return new ClientState(newKeyspace, writerId, roleName, isSuperuser, origin, readsResultMetadata);
+        return new ClientState(newKeyspace, writerId, roleName, isSuperuser, origin, readsResultMetadata, address);
+    }
+
+    public ClientState withAddress(String newAddress) {
+        return new ClientState(keyspace, writerId, roleName, isSuperuser, origin, readsResultMetadata, newAddress);
     }
 
     public ClientState withRoleName(String newRoleName) {
-        return new ClientState(keyspace, writerId, newRoleName, false, origin, readsResultMetadata);
+        return new ClientState(keyspace, writerId, newRoleName, false, origin, readsResultMetadata, address);
     }
 
     public ClientState withSuperuser(String superuserName) {
-        return new ClientState(keyspace, writerId, superuserName, true, origin, readsResultMetadata);
+        return new ClientState(keyspace, writerId, superuserName, true, origin, readsResultMetadata, address);
     }
 
     public ClientState withOrigin(RequestOrigin newOrigin) {
-        return new ClientState(keyspace, writerId, roleName, isSuperuser, newOrigin, readsResultMetadata);
+        return new ClientState(keyspace, writerId, roleName, isSuperuser, newOrigin, readsResultMetadata, address);
     }
 
     /** Returns this state for the {@code DRIVER_NAME} of a connection, which may be empty. */
@@ -46,6 +52,6 @@ public record ClientState(
         String name = driverName.toLowerCase(Locale.ROOT);
         boolean isKnownDriver =
                 Stream.of("java driver", "node.js driver", "python driver").anyMatch(name::contains);
-        return new ClientState(keyspace, writerId, roleName, isSuperuser, origin, isKnownDriver);
+        return new ClientState(keyspace, writerId, roleName, isSuperuser, origin, isKnownDriver, address);
     }
 }

@@ -58,6 +58,9 @@ final class RoleStatementBuilder {
         for (CqlParser.PermissionContext permission : context.permission()) {
             permissions.addAll(buildPermissions(permission, isRevocation));
         }
+        if (keyspace != null && !isRevocation && permissions.contains(Permission.MONITOR)) {
+            throw createInvalid("MONITOR applies to the whole cluster; grant it ON ALL KEYSPACES");
+        }
         List<Grant> grants = permissions.stream()
                 .map(permission -> new Grant(permission, keyspace))
                 .toList();
@@ -70,12 +73,13 @@ final class RoleStatementBuilder {
             case "READ", "SELECT" -> EnumSet.of(Permission.READ);
             case "WRITE", "MODIFY" -> EnumSet.of(Permission.WRITE);
             case "SCHEMA" -> EnumSet.of(Permission.SCHEMA);
+            case "MONITOR" -> EnumSet.of(Permission.MONITOR);
             case "ADMIN" -> EnumSet.of(Permission.ADMIN);
             case "ALL" ->
                 isRevocation
                         ? EnumSet.allOf(Permission.class)
                         : EnumSet.of(Permission.READ, Permission.WRITE, Permission.SCHEMA);
-            default -> throw createUnsupported("permission " + name + "; use SELECT, MODIFY, SCHEMA or ALL");
+            default -> throw createUnsupported("permission " + name + "; use SELECT, MODIFY, SCHEMA, MONITOR or ALL");
         };
     }
 

@@ -47,7 +47,8 @@ public final class StatementParser {
         }
         ExpressionBuilder expressions = new ExpressionBuilder(clientKeyspace);
         Statement statement = buildStatement(root.statement().getChild(0), expressions);
-        return new ParsedStatement(statement, tokens.size(), expressions.usesClientKeyspace());
+        return new ParsedStatement(
+                statement, text, tokens.size(), expressions.usesClientKeyspace() ? clientKeyspace : null);
     }
 
     private static Statement buildStatement(ParseTree tree, ExpressionBuilder expressions) {

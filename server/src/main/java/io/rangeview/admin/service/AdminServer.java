@@ -8,10 +8,10 @@ import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.rangeview.admin.AdminException;
-import io.rangeview.admin.MessageResponse;
+import io.rangeview.protocol.Superuser;
+import io.rangeview.query.log.AuditLog;
 import io.rangeview.query.system.ViewStatusSource;
 import io.rangeview.runtime.netty.SystemClock;
 import java.io.IOException;
@@ -37,14 +37,18 @@ public final class AdminServer implements AutoCloseable {
             "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
                     + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 
-    /** TLS, and a login as the superuser or as a role with {@code ADMIN} on all keyspaces. */
-    public record Security(SSLContext sslContext, String superuserName, String superuserPassword) {
-        @Override
-        public String toString() {
-            return "Security[superuserName=" + superuserName + "]";
+    /** TLS, and a login as {@code superuser} or as a role. */
+    public record Security(SSLContext sslContext, Superuser superuser) {}
+
+    private record Response(int statusCode, Document document) {
+        static Response createFailure(AdminException exception) {
+            return new Response(
+                    exception.getStatusCode(), Document.fromMessage(String.valueOf(exception.getMessage())));
         }
     }
 
+    private final AuditLog auditLog = new AuditLog("admin", new SystemClock());
+    private final HandshakeFailureLog handshakeFailureLog = new HandshakeFailureLog(auditLog);
     private final HttpServer server;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final RequestGuard guard;
@@ -65,7 +69,7 @@ public final class AdminServer implements AutoCloseable {
         if (isFaultInjectionEnabled) {
             routes.addAll(adminRoutes.createFaultRoutes());
         }
-        guard = new RequestGuard(security, node.getMetadataService());
+        guard = new RequestGuard(security, node.getMetadataService(), auditLog);
         server = createServer(address, security);
         server.setExecutor(executor);
         server.createContext("/", this::handleExchange);
@@ -93,47 +97,63 @@ public final class AdminServer implements AutoCloseable {
     public void close() {
         server.stop(0);
         executor.shutdownNow();
+        handshakeFailureLog.close();
     }
 
-    private static HttpServer createServer(InetSocketAddress address, @Nullable Security security) throws IOException {
+    private HttpServer createServer(InetSocketAddress address, @Nullable Security security) throws IOException {
         if (security == null) {
             return HttpServer.create(address, DEFAULT_BACKLOG);
         }
         HttpsServer httpsServer = HttpsServer.create(address, DEFAULT_BACKLOG);
-        httpsServer.setHttpsConfigurator(new HttpsConfigurator(security.sslContext()));
+        handshakeFailureLog.configureServer(httpsServer, security.sslContext());
         return httpsServer;
     }
 
     private void handleExchange(HttpExchange exchange) throws IOException {
         try (exchange) {
-            try {
-                guard.checkRequest(
-                        exchange.getRequestMethod(),
-                        exchange.getRequestURI().getRawPath(),
-                        exchange.getRequestHeaders());
-                sendResponse(exchange, HTTP_OK, routeRequest(exchange));
-            } catch (AdminException exception) {
-                String message = String.valueOf(exception.getMessage());
-                sendResponse(exchange, exception.getStatusCode(), new MessageResponse(message));
-            } catch (RuntimeException exception) {
-                LOGGER.error(
-                        "The admin request {} failed", exchange.getRequestURI().getRawPath(), exception);
-                sendResponse(exchange, HTTP_INTERNAL_ERROR, new MessageResponse(exception.toString()));
-            }
+            sendResponse(exchange, createResponse(exchange));
         }
     }
 
-    private Object routeRequest(HttpExchange exchange) throws IOException {
+    private Response createResponse(HttpExchange exchange) throws IOException {
         String method = exchange.getRequestMethod();
         String path = String.valueOf(exchange.getRequestURI().getPath());
+        String clientAddress = exchange.getRemoteAddress().getAddress().getHostAddress();
+        Caller caller;
+        try {
+            caller = guard.checkRequest(method, path, exchange.getRequestHeaders(), clientAddress);
+        } catch (AdminException exception) {
+            return Response.createFailure(exception);
+        }
+        Response response = executeRequest(exchange, path, caller);
+        if (method.equals("POST")) {
+            String outcome = response.statusCode() == HTTP_OK ? "ok" : "http_" + response.statusCode();
+            auditLog.logChange(caller.roleName(), clientAddress, method + " " + path, outcome);
+        }
+        if (response.statusCode() != HTTP_OK && !caller.hasAccess(Caller.AccessLevel.MONITOR)) {
+            return new Response(response.statusCode(), Document.fromMessage("unavailable; log in to see the cause"));
+        }
+        return response;
+    }
+
+    private Response executeRequest(HttpExchange exchange, String path, Caller caller) throws IOException {
+        try {
+            boolean includesRowData = caller.hasAccess(Caller.AccessLevel.MONITOR_WITH_ROW_DATA);
+            return new Response(HTTP_OK, Document.fromResult(routeRequest(exchange, path), includesRowData));
+        } catch (AdminException exception) {
+            return Response.createFailure(exception);
+        } catch (RuntimeException exception) {
+            LOGGER.error("The admin request {} failed", exchange.getRequestURI().getRawPath(), exception);
+            return new Response(HTTP_INTERNAL_ERROR, Document.fromMessage(exception.toString()));
+        }
+    }
+
+    private Object routeRequest(HttpExchange exchange, String path) throws IOException {
+        String method = exchange.getRequestMethod();
         for (Route route : routes) {
             Matcher matcher = route.pathPattern().matcher(path);
             if (route.method().equals(method) && matcher.matches()) {
-                if (method.equals("POST")) {
-                    String clientAddress = exchange.getRemoteAddress().getHostString();
-                    LOGGER.info(
-                            "Admin request {} from {}", exchange.getRequestURI().getRawPath(), clientAddress);
-                }
+
                 return route.handler().apply(new Route.Request(matcher, readBody(exchange)));
             }
         }
@@ -149,8 +169,9 @@ public final class AdminServer implements AutoCloseable {
         return body;
     }
 
-    private static void sendResponse(HttpExchange exchange, int statusCode, Object value) throws IOException {
-        Document document = Document.fromResult(value);
+    private static void sendResponse(HttpExchange exchange, Response response) throws IOException {
+        int statusCode = response.statusCode();
+        Document document = response.document();
         exchange.getResponseHeaders().set("Content-Type", document.contentType());
         exchange.getResponseHeaders().set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
         exchange.getResponseHeaders().set("Cache-Control", "no-store");

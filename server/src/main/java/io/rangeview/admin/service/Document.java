@@ -3,6 +3,7 @@ package io.rangeview.admin.service;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 
 import io.rangeview.admin.AdminException;
+import io.rangeview.admin.MessageResponse;
 import io.rangeview.codec.Json;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,8 +18,16 @@ record Document(String contentType, byte[] body) {
             "js", "text/javascript; charset=utf-8",
             "svg", "image/svg+xml");
 
-    static Document fromResult(Object result) {
-        return result instanceof Document document ? document : new Document("application/json", Json.encode(result));
+    static Document fromResult(Object result, boolean includesRowData) {
+        if (result instanceof Document document) {
+            return document;
+        }
+        return new Document(
+                "application/json", includesRowData ? Json.encode(result) : Json.encodeWithoutRowData(result));
+    }
+
+    static Document fromMessage(String message) {
+        return fromResult(new MessageResponse(message), true);
     }
 
     /** Reads a file of the status page from the class path, or throws {@link AdminException}. */

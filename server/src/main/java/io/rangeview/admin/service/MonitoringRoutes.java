@@ -12,14 +12,19 @@ import io.rangeview.cluster.Member;
 import io.rangeview.node.NodeStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The status page, the metrics and the probes. {@code docs/monitoring.md} describes them. */
 final class MonitoringRoutes {
     private static final String STALL_MESSAGE = "the node is stalled";
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration MIN_PROBE_INTERVAL = Duration.ofMillis(250);
 
     private final AdministeredNode node;
     private final ClusterMonitor monitor;
+    private @Nullable CompletableFuture<NodeStatus> latestProbe;
+    private long latestProbeNanos;
 
     MonitoringRoutes(AdministeredNode node, ClusterMonitor monitor) {
         this.node = node;
@@ -37,7 +42,7 @@ final class MonitoringRoutes {
     }
 
     private Document collectMetrics() {
-        NodeStatus status = getLocalStatus();
+        NodeStatus status = awaitResult(node.getLocalStatus(), STALL_TIMEOUT, STALL_MESSAGE);
         ClusterMetadata metadata = node.getMetadataService().getMetadata();
         NodeMetrics metrics = new NodeMetrics(
                 metadata,
@@ -50,7 +55,7 @@ final class MonitoringRoutes {
     }
 
     private MessageResponse checkHealth() {
-        getLocalStatus();
+        awaitResult(probeEventLoops(), STALL_TIMEOUT, STALL_MESSAGE);
         return new MessageResponse("alive");
     }
 
@@ -59,7 +64,7 @@ final class MonitoringRoutes {
      * would make every node unready at once.
      */
     private MessageResponse checkReadiness() {
-        getLocalStatus();
+        checkHealth();
         if (!node.describeNode().serving()) {
             throw new AdminException(HTTP_UNAVAILABLE, "the node does not serve CQL: it is joining or stopping");
         }
@@ -74,9 +79,15 @@ final class MonitoringRoutes {
         return new MessageResponse("ready");
     }
 
-    /** Every event loop takes part in a status, so this fails if one is stalled. */
-    private NodeStatus getLocalStatus() {
-        return awaitResult(node.getLocalStatus(), STALL_TIMEOUT, STALL_MESSAGE);
+    /** Every event loop takes part in a status. Probes need no login, so they share one, which bounds their cost. */
+    private synchronized CompletableFuture<NodeStatus> probeEventLoops() {
+        long nowNanos = System.nanoTime();
+        if (latestProbe == null
+                || (latestProbe.isDone() && nowNanos - latestProbeNanos >= MIN_PROBE_INTERVAL.toNanos())) {
+            latestProbe = node.getLocalStatus();
+            latestProbeNanos = nowNanos;
+        }
+        return latestProbe;
     }
 
     private long countReachable(List<Member> members) {

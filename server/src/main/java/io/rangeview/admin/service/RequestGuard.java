@@ -7,12 +7,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.Headers;
 import io.rangeview.admin.AdminException;
+import io.rangeview.admin.service.Caller.AccessLevel;
+import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataService;
-import io.rangeview.cluster.role.PasswordHash;
-import io.rangeview.cluster.role.Role;
-import java.security.MessageDigest;
+import io.rangeview.protocol.Credentials;
+import io.rangeview.protocol.LoginVerifier;
+import io.rangeview.query.log.AuditLog;
 import java.util.Base64;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * without a login the guard refuses:
  *
  * <ul>
- *   <li>a {@code Host} that is a DNS name, which a page gets by rebinding its own name to this address;
+ *   <li>a {@code Host} that is a DNS name, which a page gets by rebinding its own name to this address. Under TLS
+ *       the browser's check of the certificate prevents that, so any name is accepted;
  *   <li>any request that a browser marks as made by a page, except a GET of the status page itself and a link to it;
  *   <li>a POST that is not JSON, which is all that a page can send without a CORS preflight.
  * </ul>
@@ -30,20 +35,56 @@ final class RequestGuard {
     private static final Pattern ADDRESS_HOST =
             Pattern.compile("(localhost|\\d{1,3}(\\.\\d{1,3}){3}|\\[[0-9a-fA-F:.]+])(:\\d{1,5})?");
     private static final String BASIC_PREFIX = "Basic ";
+    private static final Set<String> PROBE_PATHS = Set.of("/health", "/ready");
+    private static final int MAX_CONCURRENT_HASHES = 1;
 
-    private final AdminServer.@Nullable Security security;
     private final MetadataService metadataService;
-    private final PasswordVerifier passwords = new PasswordVerifier();
+    private final AuditLog auditLog;
 
-    RequestGuard(AdminServer.@Nullable Security security, MetadataService metadataService) {
-        this.security = security;
+    /** Null if the node requires no credentials. */
+    private final @Nullable LoginVerifier logins;
+
+    RequestGuard(AdminServer.@Nullable Security security, MetadataService metadataService, AuditLog auditLog) {
         this.metadataService = metadataService;
+        this.auditLog = auditLog;
+        this.logins =
+                security == null ? null : new LoginVerifier(security.superuser(), auditLog, MAX_CONCURRENT_HASHES);
     }
 
-    /** Throws {@link AdminException} if the request must be refused. */
-    void checkRequest(String method, @Nullable String path, Headers headers) {
+    /** Returns the sender, or throws {@link AdminException} if the request must be refused. */
+    Caller checkRequest(String method, String path, Headers headers, String clientAddress) {
+        checkBrowserHeaders(method, path, headers);
+        if (logins == null) {
+            return new Caller(null, AccessLevel.ADMIN);
+        }
+        AccessLevel requiredLevel = getRequiredLevel(method, path);
+        String authorization = headers.getFirst("Authorization");
+        if (authorization == null) {
+            if (requiredLevel != AccessLevel.PROBE) {
+                // Not logged: a browser sends its password only after this response.
+                throw createLoginFailure();
+            }
+            return new Caller(null, AccessLevel.PROBE);
+        }
+        Caller caller = authenticateCaller(logins, authorization, clientAddress);
+        if (!caller.hasAccess(requiredLevel)) {
+            auditLog.logDeniedRequest(caller.roleName(), clientAddress, () -> method + " " + path);
+            throw new AdminException(
+                    HTTP_FORBIDDEN, "role " + caller.roleName() + " needs " + requiredLevel + " on all keyspaces");
+        }
+        return caller;
+    }
+
+    private static AccessLevel getRequiredLevel(String method, String path) {
+        if (!method.equals("GET")) {
+            return AccessLevel.ADMIN;
+        }
+        return PROBE_PATHS.contains(path) ? AccessLevel.PROBE : AccessLevel.MONITOR;
+    }
+
+    private void checkBrowserHeaders(String method, String path, Headers headers) {
         String host = headers.getFirst("Host");
-        if (host == null || !ADDRESS_HOST.matcher(host).matches()) {
+        if (logins == null && (host == null || !ADDRESS_HOST.matcher(host).matches())) {
             throw new AdminException(HTTP_FORBIDDEN, "the Host header must be an IP address or localhost");
         }
         if (isFromWebPage(headers) && !(method.equals("GET") && isStatusPageRequest(path, headers))) {
@@ -53,9 +94,6 @@ final class RequestGuard {
         if (method.equals("POST") && !contentType.startsWith("application/json")) {
             throw new AdminException(HTTP_UNSUPPORTED_TYPE, "a POST needs the Content-Type application/json");
         }
-        if (security != null) {
-            checkLogin(security, decodeLogin(headers.getFirst("Authorization")));
-        }
     }
 
     private static boolean isFromWebPage(Headers headers) {
@@ -64,45 +102,37 @@ final class RequestGuard {
     }
 
     /** Only the browser can set these headers. The page that links to {@code /} cannot read the response. */
-    private static boolean isStatusPageRequest(@Nullable String path, Headers headers) {
+    private static boolean isStatusPageRequest(String path, Headers headers) {
         return "same-origin".equals(headers.getFirst("Sec-Fetch-Site"))
                 || ("/".equals(path) && "document".equals(headers.getFirst("Sec-Fetch-Dest")));
     }
 
-    private void checkLogin(AdminServer.Security settings, String[] login) {
-        String userName = login[0];
-        String password = login[1];
-        if (userName.equals(settings.superuserName())) {
-            if (!MessageDigest.isEqual(
-                    password.getBytes(UTF_8), settings.superuserPassword().getBytes(UTF_8))) {
-                throw createLoginFailure();
-            }
-            return;
-        }
-        Role role = metadataService.getMetadata().findRole(userName);
-        PasswordHash hash = role == null ? null : role.findLoginHash();
-        if (role == null || hash == null || !passwords.matchesPassword(hash, password)) {
+    private Caller authenticateCaller(LoginVerifier verifier, String authorization, String clientAddress) {
+        Credentials credentials = decodeCredentials(authorization);
+        if (credentials == null) {
+            auditLog.logFailedLogin(null, clientAddress);
             throw createLoginFailure();
         }
-        if (!role.isSuperuser()) {
-            throw new AdminException(HTTP_FORBIDDEN, "role " + userName + " needs ADMIN on all keyspaces");
+        ClusterMetadata metadata = metadataService.getMetadata();
+        if (!verifier.verifyLogin(credentials, metadata, clientAddress)) {
+            throw createLoginFailure();
         }
+        return verifier.isSuperuserName(credentials.name())
+                ? new Caller(credentials.name(), AccessLevel.ADMIN)
+                : Caller.createForRole(Objects.requireNonNull(metadata.findRole(credentials.name())));
     }
 
-    /** Returns the user name and the password of an HTTP Basic header. */
-    private static String[] decodeLogin(@Nullable String header) {
-        if (header == null || !header.startsWith(BASIC_PREFIX)) {
-            throw createLoginFailure();
+    /** Returns null unless {@code header} is a valid HTTP Basic login. */
+    private static @Nullable Credentials decodeCredentials(String header) {
+        if (!header.startsWith(BASIC_PREFIX)) {
+            return null;
         }
         try {
             String text = new String(Base64.getDecoder().decode(header.substring(BASIC_PREFIX.length())), UTF_8);
             String[] login = text.split(":", 2);
-            if (login.length != 2) {
-                throw createLoginFailure();
-            }
-            return login;
+            return login.length == 2 ? new Credentials(login[0], login[1]) : null;
         } catch (IllegalArgumentException _) {
-            throw createLoginFailure();
+            return null;
         }
     }
 

@@ -110,7 +110,7 @@ public final class StatusExchange {
 
     private static Map<Long, NodeStatus> decodeResponses(Map<Long, byte[]> responses) {
         Map<Long, NodeStatus> statuses = new TreeMap<>();
-        responses.forEach((nodeId, json) -> statuses.put(nodeId, Json.decode(json, NodeStatus.class)));
+        responses.forEach((nodeId, json) -> statuses.put(nodeId, Json.decodeKnownFields(json, NodeStatus.class)));
         return statuses;
     }
 }

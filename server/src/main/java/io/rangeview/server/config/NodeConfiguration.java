@@ -2,6 +2,7 @@ package io.rangeview.server.config;
 
 import io.rangeview.cluster.metadata.MetadataOptions;
 import io.rangeview.node.NodeOptions;
+import io.rangeview.query.log.SlowRequestLog;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -15,6 +16,7 @@ import java.util.Map;
  *
  * @param clusterDirectory the output of {@code init}: the cluster's identity and credentials
  * @param machine nodes with the same value share a failure domain
+ * @param slowRequestThreshold zero disables the slow request log
  * @param backgroundRepairInterval zero disables automatic repairs
  * @param requiresCredentials whether every port uses TLS and authenticates its peers
  */
@@ -30,6 +32,7 @@ public record NodeConfiguration(
         List<InetSocketAddress> seeds,
         MemoryBudget memory,
         Duration requestTimeout,
+        Duration slowRequestThreshold,
         Duration nodeDownTimeout,
         Duration backgroundRepairInterval,
         Duration changeLogRetention,
@@ -76,6 +79,7 @@ public record NodeConfiguration(
                         .toList(),
                 MemoryBudget.parseSize(reader.readString("memory", "1g")),
                 reader.readPositiveDuration("request_timeout", NodeOptions.DEFAULT.requestTimeout()),
+                reader.readDuration("slow_request_threshold", SlowRequestLog.DEFAULT_THRESHOLD),
                 reader.readPositiveDuration("node_down_timeout", MetadataOptions.DEFAULT_NODE_DOWN_TIMEOUT),
                 reader.readDuration("background_repair_interval", MetadataOptions.DEFAULT_BACKGROUND_REPAIR_INTERVAL),
                 reader.readPositiveDuration("change_log_retention", NodeOptions.DEFAULT.changeLogRetention()),

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rangeview.admin.ClientCredentials;
 import io.rangeview.admin.service.AdminServer;
+import io.rangeview.protocol.Superuser;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.server.security.CertificateAuthority;
 import io.rangeview.server.security.NodeCertificate;
@@ -65,7 +66,9 @@ final class CredentialFiles {
         return new NodeSecurity(
                 certificate.createInternodeContexts(),
                 certificate.createCqlContext(),
-                new AdminServer.Security(certificate.createAdminContext(), SUPERUSER_NAME, readPassword()));
+                new AdminServer.Security(
+                        certificate.createAdminContext(),
+                        Superuser.createWithPassword(SUPERUSER_NAME, readPassword())));
     }
 
     ClientCredentials readClientCredentials() throws IOException, GeneralSecurityException {

@@ -180,7 +180,7 @@ class AdminServerTest {
 
         assertThat(createClient(superuser).getStatus().healthy()).isTrue();
         assertThat(logInAs(superuser, "operator", "role password").listJobs()).isEmpty();
-        assertFailure(() -> logInAs(superuser, "dispatcher", "role password").listJobs(), 403, "needs ADMIN");
+        assertFailure(() -> logInAs(superuser, "dispatcher", "role password").listJobs(), 403, "needs MONITOR");
         assertFailure(() -> logInAs(superuser, "operator", "wrong").listJobs(), 401, "credentials");
         assertFailure(() -> logInAs(superuser, "admin", "").removeNode("127.0.0.2"), 401, "credentials");
         node.roles.set(

@@ -1,4 +1,4 @@
-package io.rangeview.admin.service;
+package io.rangeview.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,33 +8,55 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Checks role passwords. HTTP Basic repeats the password in every request, and the status page sends one a second, so
+ * Checks passwords against hashes. HTTP Basic repeats a password in every request, and drivers on every connection, so
  * the latest correct passwords are remembered as HMACs under a random key. A changed password has another {@link
  * PasswordHash}, so the old one stops working at once. Thread-safe.
  */
 final class PasswordVerifier {
     private static final String MAC_ALGORITHM = "HmacSHA256";
     private static final int MAC_KEY_BYTES = 32;
-    private static final int MAX_REMEMBERED_PASSWORDS = 64;
+    private static final int MAX_REMEMBERED_PASSWORDS = 1024;
 
     private final Map<PasswordHash, byte[]> macsByHash = new ConcurrentHashMap<>();
     private final byte[] macKey = new byte[MAC_KEY_BYTES];
 
-    PasswordVerifier() {
+    private final Semaphore hashPermits;
+
+    PasswordVerifier(int maxConcurrentHashes) {
+        hashPermits = new Semaphore(maxConcurrentHashes, true);
         new SecureRandom().nextBytes(macKey);
     }
 
-    boolean matchesPassword(PasswordHash hash, String password) {
+    /** A null {@code hash} matches no password. */
+    boolean matchesPassword(@Nullable PasswordHash hash, String password) {
         byte[] mac = computeMac(password);
-        return MessageDigest.isEqual(mac, macsByHash.get(hash)) || verifyAndRemember(hash, password, mac);
+        if (isRemembered(hash, mac)) {
+            return true;
+        }
+        hashPermits.acquireUninterruptibly();
+        try {
+            return isRemembered(hash, mac) || verifyAndRemember(hash, password, mac);
+        } finally {
+            hashPermits.release();
+        }
     }
 
-    /** Synchronized, so that password hashing occupies at most one core. */
-    private synchronized boolean verifyAndRemember(PasswordHash hash, String password, byte[] mac) {
+    private boolean isRemembered(@Nullable PasswordHash hash, byte[] mac) {
+        return hash != null && MessageDigest.isEqual(mac, macsByHash.get(hash));
+    }
+
+    private boolean verifyAndRemember(@Nullable PasswordHash hash, String password, byte[] mac) {
+        if (hash == null) {
+            // Takes as long as a wrong password, so that the delay does not reveal which names exist.
+            PasswordHash.create(password, new SecureRandom());
+            return false;
+        }
         if (!hash.matchesPassword(password)) {
             return false;
         }
