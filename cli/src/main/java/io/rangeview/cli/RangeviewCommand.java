@@ -27,6 +27,7 @@ import io.rangeview.cli.operations.StatusCommand;
 import io.rangeview.cli.shell.ShellCommand;
 import io.rangeview.cli.transfer.ExportCommand;
 import io.rangeview.cli.transfer.ImportCommand;
+import io.rangeview.server.BuildVersion;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -68,7 +69,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             BenchShapesCommand.class,
             ChaosCommand.class,
             DrillCommand.class,
-            DebugCommand.class
+            DebugCommand.class,
+            HelpCommand.class
         })
 public final class RangeviewCommand {
     @Option(
@@ -92,9 +94,7 @@ public final class RangeviewCommand {
     static CommandLine createCommandLine() {
         var command = new RangeviewCommand();
         var commandLine = new CommandLine(command);
-        commandLine
-                .getCommandSpec()
-                .version("rangeview " + RangeviewCommand.class.getPackage().getImplementationVersion());
+        commandLine.getCommandSpec().version("rangeview " + BuildVersion.readVersion());
         return commandLine
                 .registerConverter(AddressPrefix.class, createConverter(AddressPrefix::new))
                 .registerConverter(CpuList.class, createConverter(CpuList::parseList))

@@ -56,6 +56,7 @@ final class PendingCalls {
         environment
                 .statistics()
                 .recordRequest(
+                        environment.metadata().get().schema(),
                         findTable(call),
                         call.getOperation().isWrite(),
                         nowNanos - call.getAdmission().startNanos());

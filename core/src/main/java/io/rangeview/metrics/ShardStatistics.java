@@ -3,18 +3,21 @@ package io.rangeview.metrics;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's measurements. Only the shard's event loop calls it, so recording needs no atomic operation. */
 public final class ShardStatistics {
     private final Map<Access, PartitionSampler> samplers = new EnumMap<>(Access.class);
     private final Map<Access, LatencyHistogram.Recorder> latencies = new EnumMap<>(Access.class);
+    private final Int2ObjectHashMap<TableLatencies.Recorder> latenciesByTableId = new Int2ObjectHashMap<>();
     private final Map<Integer, Long> refusedReadCountsByViewId = new TreeMap<>();
     private final LargestPartitions largestPartitions = new LargestPartitions();
 
@@ -37,11 +40,12 @@ public final class ShardStatistics {
     }
 
     /** Records a successful request of this shard's coordinator. {@code table} is null if it names no existing one. */
-    public void recordRequest(@Nullable Table table, boolean isWrite, long latencyNanos) {
+    public void recordRequest(Schema schema, @Nullable Table table, boolean isWrite, long latencyNanos) {
         if (table != null) {
             Access readAccess = table.isView() ? Access.VIEW_READ : Access.TABLE_READ;
             requireNonNull(latencies.get(isWrite ? Access.TABLE_WRITE : readAccess))
                     .recordLatency(latencyNanos);
+            getTableRecorder(schema, table.id()).recordLatency(isWrite, latencyNanos);
         }
     }
 
@@ -68,7 +72,24 @@ public final class ShardStatistics {
         return histograms;
     }
 
+    public Map<Integer, TableLatencies> getLatenciesByTableId() {
+        Map<Integer, TableLatencies> result = new TreeMap<>();
+        latenciesByTableId.forEach((tableId, recorder) -> result.put(tableId, recorder.toLatencies()));
+        return result;
+    }
+
     public long getRefusedReadCount(int viewId) {
         return refusedReadCountsByViewId.getOrDefault(viewId, 0L);
+    }
+
+    /** A table's first request removes the recorders of dropped tables, so the size of the schema bounds their number. */
+    private TableLatencies.Recorder getTableRecorder(Schema schema, int tableId) {
+        TableLatencies.Recorder recorder = latenciesByTableId.get(tableId);
+        if (recorder == null) {
+            latenciesByTableId.keySet().removeIf(recordedId -> schema.findTable(recordedId) == null);
+            recorder = new TableLatencies.Recorder();
+            latenciesByTableId.put(tableId, recorder);
+        }
+        return recorder;
     }
 }

@@ -2,15 +2,18 @@ package io.rangeview.node;
 
 import io.rangeview.cluster.metadata.ReplicatedMetadataService;
 import io.rangeview.coordinator.Database;
+import io.rangeview.metrics.TableLatencies;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.replica.RangeMember;
 import io.rangeview.view.gate.ViewGate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 
 /** One running node without its client interfaces. It is an ordinary object, so one JVM can run many. Thread-safe. */
 public final class Node {
@@ -66,6 +69,15 @@ public final class Node {
         return this.<NodeStatusBuilder.ShardStatus>callShards(
                         (shard, future) -> future.complete(builder.describeShard(shard)))
                 .thenApply(builder::buildStatus);
+    }
+
+    /** Returns the latencies of the requests that this node coordinated. It may include tables that were dropped. */
+    public CompletableFuture<Map<Integer, TableLatencies>> getLatenciesByTableId() {
+        return this.<Map<Integer, TableLatencies>>callShards(
+                        (shard, future) -> future.complete(shard.getStatistics().getLatenciesByTableId()))
+                .thenApply(shardResults -> shardResults.stream()
+                        .flatMap(result -> result.entrySet().stream())
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, TableLatencies::add)));
     }
 
     /** Completes once the node has applied its log and what it missed while it was down, or has waited 30 s for that. */

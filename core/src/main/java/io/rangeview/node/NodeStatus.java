@@ -32,7 +32,19 @@ public record NodeStatus(
         long diskBytes,
         long freeDiskBytes,
         ClockState clock,
-        boolean isAddressRecorded) {
+        boolean isAddressRecorded,
+        ProcessState process) {
+
+    /**
+     * What the process around the node knows.
+     *
+     * @param memoryBytes the {@code memory} setting
+     * @param memoryLimitBytes the limit of the container or cgroup, or the machine's memory
+     * @param certificateExpiryMillis since the Unix epoch, or 0 without TLS
+     */
+    public record ProcessState(String version, long memoryBytes, long memoryLimitBytes, long certificateExpiryMillis) {
+        public static final ProcessState UNKNOWN = new ProcessState("", 0, 0, 0);
+    }
 
     /**
      * The node's clocks.
@@ -89,7 +101,7 @@ public record NodeStatus(
         return latencies.getOrDefault(access, LatencyHistogram.EMPTY);
     }
 
-    public NodeStatus withFreeDiskBytes(long byteCount) {
+    public NodeStatus withProcess(ProcessState newProcess, long newFreeDiskBytes) {
         return new NodeStatus(
                 nodeId,
                 metadataVersion,
@@ -100,8 +112,9 @@ public record NodeStatus(
                 latencies,
                 partitions,
                 diskBytes,
-                byteCount,
+                newFreeDiskBytes,
                 clock,
-                isAddressRecorded);
+                isAddressRecorded,
+                newProcess);
     }
 }

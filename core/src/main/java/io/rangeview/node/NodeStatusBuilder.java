@@ -103,7 +103,8 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                 environment.baseStore().getDiskBytes() + environment.viewStore().getDiskBytes(),
                 0,
                 describeClock(),
-                isAddressRecorded());
+                isAddressRecorded(),
+                NodeStatus.ProcessState.UNKNOWN);
     }
 
     private NodeStatus.ClockState describeClock() {

@@ -57,6 +57,7 @@ final class Authenticator implements AutoCloseable {
     @Override
     public void close() {
         hashExecutor.shutdownNow();
+        hashExecutor.close();
     }
 
     private CompletableFuture<Outcome> submitCheck(Credentials credentials, String clientAddress) {

@@ -195,6 +195,7 @@ class LoginTest {
                 checks.add(authenticator.checkCredentials(new Credentials("dispatcher", "wrong"), "127.0.0.1"));
             }
         }
+
         assertThat(checks).anyMatch(check -> check.getNow(null) == Authenticator.Outcome.OVERLOADED);
     }
 

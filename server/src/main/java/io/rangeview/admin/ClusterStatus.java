@@ -4,12 +4,16 @@ import io.rangeview.codec.RowData;
 import io.rangeview.node.PartitionReport;
 import io.rangeview.replication.QuorumStatus.WaitCause;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of the cluster, as one node gathers it from all.
  *
  * @param healthy every range has all its replicas on live nodes, and every view replica is complete and fresh
  * @param problems why {@code healthy} is false, one sentence each
+ * @param balanced no replica is moving or has yet to move, and no node is leaving
+ * @param hints what an operator should know even if the cluster is healthy, one sentence each
  * @param waits what the ranges and the metadata group without a leader wait for
  * @param exclusions the voters that groups currently continue without
  */
@@ -25,7 +29,13 @@ public record ClusterStatus(
         List<Exclusion> exclusions,
         List<ViewSummary> views,
         List<JobStatus> jobs,
-        PartitionReport partitions) {
+        PartitionReport partitions,
+        boolean balanced,
+        List<String> hints) {
+    public ClusterStatus {
+        // A node of release 0.1.0 sends none.
+        hints = Objects.requireNonNullElse(hints, List.of());
+    }
 
     /**
      * One member of the cluster.
@@ -35,6 +45,7 @@ public record ClusterStatus(
      * @param live whether it answered this status request
      * @param replicaCount the ranges that the metadata assigns to it
      * @param leaderCount the ranges that it leads
+     * @param version null unless it is live
      */
     public record NodeSummary(
             long id,
@@ -48,7 +59,8 @@ public record ClusterStatus(
             int replicaCount,
             int leaderCount,
             long diskBytes,
-            long freeDiskBytes) {}
+            long freeDiskBytes,
+            @Nullable String version) {}
 
     /**
      * One range.

@@ -6,6 +6,7 @@ import io.rangeview.admin.NodeDescription;
 import io.rangeview.admin.service.AdministeredNode;
 import io.rangeview.admin.service.StatusExchange;
 import io.rangeview.cluster.MetadataService;
+import io.rangeview.metrics.TableLatencies;
 import io.rangeview.node.Node;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.protocol.CqlServer;
@@ -70,6 +71,11 @@ final class AdministeredNodeAdapter implements AdministeredNode {
     @Override
     public CompletableFuture<NodeStatus> getLocalStatus() {
         return localStatusSupplier.get();
+    }
+
+    @Override
+    public CompletableFuture<Map<Integer, TableLatencies>> getLatenciesByTableId() {
+        return node.getLatenciesByTableId();
     }
 
     @Override

@@ -106,10 +106,11 @@ final class NodeInstance {
         NodeIdentity identity = directory.loadIdentity(clusterIdentity.clusterId());
         DirectoryOrigin origin = new DirectoryOrigin(directory.isCopied(identity), originalAddresses);
         LOGGER.info(
-                "Starting node {} of cluster '{}' at {}",
+                "Starting node {} of cluster '{}' at {}, version {}",
                 identity.nodeId(),
                 clusterIdentity.clusterName(),
-                configuration.address().getHostAddress());
+                configuration.address().getHostAddress(),
+                BuildVersion.readVersion());
         NodeStorage storage = addResource(NodeStorage.startOpening(directory, configuration.memory()));
         NodeSecurity security = configuration.requiresCredentials()
                 ? new ClusterDirectory(configuration.clusterDirectory()).createNodeSecurity(configuration.address())
@@ -136,8 +137,9 @@ final class NodeInstance {
             NettyRuntime runtime,
             InternodeServer internodeServer,
             @Nullable NodeSecurity security) {
+        NodeStatus.ProcessState process = ProcessInspector.describeProcess(configuration.memory(), security);
         Supplier<CompletableFuture<NodeStatus>> localStatusSupplier = () ->
-                node.getLocalStatus().thenApply(status -> status.withFreeDiskBytes(diskMeter.getLatestFreeBytes()));
+                node.getLocalStatus().thenApply(status -> status.withProcess(process, diskMeter.getLatestFreeBytes()));
         StatusExchange statusExchange = new StatusExchange(
                 runtime.getShards().getFirst(), internodeServer.getTransports().getFirst(), localStatusSupplier);
         statusExchange.start();

@@ -9,6 +9,7 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.servererrors.SyntaxError;
 import io.rangeview.admin.AdminClient;
+import io.rangeview.admin.ClientCredentials;
 import io.rangeview.admin.JobRequest;
 import io.rangeview.node.PartitionReport;
 import io.rangeview.server.config.NodeConfiguration;
@@ -53,6 +54,7 @@ class MonitoringTest {
             checkMetrics(password);
             checkBusiestPartitions(session);
             checkLargestPartitions();
+            checkMonitoringRole(session);
 
             cluster.waitUntil(() -> readViewStatus(session).equals("READY 12 of 12"));
             cluster.stopNode(3);
@@ -93,6 +95,12 @@ class MonitoringTest {
         }
         assertThat(sumSeries(lines, "request_duration_seconds_count{operation=\"table_write\"}"))
                 .isEqualTo(ROW_COUNT);
+        assertThat(sumSeries(
+                        lines,
+                        "table_request_duration_seconds_count{operation=\"table_write\",table=\"ks.shipments\"}"))
+                .isEqualTo(ROW_COUNT);
+        assertThat(sumSeries(lines, "build_info{version=\"" + BuildVersion.readVersion() + "\"}"))
+                .isEqualTo(3);
         assertThat(sumSeries(lines, "cql_errors_total{code=\"syntax_error\"}")).isEqualTo(1);
         assertThat(sumSeries(lines, "view_replicas{view=\"ks.by_depot\"}")).isEqualTo(12);
         assertThat(sumSeries(lines, "disk_free_bytes")).isPositive();
@@ -135,6 +143,27 @@ class MonitoringTest {
                         tuple("ks.by_depot", "depot = 'south'", 10L),
                         tuple("ks.bucketed", "depot = 'north'", 30L),
                         tuple("ks.bucketed", "depot = 'south'", 10L));
+    }
+
+    private void checkMonitoringRole(CqlSession session) throws InterruptedException {
+        session.execute("CREATE ROLE prometheus WITH PASSWORD = 'secret' AND LOGIN = true");
+        assertThatThrownBy(() -> session.execute("GRANT MONITOR ON KEYSPACE ks TO prometheus"))
+                .hasMessageContaining("ON ALL KEYSPACES");
+        session.execute("GRANT MONITOR ON ALL KEYSPACES TO prometheus");
+        ClientCredentials login = new ClientCredentials(cluster.getCredentials().sslContext(), "prometheus", "secret");
+        AdminClient monitor = new AdminClient(cluster.getAddress(1), NodeConfiguration.DEFAULT_ADMIN_PORT, login);
+        // A status request brings the node's metadata up to date.
+        cluster.waitUntilHealthy();
+
+        assertThat(monitor.getStatus().nodes()).allMatch(node -> node.version().matches("\\d[\\w.+-]+"));
+        assertThat(monitor.getStatus().partitions().largest())
+                .extracting(PartitionReport.Large::key, PartitionReport.Large::token)
+                .containsOnly(tuple("(hidden)", 0L));
+        assertThatThrownBy(() -> monitor.removeNode(cluster.getAddress(3))).hasMessageContaining("needs ADMIN");
+
+        session.execute("GRANT SELECT ON ALL KEYSPACES TO prometheus");
+        cluster.waitUntil(() -> monitor.getStatus().partitions().largest().stream()
+                .anyMatch(partition -> partition.key().equals("depot = 'north'")));
     }
 
     private static String readViewStatus(CqlSession session) {

@@ -1,5 +1,6 @@
 package io.rangeview.cli.cluster;
 
+import io.rangeview.admin.service.ClusterHints;
 import io.rangeview.cli.command.BaseCommand;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.server.config.ConfigurationFile;
@@ -42,7 +43,7 @@ public final class InitCommand extends BaseCommand {
             names = "--ranges",
             paramLabel = "R",
             defaultValue = "256",
-            description = "The number of ranges, for good: a power of two, about 16 for each node that you expect.")
+            description = "The number of ranges, for good: a power of two, 8 to 16 for each node that you expect.")
     int rangeCount;
 
     @Option(names = "--shards", paramLabel = "N", defaultValue = "4", description = "Event loops per node, for good.")
@@ -61,6 +62,8 @@ public final class InitCommand extends BaseCommand {
                 .printf(
                         "Created cluster %s (%s) with %d ranges. It serves once its node count reaches %d (--nodes).%n",
                         identity.clusterName(), identity.clusterId(), rangeCount, initialNodeCount);
+        ClusterHints.findRangeCountHint(rangeCount, initialNodeCount)
+                .ifPresent(hint -> getOutput().println("Hint: " + hint + "."));
         getOutput().println("Start this node with: rangeview node --config " + configurationFile);
         getOutput()
                 .println("Copy " + configuration.clusterDirectory() + " to each other node, and list "

@@ -22,6 +22,7 @@ public final class NodeCommandLine {
         MemoryBudget memory =
                 ConfigurationFile.readConfiguration(configurationFile).memory();
         List<String> command = new ArrayList<>(List.of("/usr/bin/env", TUNABLES_VARIABLE + "=" + getTunables(memory)));
+        command.addAll(getLocaleVariables());
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(memory.getJvmOptions());
         command.addAll(ClassArchive.getJvmOptions(extraJvmOptions));
@@ -30,6 +31,17 @@ public final class NodeCommandLine {
         command.addAll(List.of("-cp", getAbsolutePaths("java.class.path"), MAIN_CLASS));
         command.add(configurationFile.toAbsolutePath().toString());
         return command;
+    }
+
+    /**
+     * Java and RocksDB report a full disk or a missing file only through the text of {@code strerror}, so that must be
+     * English. {@code LC_ALL} would override the setting, and is kept only as the encoding of file names.
+     */
+    private static List<String> getLocaleVariables() {
+        String overridingLocale = System.getenv().getOrDefault("LC_ALL", "");
+        return overridingLocale.isEmpty()
+                ? List.of("LC_MESSAGES=C")
+                : List.of("LC_MESSAGES=C", "LC_ALL=", "LANG=C", "LC_CTYPE=" + overridingLocale);
     }
 
     /** The operator's tunables come last, and so take precedence. */

@@ -14,8 +14,10 @@ import io.rangeview.cli.console.TextTable;
 import io.rangeview.node.PartitionReport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -45,11 +47,17 @@ public final class StatusCommand extends BaseCommand {
     @Nullable
     Integer timeoutSeconds;
 
+    @Option(names = "--balanced", description = "With --wait-healthy, also wait until a rebalance has ended.")
+    boolean isBalanceRequired;
+
     @Mixin
     ConnectionArguments connection;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (isBalanceRequired && timeoutSeconds == null) {
+            throw createUsageError("--balanced needs --wait-healthy");
+        }
         ClusterClient client = connection.createClusterClient();
         if (timeoutSeconds == null) {
             printStatus(client.getStatus());
@@ -57,15 +65,30 @@ public final class StatusCommand extends BaseCommand {
         }
         checkOptionRange("--wait-healthy", timeoutSeconds, 0, Integer.MAX_VALUE);
         var latestStatus = new AtomicReference<ClusterStatus>();
+        String condition = "the cluster is healthy" + (isBalanceRequired ? " and balanced" : "");
         try {
-            client.waitForStatus("the cluster is healthy", Duration.ofSeconds(timeoutSeconds), status -> {
+            client.waitForStatus(condition, Duration.ofSeconds(timeoutSeconds), status -> {
                 latestStatus.set(status);
-                return ClusterClient.findHealthProblem(status);
+                return ClusterClient.findHealthProblem(status)
+                        .or(() -> isBalanceRequired ? describeRebalance(status) : Optional.empty());
             });
         } finally {
             Optional.ofNullable(latestStatus.get()).ifPresent(this::printStatus);
         }
         return ExitCode.OK;
+    }
+
+    private static Optional<String> describeRebalance(ClusterStatus status) {
+        if (status.balanced() || status.ranges().isEmpty()) {
+            return Optional.empty();
+        }
+        long moveCount = status.ranges().stream()
+                .filter(range -> !range.moveTarget().isEmpty())
+                .count();
+        IntSummaryStatistics replicaCounts =
+                status.nodes().stream().mapToInt(NodeSummary::replicaCount).summaryStatistics();
+        return Optional.of("rebalancing: " + moveCount + " replicas are moving, and the nodes hold "
+                + replicaCounts.getMin() + " to " + replicaCounts.getMax() + " each");
     }
 
     private void printStatus(ClusterStatus status) {
@@ -81,6 +104,8 @@ public final class StatusCommand extends BaseCommand {
                         status.nodes().size(),
                         status.ranges().size());
         printProblems(status.problems());
+        printProblems(describeRebalance(status).stream().toList());
+        printProblems(status.hints().stream().map(hint -> "hint: " + hint).toList());
         printSection(createNodeTable(status.nodes()));
         if (isReplicaListRequested) {
             printSection(createRangeTable(status.ranges()));
@@ -149,7 +174,8 @@ public final class StatusCommand extends BaseCommand {
     }
 
     private static TextTable createNodeTable(List<NodeSummary> nodes) {
-        var table = new TextTable("node", "rack", "live", "state", "replicas", "leaders", "disk", "free", "metadata");
+        var table = new TextTable(
+                "node", "rack", "live", "state", "replicas", "leaders", "disk", "free", "version", "metadata");
         for (NodeSummary node : nodes) {
             table.addRow(
                     node.address(),
@@ -160,6 +186,7 @@ public final class StatusCommand extends BaseCommand {
                     node.leaderCount(),
                     node.live() ? Quantities.formatBytes(node.diskBytes()) : "",
                     node.live() ? Quantities.formatBytes(node.freeDiskBytes()) : "",
+                    Objects.requireNonNullElse(node.version(), ""),
                     node.metadataLeader() ? "leader" : "");
         }
         return table;

@@ -32,7 +32,9 @@ class RecoverRangeCommandTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                PartitionReport.EMPTY);
+                PartitionReport.EMPTY,
+                true,
+                List.of());
 
         assertThat(RecoverRangeCommand.planRecoveries(status, new RangeInterval(0, 2)))
                 .containsExactly(
@@ -54,7 +56,9 @@ class RecoverRangeCommandTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                PartitionReport.EMPTY);
+                PartitionReport.EMPTY,
+                true,
+                List.of());
         var interval = new RangeInterval(0, 0);
 
         assertThat(RecoverRangeCommand.planForcedRecoveries(status, interval, "b"))

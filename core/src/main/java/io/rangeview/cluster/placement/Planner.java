@@ -2,6 +2,7 @@ package io.rangeview.cluster.placement;
 
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.InternalCommand.AssignRanges;
 import io.rangeview.cluster.InternalCommand.CompleteRemoval;
 import io.rangeview.cluster.InternalCommand.ExcludeFromJobs;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Computes the next commands of the metadata leader. It keeps no state, so a new leader continues from the metadata
@@ -65,6 +67,19 @@ public record Planner(Duration nodeDownTimeout, int maxMovesPerReceiver) {
             }
         }
         return commands;
+    }
+
+    /** Returns whether no replica is moving, and none would move if all members were live and had free disk space. */
+    public static boolean isBalanced(ClusterMetadata metadata) {
+        if (metadata.ranges().isEmpty()
+                || metadata.countActiveMembers() < metadata.members().size()) {
+            return false;
+        }
+        Map<Long, DiskUsage> emptyDisks =
+                metadata.members().stream().collect(Collectors.toMap(Member::getId, _ -> DiskUsage.UNLIMITED));
+        MovePlanner movePlanner =
+                new MovePlanner(metadata, new ClusterHealth(Map.of(), List.of(), emptyDisks), Duration.ZERO, 1);
+        return movePlanner.planMoves().isEmpty() && !movePlanner.hasMoves();
     }
 
     private static List<MetadataCommand> planNodeChanges(

@@ -9,6 +9,7 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.InfoSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.rangeview.metrics.LatencyHistogram;
@@ -25,9 +26,19 @@ final class MetricSet {
     private static final String PREFIX = "rangeview_";
     private static final double NANOS_PER_SECOND = 1e9;
 
+    private final List<InfoSnapshot> infos = new ArrayList<>();
     private final Map<String, GaugeSnapshot.Builder> gauges = new HashMap<>();
     private final Map<String, CounterSnapshot.Builder> counters = new HashMap<>();
     private final Map<String, HistogramSnapshot.Builder> histograms = new HashMap<>();
+
+    /** The exported name gets the suffix {@code _info}. */
+    void addInfo(String name, String help, String... labels) {
+        infos.add(InfoSnapshot.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .dataPoint(new InfoSnapshot.InfoDataPointSnapshot(Labels.of(labels)))
+                .build());
+    }
 
     void addGauge(String name, String help, Number value, String... labels) {
         gauges.computeIfAbsent(
@@ -67,6 +78,7 @@ final class MetricSet {
 
     byte[] encodeText() {
         MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+        infos.forEach(snapshots::metricSnapshot);
         gauges.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
         counters.values().forEach(counter -> snapshots.metricSnapshot(counter.build()));
         histograms.values().forEach(histogram -> snapshots.metricSnapshot(histogram.build()));

@@ -6,7 +6,10 @@ import io.rangeview.admin.CqlStatistics;
 import io.rangeview.admin.DiskStatistics;
 import io.rangeview.admin.JobStatus;
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.metrics.Access;
 import io.rangeview.metrics.Counters.Counter;
+import io.rangeview.metrics.LatencyHistogram;
+import io.rangeview.metrics.TableLatencies;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Table;
@@ -29,6 +32,7 @@ import java.util.function.Predicate;
 public record NodeMetrics(
         ClusterMetadata metadata,
         NodeStatus status,
+        Map<Integer, TableLatencies> latenciesByTableId,
         CqlStatistics cql,
         DiskStatistics disk,
         List<JobStatus> jobs,
@@ -43,7 +47,9 @@ public record NodeMetrics(
 
     public byte[] encodeText() {
         MetricSet metrics = new MetricSet();
+        addProcessMetrics(metrics);
         addRequestMetrics(metrics);
+        latenciesByTableId.forEach((tableId, latencies) -> addTableMetrics(metrics, tableId, latencies));
         addCounters(metrics);
         addReplicaMetrics(metrics);
         metadata.schema().getViews().forEach(view -> addViewMetrics(metrics, view));
@@ -66,6 +72,36 @@ public record NodeMetrics(
                         metrics.addCounter("cql_errors", "Error responses to CQL clients.", count, "code", code));
         metrics.addGauge("cql_connections", "Open CQL connections.", cql.connectionCount());
         metrics.addGauge("cql_requests_in_flight", "CQL requests without a response.", cql.inFlightRequestCount());
+    }
+
+    private void addProcessMetrics(MetricSet metrics) {
+        NodeStatus.ProcessState process = status.process();
+        metrics.addInfo("build", "The version of this node.", "version", process.version());
+        if (process.certificateExpiryMillis() != 0) {
+            metrics.addGauge(
+                    "certificate_expiry_timestamp_seconds",
+                    "Unix time at which the first certificate of this node's chain expires.",
+                    process.certificateExpiryMillis() / MILLIS_PER_SECOND);
+        }
+    }
+
+    private void addTableMetrics(MetricSet metrics, int tableId, TableLatencies latencies) {
+        Table table = metadata.schema().findTable(tableId);
+        if (table != null) {
+            addTableHistogram(metrics, table, Access.TABLE_WRITE, latencies.writes());
+            addTableHistogram(metrics, table, table.isView() ? Access.VIEW_READ : Access.TABLE_READ, latencies.reads());
+        }
+    }
+
+    private static void addTableHistogram(MetricSet metrics, Table table, Access access, LatencyHistogram latencies) {
+        if (latencies.countRequests() > 0) {
+            String[] labels = {"table", table.getQualifiedName(), "operation", formatConstant(access.name())};
+            metrics.addHistogram(
+                    "table_request_duration_seconds",
+                    "Latency of the successful requests to one table or view.",
+                    latencies,
+                    labels);
+        }
     }
 
     private void addCounters(MetricSet metrics) {

@@ -4,6 +4,7 @@ import io.rangeview.admin.CqlStatistics;
 import io.rangeview.admin.DiskStatistics;
 import io.rangeview.admin.NodeDescription;
 import io.rangeview.cluster.MetadataService;
+import io.rangeview.metrics.TableLatencies;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.transport.netty.TrafficFilter;
@@ -17,6 +18,8 @@ public interface AdministeredNode {
     MetadataService getMetadataService();
 
     CompletableFuture<NodeStatus> getLocalStatus();
+
+    CompletableFuture<Map<Integer, TableLatencies>> getLatenciesByTableId();
 
     /** Returns the status of each node that answers in time, this one included, by node id. */
     CompletableFuture<Map<Long, NodeStatus>> collectStatuses();

@@ -10,10 +10,12 @@ import io.rangeview.cluster.Member;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.placement.Planner;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.node.PartitionReport;
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.schema.Table;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -91,7 +93,9 @@ final class ClusterStatusBuilder {
                 views,
                 JobOperations.describeJobs(metadata),
                 PartitionReport.mergeReports(
-                        statuses.values().stream().map(NodeStatus::partitions).toList()));
+                        statuses.values().stream().map(NodeStatus::partitions).toList()),
+                Planner.isBalanced(metadata),
+                ClusterHints.listHints(metadata, statuses, Instant.now()));
     }
 
     private NodeSummary summarizeNode(Member member) {
@@ -114,7 +118,8 @@ final class ClusterStatusBuilder {
                 replicaCountsByNodeId.getOrDefault(info.id(), 0),
                 (int) leaderCount,
                 status == null ? 0 : status.diskBytes(),
-                status == null ? 0 : status.freeDiskBytes());
+                status == null ? 0 : status.freeDiskBytes(),
+                status == null ? null : status.process().version());
     }
 
     private RangeSummary summarizeRange(int range) {

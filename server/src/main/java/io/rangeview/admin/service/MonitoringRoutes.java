@@ -47,6 +47,7 @@ final class MonitoringRoutes {
         NodeMetrics metrics = new NodeMetrics(
                 metadata,
                 status,
+                awaitResult(node.getLatenciesByTableId(), STALL_TIMEOUT, STALL_MESSAGE),
                 node.getCqlStatistics(),
                 node.getDiskStatistics(),
                 JobOperations.describeJobs(metadata),

@@ -67,8 +67,8 @@ final class CredentialFiles {
                 certificate.createInternodeContexts(),
                 certificate.createCqlContext(),
                 new AdminServer.Security(
-                        certificate.createAdminContext(),
-                        Superuser.createWithPassword(SUPERUSER_NAME, readPassword())));
+                        certificate.createAdminContext(), Superuser.createWithPassword(SUPERUSER_NAME, readPassword())),
+                authority.getCertificate().getNotAfter().toInstant());
     }
 
     ClientCredentials readClientCredentials() throws IOException, GeneralSecurityException {

@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import io.rangeview.admin.AdminClient;
 import io.rangeview.admin.AdminException;
 import io.rangeview.admin.BlockedPeers;
@@ -19,6 +23,7 @@ import io.rangeview.cluster.role.Grant;
 import io.rangeview.cluster.role.PasswordHash;
 import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
+import io.rangeview.query.log.AuditLog;
 import io.rangeview.server.directory.ClusterDirectory;
 import io.rangeview.server.directory.ClusterSettings;
 import io.rangeview.transport.Channel;
@@ -27,6 +32,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -35,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.slf4j.LoggerFactory;
 
 class AdminServerTest {
     private static final InetAddress ADDRESS = InetAddress.getLoopbackAddress();
@@ -114,6 +121,17 @@ class AdminServerTest {
     }
 
     @Test
+    void reportsAPendingRebalanceBeforeItsFirstMove() throws IOException {
+        AdminClient client = startServer(null, false);
+        assertThat(client.getStatus().balanced()).isTrue();
+
+        node.addMember(4, "127.0.0.4");
+
+        assertThat(client.getStatus().healthy()).isTrue();
+        assertThat(client.getStatus().balanced()).isFalse();
+    }
+
+    @Test
     void hasNoFaultEndpointsByDefault() throws IOException {
         AdminClient client = startServer(null, false);
         assertFailure(() -> client.skipWrites(1), 404, "fault_injection");
@@ -169,14 +187,11 @@ class AdminServerTest {
 
     @Test
     void requiresTlsAndAnAdministratorsPassword(@TempDir Path root) throws IOException {
-        ClusterDirectory cluster = new ClusterDirectory(root.resolve("cluster"));
-        cluster.initializeCluster(new ClusterSettings("test", 2, 1, 3), root.resolve("data"));
-        ClientCredentials superuser = cluster.readClientCredentials();
+        ClientCredentials superuser = startSecureServer(root);
         PasswordHash hash = PasswordHash.create("role password", new Random(1));
         node.roles.add(new Role("operator", hash, List.of(Grant.CLUSTER_ADMIN)));
         node.roles.add(new Role("dispatcher", hash, List.of(new Grant(Permission.READ, null))));
-        AdminClient plainClient =
-                startServer(cluster.createNodeSecurity(ADDRESS).admin(), false);
+        AdminClient plainClient = createClient(null);
 
         assertThat(createClient(superuser).getStatus().healthy()).isTrue();
         assertThat(logInAs(superuser, "operator", "role password").listJobs()).isEmpty();
@@ -190,6 +205,85 @@ class AdminServerTest {
         assertFailure(() -> logInAs(superuser, "operator", "role password").listJobs(), 401, "credentials");
         assertFailure(plainClient::getStatus, AdminException.NO_RESPONSE, "no valid response");
         assertThat(node.commands).isEmpty();
+    }
+
+    @Test
+    void answersOnlyProbesWithoutALoginAndAcceptsDnsNamesUnderTls(@TempDir Path root) throws IOException {
+        ClientCredentials superuser = startSecureServer(root);
+        node.statuses.remove(2L);
+        node.statuses.remove(3L);
+
+        assertThat(sendTlsGet(superuser, "/health", "")).startsWith("HTTP/1.1 200");
+        assertThat(sendTlsGet(superuser, "/ready", ""))
+                .startsWith("HTTP/1.1 503")
+                .doesNotContain("1 of 3");
+        assertThat(sendTlsGet(superuser, "/ready", "admin:" + superuser.password()))
+                .contains("1 of 3");
+        for (String path : List.of("/", "/metrics", "/v1/node", "/health/../v1/status", "/health%2F")) {
+            assertThat(sendTlsGet(superuser, path, "")).as(path).startsWith("HTTP/1.1 401");
+        }
+    }
+
+    @Test
+    void hidesKeysFromAMonitoringRole(@TempDir Path root) throws IOException {
+        ClientCredentials superuser = startSecureServer(root);
+        PasswordHash earlierHash = new PasswordHash(1, "c2FsdA==", "Eg+2z/z4syxD5yJSVsT4N6hlSMkszDVICAWYfLcL4Xs=");
+        node.roles.add(new Role("monitor", earlierHash, List.of(new Grant(Permission.MONITOR, null))));
+
+        for (String path : List.of("/v1/status", "/v1/node/status", "/v1/dashboard")) {
+            assertThat(sendTlsGet(superuser, path, "admin:" + superuser.password()))
+                    .contains("id = 7");
+            assertThat(sendTlsGet(superuser, path, "monitor:password"))
+                    .contains("(hidden)")
+                    .doesNotContain("id = 7");
+        }
+        assertThat(sendTlsGet(superuser, "/metrics", "monitor:password")).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void logsFailedHandshakesFailedLoginsAndChanges(@TempDir Path root) throws IOException {
+        ClientCredentials superuser = startSecureServer(root);
+        Logger logger = (Logger) LoggerFactory.getLogger(AuditLog.class);
+        ListAppender<ILoggingEvent> appender = new ListAppender<>();
+        appender.start();
+        logger.setLevel(Level.INFO);
+        logger.addAppender(appender);
+
+        assertFailure(createClient(null)::getStatus, AdminException.NO_RESPONSE, "no valid response");
+        assertFailure(() -> logInAs(superuser, "admin", "wrong").listJobs(), 401, "credentials");
+        createClient(superuser).removeNode("127.0.0.2");
+
+        logger.detachAppender(appender);
+        assertThat(appender.list)
+                .map(ILoggingEvent::getFormattedMessage)
+                .anyMatch(message -> message.startsWith("event=tls_failed port=admin role=- client=127.0.0.1 cause="))
+                .contains(
+                        "event=login_failed port=admin role=\"admin\" client=127.0.0.1",
+                        "event=change port=admin role=\"admin\" client=127.0.0.1 outcome=ok"
+                                + " request=\"POST /v1/nodes/127.0.0.2/remove\"");
+    }
+
+    /** Returns the superuser's login. */
+    private ClientCredentials startSecureServer(Path root) throws IOException {
+        ClusterDirectory cluster = new ClusterDirectory(root.resolve("cluster"));
+        cluster.initializeCluster(new ClusterSettings("test", 2, 1, 3), root.resolve("data"));
+        startServer(cluster.createNodeSecurity(ADDRESS).admin(), false);
+        return cluster.readClientCredentials();
+    }
+
+    private String sendTlsGet(ClientCredentials trustSource, String path, String login) throws IOException {
+        String authorization = login.isEmpty()
+                ? ""
+                : "Authorization: Basic " + Base64.getEncoder().encodeToString(login.getBytes(US_ASCII)) + "\r\n";
+        String request =
+                "GET " + path + " HTTP/1.1\r\nHost: db1.example.test\r\n" + authorization + "Connection: close\r\n\r\n";
+        try (Socket socket = trustSource
+                .sslContext()
+                .getSocketFactory()
+                .createSocket(ADDRESS, server.getAddress().getPort())) {
+            socket.getOutputStream().write(request.getBytes(US_ASCII));
+            return new String(socket.getInputStream().readAllBytes(), US_ASCII);
+        }
     }
 
     private AdminClient startServer(AdminServer.Security security, boolean isFaultInjectionEnabled) throws IOException {

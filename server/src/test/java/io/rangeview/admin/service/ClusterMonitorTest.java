@@ -120,6 +120,7 @@ class ClusterMonitorTest {
                         0,
                         0,
                         NodeStatus.ClockState.EXACT,
-                        true));
+                        true,
+                        NodeStatus.ProcessState.UNKNOWN));
     }
 }

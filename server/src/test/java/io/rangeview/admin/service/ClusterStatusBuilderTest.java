@@ -146,6 +146,7 @@ class ClusterStatusBuilderTest {
                         0,
                         0,
                         clock,
-                        true));
+                        true,
+                        NodeStatus.ProcessState.UNKNOWN));
     }
 }

@@ -19,6 +19,7 @@ import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.job.JobTotals;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.metrics.LatencyHistogram;
+import io.rangeview.metrics.TableLatencies;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.node.PartitionReport;
 import io.rangeview.replication.QuorumStatus;
@@ -103,7 +104,8 @@ final class FakeNode implements AdministeredNode, MetadataService {
                 0,
                 0,
                 NodeStatus.ClockState.EXACT,
-                true);
+                true,
+                NodeStatus.ProcessState.UNKNOWN);
     }
 
     @Override
@@ -171,6 +173,15 @@ final class FakeNode implements AdministeredNode, MetadataService {
     @Override
     public CompletableFuture<NodeStatus> getLocalStatus() {
         return completedFuture(statuses.get(1L));
+    }
+
+    @Override
+    public CompletableFuture<Map<Integer, TableLatencies>> getLatenciesByTableId() {
+        LatencyHistogram.Recorder reads = new LatencyHistogram.Recorder();
+        reads.recordLatency(1_000_000);
+        TableLatencies latencies = new TableLatencies(LatencyHistogram.EMPTY, reads.toHistogram());
+        int droppedTableId = 99;
+        return completedFuture(Map.of(VIEW_ID, latencies, droppedTableId, latencies));
     }
 
     @Override

@@ -161,6 +161,7 @@ final class LargeCluster {
                 1L << 40,
                 1L << 41,
                 NodeStatus.ClockState.EXACT,
-                true);
+                true,
+                NodeStatus.ProcessState.UNKNOWN);
     }
 }

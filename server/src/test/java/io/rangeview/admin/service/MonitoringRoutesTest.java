@@ -62,6 +62,14 @@ class MonitoringRoutesTest {
         assertThat(sendGet("/ready")).startsWith("HTTP/1.1 503").contains("does not serve CQL");
     }
 
+    @Test
+    void exportsTheVersionAndTheLatencyOfEachUsedTable() throws IOException {
+        assertThat(sendGet("/metrics").lines().filter(line -> line.matches("rangeview_(build|table_\\w+_count).*")))
+                .containsExactly(
+                        "rangeview_build_info{version=\"\"} 1",
+                        "rangeview_table_request_duration_seconds_count{operation=\"view_read\",table=\"ks.by_driver\"} 1");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             GET /                          | cross-site  | document | 200

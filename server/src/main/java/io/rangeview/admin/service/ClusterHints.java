@@ -1,0 +1,71 @@
+package io.rangeview.admin.service;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.node.NodeStatus;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Finds what an operator should know about a cluster even though it is healthy. Each hint is one sentence. */
+public final class ClusterHints {
+    /** Below this, one replica more or less changes a node's share by more than a sixth. */
+    private static final int MIN_RANGES_PER_NODE = 2;
+
+    private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(14);
+    private static final long MEBIBYTE = 1 << 20;
+
+    private ClusterHints() {}
+
+    /** {@code statuses} holds the live nodes by id. */
+    static List<String> listHints(ClusterMetadata metadata, Map<Long, NodeStatus> statuses, Instant now) {
+        List<String> hints = new ArrayList<>();
+        findRangeCountHint(metadata.identity().rangeCount(), metadata.countActiveMembers())
+                .ifPresent(hints::add);
+        List<String> versions = statuses.values().stream()
+                .map(status -> status.process().version())
+                .distinct()
+                .sorted()
+                .toList();
+        if (versions.size() > 1) {
+            hints.add("the nodes run different versions: " + String.join(", ", versions));
+        }
+        for (Member member : metadata.members()) {
+            NodeStatus status = statuses.get(member.getId());
+            if (status != null) {
+                listProcessHints(status.process(), now)
+                        .forEach(hint -> hints.add("on node " + member.info().formatName() + ", " + hint));
+            }
+        }
+        return hints;
+    }
+
+    public static Optional<String> findRangeCountHint(int rangeCount, int nodeCount) {
+        if (nodeCount <= RangePlacement.REPLICA_COUNT || rangeCount / MIN_RANGES_PER_NODE >= nodeCount) {
+            return Optional.empty();
+        }
+        int emptyNodeCount = nodeCount - RangePlacement.REPLICA_COUNT * rangeCount;
+        String effect = emptyNodeCount > 0
+                ? "at least " + emptyNodeCount + " of them can hold no data"
+                : "their load is uneven";
+        return Optional.of(rangeCount + " ranges are too few for " + nodeCount + " nodes, so " + effect
+                + "; a cluster should have 8 to 16 for each node");
+    }
+
+    public static List<String> listProcessHints(NodeStatus.ProcessState process, Instant now) {
+        List<String> hints = new ArrayList<>();
+        if (process.memoryBytes() > process.memoryLimitBytes()) {
+            hints.add("memory is " + process.memoryBytes() / MEBIBYTE + "m, but the container or machine has only "
+                    + process.memoryLimitBytes() / MEBIBYTE + "m, so the kernel may kill the node");
+        }
+        Instant expiry = Instant.ofEpochMilli(process.certificateExpiryMillis());
+        if (process.certificateExpiryMillis() != 0 && expiry.isBefore(now.plus(CERTIFICATE_WARNING_PERIOD))) {
+            hints.add("the certificate is valid only until " + expiry);
+        }
+        return hints;
+    }
+}
