@@ -14,6 +14,7 @@ import io.rangeview.cli.demo.DemoCommand;
 import io.rangeview.cli.drill.DrillCommand;
 import io.rangeview.cli.local.AddressPrefix;
 import io.rangeview.cli.local.CpuList;
+import io.rangeview.cli.operations.BackupCommand;
 import io.rangeview.cli.operations.CloneNodeCommand;
 import io.rangeview.cli.operations.ConfirmDisksCommand;
 import io.rangeview.cli.operations.DebugCommand;
@@ -23,6 +24,7 @@ import io.rangeview.cli.operations.RebuildCommand;
 import io.rangeview.cli.operations.RecoverRangeCommand;
 import io.rangeview.cli.operations.RemoveNodeCommand;
 import io.rangeview.cli.operations.RepairCommand;
+import io.rangeview.cli.operations.RestoreCommand;
 import io.rangeview.cli.operations.StatusCommand;
 import io.rangeview.cli.shell.ShellCommand;
 import io.rangeview.cli.transfer.ExportCommand;
@@ -56,6 +58,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             StatusCommand.class,
             RepairCommand.class,
             RebuildCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             JobsCommand.class,
             RemoveNodeCommand.class,
             MoveNodeCommand.class,

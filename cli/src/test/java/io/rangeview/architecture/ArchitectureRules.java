@@ -31,6 +31,7 @@ record ArchitectureRules(String rootPackage) {
             List.of("protocol"),
             List.of("query"),
             List.of("node"),
+            List.of("backup"),
             List.of("coordinator"),
             List.of("rebuild", "restore"),
             List.of("repair"),
@@ -47,6 +48,7 @@ record ArchitectureRules(String rootPackage) {
     /** The packages that the seeded simulation runs unchanged. */
     private static final List<String> PROTOCOL_PACKAGES = List.of(
             "node",
+            "backup",
             "coordinator",
             "job",
             "rebuild",

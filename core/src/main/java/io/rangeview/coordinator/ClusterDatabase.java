@@ -8,6 +8,7 @@ import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.metrics.Counters;
 import io.rangeview.request.ConditionResult;
+import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
@@ -50,6 +51,7 @@ public final class ClusterDatabase implements Database {
     private final EventLoop loop;
     private final WriteRouter writeRouter;
     private final SchemaChanger schemaChanger;
+    private final BatchGate batchGate;
     private final Set<Long> reachableNodeIds = ConcurrentHashMap.newKeySet();
 
     /** Creates the database. Call it on the loop of the first shard. */
@@ -63,6 +65,7 @@ public final class ClusterDatabase implements Database {
         this.clock = firstShard.runtime().clusterClock();
         this.loop = firstShard.runtime().loop();
         this.writeRouter = new WriteRouter(layout, this::getCoordinator);
+        this.batchGate = new BatchGate(loop);
         this.schemaChanger = new SchemaChanger(metadataService, version -> awaitSchema(version, 0));
         new FormatUpgrader(this, loop, this::readLargeColumns).start();
         reachableNodeIds.add(nodeId);
@@ -79,6 +82,15 @@ public final class ClusterDatabase implements Database {
     /** Returns the sender by which this node's leaders deliver logged batches. */
     public PartSender getPartSender() {
         return writeRouter;
+    }
+
+    public BatchGate getBatchGate() {
+        return batchGate;
+    }
+
+    /** Sends {@code write}, which has rows of a backup, to the leader of {@code range}. */
+    public CompletableFuture<?> writeRestoredRows(int range, EncodedWrite write) {
+        return writeRouter.writeRestoredRows(range, write);
     }
 
     @Override
@@ -130,7 +142,9 @@ public final class ClusterDatabase implements Database {
 
     @Override
     public CompletableFuture<Void> writeBatch(List<PartitionWrite> writes) {
-        return writeRouter.writeBatch(writes);
+        return writes.size() <= 1
+                ? writeRouter.writeBatch(writes)
+                : batchGate.runBatch(() -> writeRouter.writeBatch(writes));
     }
 
     @Override

@@ -36,7 +36,7 @@ final class RequestSampler {
     }
 
     private static @Nullable PartitionId findPartition(EncodedWrite encodedWrite) {
-        if (encodedWrite.kind() == WriteKind.BATCH_LOG) {
+        if (encodedWrite.kind() == WriteKind.BATCH_LOG || encodedWrite.kind() == WriteKind.RESTORE) {
             return null;
         }
         try {

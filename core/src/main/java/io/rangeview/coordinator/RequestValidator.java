@@ -11,6 +11,8 @@ import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
+import io.rangeview.table.apply.RestoredRows;
+import io.rangeview.table.row.RowMutation;
 
 /**
  * Checks a request from another node against the schema. The query layer checks a client's input, so a failure here means
@@ -50,6 +52,13 @@ final class RequestValidator {
         WriteKind kind = encodedWrite.kind();
         require(request.id().isBatchPart() == (kind == WriteKind.BATCH_PART), "its id does not suit its kind");
         ByteReader reader = new ByteReader(encodedWrite.payload());
+        if (kind == WriteKind.RESTORE) {
+            for (RowMutation row : RestoredRows.readFrom(reader).rows()) {
+                require(layout.getRange(RowKeys.getToken(row.key())) == range, "its row is in another range");
+                RestoredRows.checkRow(row);
+            }
+            return;
+        }
         if (kind == WriteKind.BATCH_LOG) {
             LoggedBatch batch = LoggedBatch.readFrom(reader);
             require(batch.parts().size() <= LoggedBatch.MAX_PARTS, "its batch has too many parts");

@@ -71,6 +71,10 @@ final class WriteRouter implements PartSender {
                 range, new WriteRequest<>(part.tableId(), write, id, 0, _ -> true, new CompletableFuture<>()));
     }
 
+    CompletableFuture<?> writeRestoredRows(int range, EncodedWrite write) {
+        return submitRequest(range, new WriteRequest<>(0, write, null, 0, _ -> true, new CompletableFuture<>()));
+    }
+
     private CompletableFuture<Void> checkParts(List<PartitionWrite> parts) {
         int checkCount = Math.min(parts.size(), MAX_PARALLEL_CHECKS);
         CompletableFuture<Void> checks = CompletableFuture.allOf(parts.subList(0, checkCount).stream()

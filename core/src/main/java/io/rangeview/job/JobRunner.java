@@ -75,6 +75,7 @@ public final class JobRunner {
         for (Job job : metadata.jobs()) {
             boolean isRunnable = job.state() == JobState.RUNNING
                     && !(job.isAutomatic() && hasOperatorRepair)
+                    && (!job.getKind().hasDriver() || metadataService.getLeaderId() == runtime.nodeId())
                     && !metadata.ranges().isEmpty();
             if (isRunnable && !job.isPhaseFinishedBy(runtime.nodeId())) {
                 advanceJob(job, phasesByJobId.computeIfAbsent(job.id(), _ -> createPhase(job)));
@@ -82,7 +83,10 @@ public final class JobRunner {
                 phasesByJobId.get(job.id()).worker.suspend();
             }
         }
-        if (!phasesByJobId.isEmpty()) {
+        // Becoming the metadata leader, and so a job's driver, is no change of the metadata.
+        boolean mayBecomeDriver =
+                metadata.jobs().stream().anyMatch(job -> job.getKind().hasDriver() && job.state() == JobState.RUNNING);
+        if (!phasesByJobId.isEmpty() || mayBecomeDriver) {
             scheduleTick(TICK_NANOS);
         }
     }

@@ -1,5 +1,8 @@
 package io.rangeview.node;
 
+import io.rangeview.backup.DriverWorker;
+import io.rangeview.backup.task.TaskChannel;
+import io.rangeview.backup.task.TaskEnvironment;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.job.JobWorker;
@@ -22,10 +25,15 @@ record JobWorkerFactory(
         Shard.SharedState shared,
         ShardCalls<ViewHost> views,
         ShardCalls<BaseScrubber> scrubbers,
-        DigestFetcher digests) {
+        DigestFetcher digests,
+        TaskEnvironment backupEnvironment,
+        TaskChannel backupChannel) {
 
     JobWorker createWorker(Job job) {
         long nodeId = shard.getRuntime().nodeId();
+        if (job.getKind().hasDriver()) {
+            return new DriverWorker(backupEnvironment, backupChannel, job);
+        }
         if (job.getKind() != JobKind.REPAIR) {
             return new BuildWorker(nodeId, views, shared.gate(), job);
         }

@@ -1,5 +1,6 @@
 package io.rangeview.node;
 
+import io.rangeview.backup.format.BackupStorage;
 import io.rangeview.cluster.metadata.ReplicatedMetadataService;
 import io.rangeview.coordinator.Database;
 import io.rangeview.metrics.TableLatencies;
@@ -53,6 +54,10 @@ public final class Node {
 
     public ReplicatedMetadataService getMetadataService() {
         return metadataService;
+    }
+
+    public BackupStorage getBackupStorage() {
+        return environment.backupStorage();
     }
 
     public ViewGate getViewGate() {

@@ -1,5 +1,9 @@
 package io.rangeview.node;
 
+import io.rangeview.backup.task.LocalReplicas;
+import io.rangeview.backup.task.TaskChannel;
+import io.rangeview.backup.task.TaskEnvironment;
+import io.rangeview.backup.task.TaskExecutor;
 import io.rangeview.cluster.metadata.ReplicatedMetadataService;
 import io.rangeview.cluster.time.ClockSynchronizer;
 import io.rangeview.coordinator.ClusterDatabase;
@@ -109,12 +113,21 @@ final class NodeAssembler implements ViewReplicaControl {
 
     private void finishNode(ReplicatedMetadataService metadataService) {
         Shard firstShard = shards.getFirst();
+        ClusterDatabase database = new ClusterDatabase(
+                metadataService, shards.stream().map(Shard::getCoordinator).toList());
+        var backupEnvironment = new TaskEnvironment(
+                firstShard.getRuntime(), environment.backupStorage(), firstShard.getMaintenanceBudget(), database);
+        var backupTasks = new TaskExecutor(
+                backupEnvironment,
+                new LocalReplicas(firstShard.getRuntime(), createCalls(firstShard, Shard::getReplicas)));
         var workerFactory = new JobWorkerFactory(
                 firstShard,
                 sharedState,
                 createCalls(firstShard, Shard::getViews),
                 createCalls(firstShard, Shard::getScrubber),
-                new DigestFetcher(createCalls(firstShard, Shard::getDigestClient)));
+                new DigestFetcher(createCalls(firstShard, Shard::getDigestClient)),
+                backupEnvironment,
+                new TaskChannel(firstShard.getRuntime(), firstShard.getTransport(), backupTasks::executeTask));
         var jobRunner = new JobRunner(
                 firstShard.getRuntime(), metadataService, firstShard::getMetadata, workerFactory::createWorker);
         shards.getFirst().addMetadataListener(jobRunner::handleMetadataChange);
@@ -138,8 +151,6 @@ final class NodeAssembler implements ViewReplicaControl {
         }
         environment.baseStore().startMaintenance(firstShard.getMaintenanceBudget()::paceStoreWork);
         environment.viewStore().startMaintenance(firstShard.getMaintenanceBudget()::paceStoreWork);
-        ClusterDatabase database = new ClusterDatabase(
-                metadataService, shards.stream().map(Shard::getCoordinator).toList());
         partSender = database.getPartSender();
         future.complete(new Node(environment, List.copyOf(shards), metadataService, database, gate));
     }

@@ -1,5 +1,6 @@
 package io.rangeview.node;
 
+import io.rangeview.backup.format.BackupStorage;
 import io.rangeview.cluster.metadata.MetadataOptions;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.DurableFile;
@@ -21,4 +22,5 @@ public record NodeEnvironment(
         Store baseStore,
         Store viewStore,
         DurableFile metadataFile,
+        BackupStorage backupStorage,
         NodeOptions options) {}

@@ -8,7 +8,7 @@ import io.rangeview.codec.Encodable;
  * A write on its way from a coordinator to a range's log.
  *
  * @param schemaVersion the range must have this version or a later one
- * @param payload a {@link LoggedBatch} for {@link WriteKind#BATCH_LOG}, otherwise a {@link PartitionWrite}
+ * @param payload a {@link LoggedBatch} for {@link WriteKind#BATCH_LOG}, rows of a backup for {@link WriteKind#RESTORE}, otherwise a {@link PartitionWrite}
  */
 public record EncodedWrite(WriteKind kind, long schemaVersion, byte[] payload) implements Encodable {
     public static EncodedWrite create(WriteKind kind, PartitionWrite write) {

@@ -15,7 +15,9 @@ public enum WriteKind {
     /** A {@link #BATCH_PART} in a log of release 0.1.0, which dropped a part that exceeded a limit by half. */
     VERSION_1_BATCH_PART,
     /** Applies a part of a stored batch, which can no longer be refused. */
-    BATCH_PART;
+    BATCH_PART,
+    /** Stores rows of a backup in a staged table. */
+    RESTORE;
 
     private static final WriteKind[] KINDS = values();
 

@@ -77,6 +77,11 @@ public final class Schema {
         return tables;
     }
 
+    /** Returns the tables and views that clients can see, which are all but the {@link StagedTables}. */
+    public List<Table> listNamedTables() {
+        return tables.stream().filter(table -> !StagedTables.isStaged(table)).toList();
+    }
+
     public int nextTableId() {
         return nextTableId;
     }
@@ -213,7 +218,11 @@ public final class Schema {
 
     private void indexTable(Table table) {
         tablesById.put(table.id(), table);
-        tablesByKeyspace.computeIfAbsent(table.keyspace(), _ -> new HashMap<>()).put(table.name(), table);
+        if (!StagedTables.isStaged(table)) {
+            tablesByKeyspace
+                    .computeIfAbsent(table.keyspace(), _ -> new HashMap<>())
+                    .put(table.name(), table);
+        }
         ViewDefinition view = table.view();
         if (view != null) {
             List<Table> baseViews = new ArrayList<>(getViewsOf(view.baseTableId()));

@@ -146,6 +146,13 @@ public record Table(
         return copyTable(draft -> draft.id = newId);
     }
 
+    public Table withName(String newKeyspace, String newName) {
+        return copyTable(draft -> {
+            draft.keyspace = newKeyspace;
+            draft.name = newName;
+        });
+    }
+
     public Table withFormatVersion(int newFormatVersion) {
         return copyTable(draft -> draft.formatVersion = newFormatVersion);
     }
@@ -195,6 +202,8 @@ public record Table(
     private static final class Draft {
         private final Map<String, String> droppedColumnTypes;
         private int id;
+        private String keyspace;
+        private String name;
         private List<Column> columns;
         private int defaultTtlSeconds;
         private int formatVersion;
@@ -204,6 +213,8 @@ public record Table(
         Draft(Table table) {
             droppedColumnTypes = new TreeMap<>(table.droppedColumnTypes);
             id = table.id;
+            keyspace = table.keyspace;
+            name = table.name;
             columns = table.getColumns();
             defaultTtlSeconds = table.defaultTtlSeconds;
             formatVersion = table.formatVersion;
@@ -221,8 +232,8 @@ public record Table(
         change.accept(draft);
         return new Table(
                 draft.id,
-                keyspace,
-                name,
+                draft.keyspace,
+                draft.name,
                 draft.listColumns(ColumnKind.PARTITION_KEY),
                 draft.listColumns(ColumnKind.CLUSTERING),
                 draft.listColumns(ColumnKind.STATIC),

@@ -5,6 +5,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
 
 /** Makes directory entries durable. Syncing a file does not sync its name. */
 public final class Directories {
@@ -17,11 +18,11 @@ public final class Directories {
     }
 
     /** Creates {@code directory} and its missing ancestors, and syncs the parent of each. */
-    public static void createDurably(Path directory) throws IOException {
+    public static void createDurably(Path directory, FileAttribute<?>... attributes) throws IOException {
         Path parent = directory.toAbsolutePath().getParent();
         if (parent != null && !Files.isDirectory(directory)) {
-            createDurably(parent);
-            Files.createDirectories(directory);
+            createDurably(parent, attributes);
+            Files.createDirectories(directory, attributes);
             sync(parent);
         }
     }

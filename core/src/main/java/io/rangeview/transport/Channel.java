@@ -15,6 +15,7 @@ public enum Channel {
     LEADERS,
     CLOCK,
     HEALTH,
+    BACKUP,
     STATUS;
 
     /** Returns whether consensus or flow control depends on the channel, so that a full queue drops its messages last. */

@@ -82,7 +82,7 @@ final class MetadataEvents {
                 definitions.put(new SchemaObject(SchemaChangeTarget.TYPE, keyspace.name(), type.name()), type);
             }
         }
-        for (Table table : schema.tables()) {
+        for (Table table : schema.listNamedTables()) {
             definitions.put(new SchemaObject(SchemaChangeTarget.TABLE, table.keyspace(), table.name()), table);
         }
         return definitions;

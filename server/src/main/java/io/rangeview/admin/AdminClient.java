@@ -62,6 +62,14 @@ public final class AdminClient {
         return sendRequest("POST", "/v1/rebuild", request, JobStatus.class);
     }
 
+    public JobStatus startBackup(BackupRequest request) {
+        return sendRequest("POST", "/v1/backup", request, JobStatus.class);
+    }
+
+    public JobStatus startRestore(BackupRequest request) {
+        return sendRequest("POST", "/v1/restore", request, JobStatus.class);
+    }
+
     public List<JobStatus> listJobs() {
         return List.of(sendRequest("GET", "/v1/jobs", null, JobStatus[].class));
     }

@@ -4,9 +4,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A build, rebuild or repair, with its progress summed over all nodes.
+ * A job, with its progress summed over all nodes.
  *
- * @param kind {@code BUILD}, {@code REBUILD} or {@code REPAIR}
+ * @param kind {@code BUILD}, {@code REBUILD}, {@code REPAIR}, {@code BACKUP} or {@code RESTORE}
  * @param view {@code keyspace.view}, or null for all views
  * @param state {@code QUEUED}, {@code RUNNING}, {@code PAUSED}, {@code CANCELLED}, {@code FAILED} or {@code DONE}
  * @param phase from 0 to {@code phaseCount - 1}
@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param automatic the cluster started it by itself
  * @param rangeCount how many of the base ranges from {@code firstRange} to {@code lastRange} it covers
  * @param fullRepair it is a repair of all ranges and all views, and no dry run
+ * @param location of a backup or restore, whose {@code rebuiltRows} and {@code scannedBytes} are what it has copied
+ * @param backup the name of the backup at {@code location}
  */
 public record JobStatus(
         long id,
@@ -37,7 +39,9 @@ public record JobStatus(
         @Nullable String failure,
         boolean automatic,
         int rangeCount,
-        boolean fullRepair) {
+        boolean fullRepair,
+        @Nullable String location,
+        @Nullable String backup) {
 
     public boolean hasEnded() {
         return state.equals("DONE") || state.equals("FAILED") || state.equals("CANCELLED");

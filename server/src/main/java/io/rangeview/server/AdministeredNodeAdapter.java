@@ -5,6 +5,7 @@ import io.rangeview.admin.DiskStatistics;
 import io.rangeview.admin.NodeDescription;
 import io.rangeview.admin.service.AdministeredNode;
 import io.rangeview.admin.service.StatusExchange;
+import io.rangeview.backup.format.BackupStorage;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.metrics.TableLatencies;
 import io.rangeview.node.Node;
@@ -105,6 +106,11 @@ final class AdministeredNodeAdapter implements AdministeredNode {
     @Override
     public DiskStatistics getDiskStatistics() {
         return storage.getStatistics();
+    }
+
+    @Override
+    public BackupStorage getBackupStorage() {
+        return node.getBackupStorage();
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.rangeview.cluster.metadata.MetadataOptions;
 import io.rangeview.node.NodeEnvironment;
 import io.rangeview.node.NodeOptions;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.server.backup.LocationStorage;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.DataDirectory;
 import io.rangeview.server.directory.NodeIdentity;
@@ -53,6 +54,7 @@ final class NodeEnvironmentFactory {
                 stores.getBaseStore(),
                 stores.getViewStore(),
                 new ChecksummedFile(directory.getMetadataFile()),
+                new LocationStorage(),
                 createNodeOptions());
     }
 

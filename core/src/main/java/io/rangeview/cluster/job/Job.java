@@ -41,6 +41,9 @@ public record Job(
 
     /** An automatic rebuild has one more phase, in which it waits until all view replicas are ready. */
     public int getPhaseCount() {
+        if (getKind() == JobKind.RESTORE && specification.isDryRun()) {
+            return 1;
+        }
         return getKind().getPhaseCount() + (isAutomaticRebuild() ? 1 : 0);
     }
 
@@ -54,6 +57,9 @@ public record Job(
     }
 
     public boolean isPhaseFinishedBy(long nodeId) {
+        if (getKind().hasDriver()) {
+            return progress.values().stream().anyMatch(JobProgress::isFinished);
+        }
         JobProgress nodeProgress = progress.get(nodeId);
         return nodeProgress != null && nodeProgress.isFinished();
     }
@@ -96,7 +102,8 @@ public record Job(
     }
 
     public Job withProgress(long nodeId, JobProgress nodeProgress) {
-        Map<Long, JobProgress> newProgress = new TreeMap<>(progress);
+        // The report of a driver includes the work of its predecessors.
+        Map<Long, JobProgress> newProgress = new TreeMap<>(getKind().hasDriver() ? Map.of() : progress);
         newProgress.put(nodeId, nodeProgress);
         return new Job(
                 id,

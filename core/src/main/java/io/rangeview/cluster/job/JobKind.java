@@ -7,12 +7,24 @@ public enum JobKind {
     /** Rebuilds a view from its base table; each phase rebuilds one slot. */
     REBUILD(3),
     /** Phase 0 scrubs base replicas and phase 1 scrubs view replicas. */
-    REPAIR(2);
+    REPAIR(2),
+    /** Phase 0 copies the ranges, and phase 1 adds their changes up to one instant. */
+    BACKUP(2),
+    /**
+     * Phase 0 checks a backup, and ends a dry run. Phase 1 loads its rows, and phase 2 publishes its tables and builds their
+     * views.
+     */
+    RESTORE(3);
 
     private final int phaseCount;
 
     JobKind(int phaseCount) {
         this.phaseCount = phaseCount;
+    }
+
+    /** Returns whether the metadata leader alone runs and reports the job, so that it waits for no other member. */
+    public boolean hasDriver() {
+        return this == BACKUP || this == RESTORE;
     }
 
     int getPhaseCount() {

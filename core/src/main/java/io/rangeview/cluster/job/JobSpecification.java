@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a {@link Job} covers.
@@ -14,9 +15,16 @@ import java.util.Objects;
  * @param firstRange the first base range, inclusive
  * @param lastRange the last base range, inclusive
  * @param selectedRanges the base ranges in ascending order, or empty for the whole interval. Format 1 lacks it
+ * @param backup null unless {@code kind} is {@code BACKUP} or {@code RESTORE}
  */
 public record JobSpecification(
-        JobKind kind, int viewId, int firstRange, int lastRange, boolean isDryRun, List<Integer> selectedRanges) {
+        JobKind kind,
+        int viewId,
+        int firstRange,
+        int lastRange,
+        boolean isDryRun,
+        List<Integer> selectedRanges,
+        @Nullable BackupOptions backup) {
     public static final int ALL_VIEWS = 0;
 
     public JobSpecification {
@@ -24,13 +32,19 @@ public record JobSpecification(
     }
 
     public JobSpecification(JobKind kind, int viewId, int firstRange, int lastRange, boolean isDryRun) {
-        this(kind, viewId, firstRange, lastRange, isDryRun, List.of());
+        this(kind, viewId, firstRange, lastRange, isDryRun, List.of(), null);
+    }
+
+    public static JobSpecification createBackupJob(
+            JobKind kind, int rangeCount, BackupOptions options, boolean isDryRun) {
+        return new JobSpecification(kind, ALL_VIEWS, 0, rangeCount - 1, isDryRun, List.of(), options);
     }
 
     /** Returns a rebuild of the segments of all views that come from {@code baseRanges}, which is not empty. */
     public static JobSpecification createRebuild(BitSet baseRanges) {
         List<Integer> ranges = baseRanges.stream().boxed().toList();
-        return new JobSpecification(JobKind.REBUILD, ALL_VIEWS, ranges.getFirst(), ranges.getLast(), false, ranges);
+        return new JobSpecification(
+                JobKind.REBUILD, ALL_VIEWS, ranges.getFirst(), ranges.getLast(), false, ranges, null);
     }
 
     /** Returns whether the job checks and fixes all data of a cluster with {@code rangeCount} ranges. */

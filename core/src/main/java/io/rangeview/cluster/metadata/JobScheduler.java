@@ -6,6 +6,7 @@ import io.rangeview.cluster.job.JobProgress;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.job.JobTotals;
+import io.rangeview.schema.StagedTables;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -51,6 +52,7 @@ record JobScheduler(MetadataDraft draft) {
                 .toList();
         finishedPhases.forEach(this::endPhase);
         finishedPhases.forEach(this::cancelCoveredRebuilds);
+        draft.schema = StagedTables.dropAbandonedTables(draft.schema, this::isUnfinished);
         for (Job job : draft.jobs) {
             if (job.state() == JobState.QUEUED && canStart(job)) {
                 replaceJob(job.withState(JobState.RUNNING));
@@ -151,6 +153,11 @@ record JobScheduler(MetadataDraft draft) {
         }
     }
 
+    private boolean isUnfinished(long jobId) {
+        return draft.jobs.stream()
+                .anyMatch(job -> job.id() == jobId && !job.state().isTerminal());
+    }
+
     private boolean canStart(Job job) {
         if (job.isAutomatic() && job.getKind() == JobKind.REPAIR) {
             long runningCount = draft.jobs.stream()
@@ -161,9 +168,10 @@ record JobScheduler(MetadataDraft draft) {
             return runningCount < MAX_RUNNING_AUTOMATIC_JOBS;
         }
         // Two rebuilds in different phases would take two slots out of service. A paused one may be in mid-slot.
-        return job.getKind() != JobKind.REBUILD
+        // A node keeps the snapshots of one backup at a time.
+        return (job.getKind() != JobKind.REBUILD && job.getKind() != JobKind.BACKUP)
                 || draft.jobs.stream()
-                        .noneMatch(other -> other.getKind() == JobKind.REBUILD
+                        .noneMatch(other -> other.getKind() == job.getKind()
                                 && other.id() < job.id()
                                 && !other.state().isTerminal());
     }

@@ -164,7 +164,9 @@ record JobTransitions(MetadataDraft draft, JobScheduler scheduler) {
             return CommandResult.createRefusal("node " + nodeId + " is not an unreachable member");
         }
         for (Job job : draft.jobs) {
-            if (job.state() != JobState.RUNNING || job.isPhaseFinishedBy(nodeId)) {
+            if (job.state() != JobState.RUNNING
+                    || job.isPhaseFinishedBy(nodeId)
+                    || job.getKind().hasDriver()) {
                 continue;
             }
             if (job.getKind() == JobKind.BUILD) {
@@ -238,8 +240,13 @@ record JobTransitions(MetadataDraft draft, JobScheduler scheduler) {
         if (specification.kind() == JobKind.BUILD) {
             return "a build starts only with a new view";
         }
-        if (specification.isDryRun() && specification.kind() != JobKind.REPAIR) {
-            return "only a repair can be a dry run";
+        if (specification.isDryRun()
+                && specification.kind() != JobKind.REPAIR
+                && specification.kind() != JobKind.RESTORE) {
+            return "only a repair or a restore can be a dry run";
+        }
+        if (specification.kind().hasDriver() != (specification.backup() != null)) {
+            return "a backup and a restore need a location, and no other job takes one";
         }
         if (draft.ranges.isEmpty()) {
             return "the cluster is still waiting for its initial nodes";

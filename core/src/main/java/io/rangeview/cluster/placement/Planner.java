@@ -57,7 +57,9 @@ public record Planner(Duration nodeDownTimeout, int maxMovesPerReceiver) {
         for (Member member : metadata.members()) {
             long nodeId = member.getId();
             boolean isBlockingJob = metadata.jobs().stream()
-                    .anyMatch(job -> job.state() == JobState.RUNNING && !job.isPhaseFinishedBy(nodeId));
+                    .anyMatch(job -> job.state() == JobState.RUNNING
+                            && !job.isPhaseFinishedBy(nodeId)
+                            && !job.getKind().hasDriver());
             if (isBlockingJob
                     && health.isDownFor(nodeId, nodeDownTimeout)
                     && !movePlanner.hasMovesFrom(nodeId)

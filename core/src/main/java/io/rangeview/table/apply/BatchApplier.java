@@ -131,6 +131,7 @@ public final class BatchApplier {
             case Command.ContinueDelete _ -> outcome = writeApplier.continueDelete();
             case Command.LogBatch batch -> outcome = writeApplier.logBatch(batch, index);
             case Command.FinishBatch finish -> outcome = writeApplier.finishBatch(finish.batchIndex());
+            case Command.Restore restore -> outcome = new RowRestorer(state, buffer, recorder).restoreRows(restore);
             case Command.SetSchema setSchema -> applySchema(setSchema.schema());
             case Command.ContinueSweep _ -> createCleaner().continueSweep();
             case Command.ExpireRows _ -> expireRows();

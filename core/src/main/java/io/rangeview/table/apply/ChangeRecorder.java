@@ -58,6 +58,12 @@ final class ChangeRecorder {
         recordMutation(new RowMutation(key, record, List.of(), List.of()), oldRecord, List.of());
     }
 
+    /** Adds a whole row, which must be absent, to a table that has no views. */
+    void recordInsert(RowMutation row) {
+        recordMutation(row, null, List.of());
+        recordExpiry(row.key(), 0, BaseRow.decode(row.record()).getCleanupSeconds());
+    }
+
     List<ViewDelta> getDeltas() {
         return deltas;
     }

@@ -47,6 +47,9 @@ public sealed interface Command {
     /** Commits a logged batch. It is encoded as a {@link Write} of kind {@link WriteKind#BATCH_LOG}. */
     record LogBatch(long leaderTimeMicros, WriteId id, LoggedBatch batch) implements Command {}
 
+    /** Stores rows of a backup. It is encoded as a {@link Write} of kind {@link WriteKind#RESTORE}. */
+    record Restore(long leaderTimeMicros, WriteId id, RestoredRows rows) implements Command {}
+
     /** States that every part of the batch that was logged at {@code batchIndex} is applied. */
     record FinishBatch(long leaderTimeMicros, long batchIndex) implements Command {}
 
@@ -136,6 +139,9 @@ public sealed interface Command {
     private static Command decodeWrite(long leaderTimeMicros, @Nullable BitSet refusedViewRanges, ByteReader reader) {
         WriteId id = WriteId.readFrom(reader);
         WriteKind kind = WriteKind.readFrom(reader);
+        if (kind == WriteKind.RESTORE) {
+            return new Restore(leaderTimeMicros, id, RestoredRows.readFrom(reader));
+        }
         return kind == WriteKind.BATCH_LOG
                 ? new LogBatch(leaderTimeMicros, id, LoggedBatch.readFrom(reader))
                 : new Write(leaderTimeMicros, id, kind, PartitionWrite.readFrom(reader), refusedViewRanges);

@@ -48,7 +48,11 @@ public final class RangeScan implements AutoCloseable {
 
     /** Opens a scan, unless the store holds no complete state of the range. It blocks on the disk. */
     public static Optional<RangeScan> open(Store store, RangeKeyspace keyspace) {
-        StoreSnapshot snapshot = store.openSnapshot();
+        return open(store.openSnapshot(), keyspace);
+    }
+
+    /** As {@link #open(Store, RangeKeyspace)}, and takes over {@code snapshot}. */
+    public static Optional<RangeScan> open(StoreSnapshot snapshot, RangeKeyspace keyspace) {
         RangeState state = RangeState.load(snapshot, keyspace);
         if (state == null) {
             snapshot.close();
@@ -113,11 +117,11 @@ public final class RangeScan implements AutoCloseable {
         remainingTableIds.addAll(state.getSchema().listBaseTableIds());
     }
 
-    StoreReader getSnapshot() {
+    public StoreReader getSnapshot() {
         return snapshot;
     }
 
-    ChangeLog getChangeLog() {
+    public ChangeLog getChangeLog() {
         return new ChangeLog(snapshot, state.getKeyspace());
     }
 

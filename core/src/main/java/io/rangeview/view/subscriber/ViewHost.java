@@ -242,7 +242,9 @@ public final class ViewHost {
     private static BitSet findPausedRanges(Assignment assignment, int viewId) {
         BitSet ranges = new BitSet();
         for (Job job : assignment.pausedJobs()) {
-            if (job.getKind() != JobKind.REPAIR && job.specification().containsView(viewId)) {
+            if (job.getKind() != JobKind.REPAIR
+                    && !job.getKind().hasDriver()
+                    && job.specification().containsView(viewId)) {
                 boolean isBuild = job.getKind() == JobKind.BUILD;
                 ranges.or(
                         isBuild

@@ -68,6 +68,7 @@ final class Machine {
                 disk.getBaseStore(),
                 disk.getViewStore(),
                 disk.getMetadataFile(),
+                cluster.getBackupStorage(),
                 shape.options());
         Node.start(environment).thenAccept(startedNode -> {
             node = startedNode;

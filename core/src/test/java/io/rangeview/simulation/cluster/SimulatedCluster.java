@@ -25,6 +25,7 @@ final class SimulatedCluster {
     private static final Logger LOGGER = LoggerFactory.getLogger(SimulatedCluster.class);
 
     private final Simulator simulator;
+    private final MemoryBackupStorage backupStorage = new MemoryBackupStorage();
     private final SimulatedNetwork network;
     private final ClusterShape shape;
     private final RaftLogOptions logOptions;
@@ -211,6 +212,10 @@ final class SimulatedCluster {
 
     SimulatedNetwork getNetwork() {
         return network;
+    }
+
+    MemoryBackupStorage getBackupStorage() {
+        return backupStorage;
     }
 
     ClusterShape getShape() {

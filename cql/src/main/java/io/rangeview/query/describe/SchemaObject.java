@@ -33,7 +33,7 @@ record SchemaObject(String keyspace, Kind kind, String name, Supplier<String> cr
                     .sorted(Comparator.comparing(UserType::name))
                     .forEach(type -> addTypes(type, addedTypeNames, objects));
         }
-        for (Table table : sortByName(schema.tables())) {
+        for (Table table : sortByName(schema.listNamedTables())) {
             if (!table.isView()) {
                 objects.addAll(listTableAndViews(table, schema));
             }

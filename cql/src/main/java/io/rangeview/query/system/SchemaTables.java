@@ -174,7 +174,7 @@ final class SchemaTables {
     }
 
     private static List<Table> listTables(ClusterMetadata metadata) {
-        return metadata.schema().tables().stream().sorted(NAME_ORDER).toList();
+        return metadata.schema().listNamedTables().stream().sorted(NAME_ORDER).toList();
     }
 
     private static SystemRow describeRelation(ClusterMetadata metadata, Table table) {

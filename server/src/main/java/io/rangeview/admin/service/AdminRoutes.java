@@ -6,6 +6,7 @@ import static io.rangeview.admin.service.Route.createPost;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 
 import io.rangeview.admin.AdminException;
+import io.rangeview.admin.BackupRequest;
 import io.rangeview.admin.BlockedPeers;
 import io.rangeview.admin.FaultRequest;
 import io.rangeview.admin.JobRequest;
@@ -31,11 +32,13 @@ final class AdminRoutes {
     private final AdministeredNode node;
     private final JobOperations jobs;
     private final ClusterOperations cluster;
+    private final BackupOperations backups;
 
     AdminRoutes(AdministeredNode node) {
         MetadataAccess metadataAccess = new MetadataAccess(node.getMetadataService());
         this.node = node;
         this.jobs = new JobOperations(metadataAccess);
+        this.backups = new BackupOperations(metadataAccess, jobs, node.getBackupStorage());
         this.cluster = new ClusterOperations(node, metadataAccess);
     }
 
@@ -48,6 +51,8 @@ final class AdminRoutes {
                 createGet("/v1/jobs/{number}", request -> jobs.getJob(request.getNumericPathParameter())),
                 createJobStartRoute("/v1/repair", JobKind.REPAIR),
                 createJobStartRoute("/v1/rebuild", JobKind.REBUILD),
+                createPost("/v1/backup", request -> backups.startBackup(request.decodeBody(BackupRequest.class))),
+                createPost("/v1/restore", request -> backups.startRestore(request.decodeBody(BackupRequest.class))),
                 createJobStateRoute("/v1/jobs/{number}/pause", JobState.PAUSED),
                 createJobStateRoute("/v1/jobs/{number}/resume", JobState.RUNNING),
                 createJobStateRoute("/v1/jobs/{number}/cancel", JobState.CANCELLED),

@@ -3,6 +3,7 @@ package io.rangeview.admin.service;
 import io.rangeview.admin.CqlStatistics;
 import io.rangeview.admin.DiskStatistics;
 import io.rangeview.admin.NodeDescription;
+import io.rangeview.backup.format.BackupStorage;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.metrics.TableLatencies;
 import io.rangeview.node.NodeStatus;
@@ -35,6 +36,8 @@ public interface AdministeredNode {
     DiskStatistics getDiskStatistics();
 
     FaultInjector getFaultInjector();
+
+    BackupStorage getBackupStorage();
 
     CompletableFuture<Void> setTrafficFilter(TrafficFilter filter);
 

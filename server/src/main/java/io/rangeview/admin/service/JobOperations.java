@@ -8,6 +8,7 @@ import io.rangeview.admin.JobRequest;
 import io.rangeview.admin.JobStatus;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobProgress;
@@ -77,6 +78,7 @@ final class JobOperations {
 
     private static JobStatus describeJob(ClusterMetadata metadata, Job job) {
         JobSpecification specification = job.specification();
+        BackupOptions backup = specification.backup();
         JobTotals totals = job.getTotals();
         return new JobStatus(
                 job.id(),
@@ -105,7 +107,9 @@ final class JobOperations {
                 (int) IntStream.rangeClosed(specification.firstRange(), specification.lastRange())
                         .filter(specification::containsRange)
                         .count(),
-                specification.isFullRepair(metadata.identity().rangeCount()));
+                specification.isFullRepair(metadata.identity().rangeCount()),
+                backup == null ? null : backup.location(),
+                backup == null ? null : backup.backupName());
     }
 
     private static @Nullable String getViewName(ClusterMetadata metadata, int viewId) {

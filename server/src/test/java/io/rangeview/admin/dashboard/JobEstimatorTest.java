@@ -46,7 +46,9 @@ class JobEstimatorTest {
                 null,
                 false,
                 2,
-                false);
+                false,
+                null,
+                null);
         return estimator.estimateJobs(List.of(job), nowMillis).getFirst().remainingMillis();
     }
 }

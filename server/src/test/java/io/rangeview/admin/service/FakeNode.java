@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.rangeview.admin.CqlStatistics;
 import io.rangeview.admin.DiskStatistics;
 import io.rangeview.admin.NodeDescription;
+import io.rangeview.backup.format.BackupStorage;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandResult;
@@ -29,6 +30,7 @@ import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.ViewDefinition;
+import io.rangeview.server.backup.LocationStorage;
 import io.rangeview.storage.StoreStatistics;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.transport.netty.TrafficFilter;
@@ -202,6 +204,11 @@ final class FakeNode implements AdministeredNode, MetadataService {
     @Override
     public DiskStatistics getDiskStatistics() {
         return new DiskStatistics(LatencyHistogram.EMPTY, new StoreStatistics(0, 0, 0, 0));
+    }
+
+    @Override
+    public BackupStorage getBackupStorage() {
+        return new LocationStorage();
     }
 
     @Override

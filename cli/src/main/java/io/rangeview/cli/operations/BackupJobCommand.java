@@ -1,0 +1,58 @@
+package io.rangeview.cli.operations;
+
+import io.rangeview.admin.AdminClient;
+import io.rangeview.admin.JobStatus;
+import io.rangeview.cli.client.ClusterClient;
+import io.rangeview.cli.client.JobReports;
+import io.rangeview.cli.command.BaseCommand;
+import io.rangeview.cli.command.ConnectionArguments;
+import io.rangeview.cli.console.Poller;
+import io.rangeview.cli.console.Quantities;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What {@code backup} and {@code restore} share: each starts a job in the cluster, waits, and reports what it copied. */
+abstract class BackupJobCommand extends BaseCommand {
+    @Option(names = "--json", description = "Print the result as JSON.")
+    boolean isJson;
+
+    @Mixin
+    ConnectionArguments connection;
+
+    @Override
+    public final Integer call() throws IOException, InterruptedException {
+        checkOptions();
+        ClusterClient client = connection.createClusterClient();
+        long jobId = startJob(client.connectToLiveNode()).id();
+        getErrorOutput().println("Started job " + jobId + "; it continues if this command is interrupted.");
+        JobStatus job = client.waitUntilJobEnds(jobId, Poller.NO_TIMEOUT);
+        if (isJson) {
+            printJson(job);
+        }
+        JobStartingCommand.checkJobDone(job);
+        if (!isJson) {
+            String outcome = job.dryRun()
+                    ? "intact"
+                    : "copied %d rows, %s".formatted(job.rebuiltRows(), Quantities.formatBytes(job.scannedBytes()));
+            getOutput()
+                    .printf(
+                            "%s. Backup %s at %s: %s%n",
+                            JobReports.describeProgress(job), job.backup(), job.location(), outcome);
+        }
+        return ExitCode.OK;
+    }
+
+    void checkOptions() {}
+
+    abstract JobStatus startJob(AdminClient client);
+
+    /** Makes a directory absolute, because the nodes have other working directories. */
+    static String resolveLocation(String location) {
+        return location.contains("://")
+                ? location
+                : Path.of(location).toAbsolutePath().normalize().toString();
+    }
+}

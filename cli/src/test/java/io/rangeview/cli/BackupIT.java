@@ -1,0 +1,152 @@
+package io.rangeview.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import io.rangeview.admin.AdminClient;
+import io.rangeview.admin.BackupRequest;
+import io.rangeview.admin.ClientCredentials;
+import io.rangeview.cli.client.CqlSessions;
+import io.rangeview.cli.fixture.CommandResult;
+import io.rangeview.cli.fixture.ProcessCluster;
+import io.rangeview.server.config.NodeConfiguration;
+import io.rangeview.server.directory.ClusterDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupIT {
+    private static final int ROW_COUNT = 100;
+    private static final String SCHEMA = """
+            CREATE KEYSPACE freight WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3};
+            CREATE TYPE freight.address (city text, zip int);
+            CREATE TABLE freight.stops (id int, stop int, driver int, address frozen<address>, tags set<text>,
+                manifest text, PRIMARY KEY (id, stop)) WITH CLUSTERING ORDER BY (stop DESC) AND comment = 'routes';
+            CREATE MATERIALIZED VIEW freight.by_driver AS SELECT * FROM freight.stops
+                WHERE driver IS NOT NULL AND id IS NOT NULL AND stop IS NOT NULL PRIMARY KEY (driver, id, stop);
+            CREATE ROLE dispatcher WITH PASSWORD = 'dispatcher-password' AND LOGIN = true;
+            GRANT SELECT ON KEYSPACE freight TO dispatcher""";
+
+    private static ProcessCluster cluster;
+    private static ClientCredentials adminCredentials;
+    private static CqlSession session;
+
+    @TempDir
+    Path directory;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = ProcessCluster.startCluster("backup", 3, 4, ProcessCluster.REQUIRE_CREDENTIALS);
+        adminCredentials = new ClusterDirectory(cluster.getClusterDirectory()).readClientCredentials();
+        session = openSession(adminCredentials);
+        Stream.of(SCHEMA.split(";")).forEach(session::execute);
+        for (int id = 0; id < ROW_COUNT; id++) {
+            session.execute("""
+                    INSERT INTO freight.stops (id, stop, driver, address, tags, manifest)
+                    VALUES (%d, 1, %d, {city: 'Oslo', zip: 150}, {'cold'}, '%s') USING TTL 5000 AND TIMESTAMP %d
+                    """.formatted(id, id % 7, "m".repeat(2000 + id), 1000 + id));
+        }
+        cluster.waitUntilHealthy();
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        try (var _ = cluster) {
+            session.close();
+        }
+    }
+
+    @Test
+    void restoresSchemaRolesWriteTimesAndTtlsAfterDrop() throws Exception {
+        List<String> expectedRows = readRows(session, "stops");
+        List<String> expectedSchema = formatRows(session, "DESCRIBE KEYSPACE freight");
+        runCommand("backup", "--to", directory).assertSuccess();
+        runCommand("restore", "--from", directory).assertFailure(1, "freight.stops already exists");
+        session.execute("DROP ROLE dispatcher");
+        session.execute("DROP KEYSPACE freight");
+
+        runCommand("restore", "--from", directory).assertSuccess();
+
+        assertThat(formatRows(session, "DESCRIBE KEYSPACE freight")).isEqualTo(expectedSchema);
+        for (Row row : session.execute("SELECT id, WRITETIME(manifest), TTL(manifest) FROM freight.stops")) {
+            assertThat(row.getLong(1)).isEqualTo(1000L + row.getInt(0));
+            assertThat(row.getInt(2)).isBetween(1, 5000);
+        }
+        var credentials = new ClientCredentials(adminCredentials.sslContext(), "dispatcher", "dispatcher-password");
+        try (CqlSession roleSession = openSession(credentials)) {
+            assertThat(readRows(roleSession, "stops")).isNotEmpty().isEqualTo(expectedRows);
+            assertThat(readRows(roleSession, "by_driver")).isEqualTo(expectedRows);
+        }
+        var client = new AdminClient(cluster.getNode(1).address(), NodeConfiguration.DEFAULT_ADMIN_PORT, credentials);
+        assertThatThrownBy(() -> client.startBackup(BackupRequest.ofLocation(directory.toString())))
+                .hasMessageContaining("role dispatcher needs");
+    }
+
+    @Test
+    void undoesDeleteFromEarlierBackupAndRefusesDamagedOne() throws Exception {
+        Path location = directory.resolve("weekly");
+        List<String> expectedRows = readRows(session, "stops");
+        String firstName = runCommand("backup", "--to", location, "--json")
+                .assertSuccess()
+                .parseJson()
+                .get("backup")
+                .asText();
+        session.execute("DELETE FROM freight.stops WHERE id = 1 AND stop = 1");
+        var secondBackup =
+                runCommand("backup", "--to", location, "--json").assertSuccess().parseJson();
+        assertThat(secondBackup.get("rebuilt_rows").asInt()).isOne();
+
+        runCommand("restore", "--from", location, "--backup", firstName, "--table=freight.stops", "--as=freight.old")
+                .assertSuccess();
+
+        assertThat(readRows(session, "old")).isEqualTo(expectedRows).isEqualTo(readRows(session, "old_by_driver"));
+        session.execute("DROP MATERIALIZED VIEW freight.old_by_driver");
+        session.execute("DROP TABLE freight.old");
+        try (Stream<Path> paths = Files.walk(location)) {
+            for (Path path : paths.toList()) {
+                assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                        .endsWith("------");
+                if (path.toString().endsWith(".rows")) {
+                    Files.writeString(path, "damaged");
+                }
+            }
+        }
+        assertThat(runCommand("restore", "--from", location, "--verify-only")
+                        .assertExitCode(1)
+                        .errorOutput())
+                .contains("the backup is damaged");
+    }
+
+    private static CommandResult runCommand(Object... arguments) throws IOException, InterruptedException {
+        String login = "--cluster-directory=" + cluster.getClusterDirectory();
+        return cluster.runCommand(
+                Stream.concat(Stream.of(arguments), Stream.of(login)).toArray());
+    }
+
+    private static CqlSession openSession(ClientCredentials credentials) throws IOException {
+        return CqlSessions.openSession(
+                List.of(cluster.getNode(1).getCqlAddress()), credentials, ProcessCluster.TIMEOUT, null);
+    }
+
+    private static List<String> readRows(CqlSession reader, String table) {
+        return formatRows(reader, "SELECT id, stop, driver, address, tags, manifest FROM freight." + table);
+    }
+
+    private static List<String> formatRows(CqlSession reader, String cql) {
+        return reader.execute(SimpleStatement.newInstance(cql).setConsistencyLevel(ConsistencyLevel.ALL)).all().stream()
+                .map(Row::getFormattedContents)
+                .sorted()
+                .toList();
+    }
+}

@@ -1,0 +1,105 @@
+package io.rangeview.backup;
+
+import io.rangeview.backup.format.BackupException;
+import io.rangeview.backup.task.Steps;
+import io.rangeview.backup.task.Task;
+import io.rangeview.backup.task.TaskResult;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+
+/**
+ * One attempt to open a snapshot of every range such that each logged batch is in all of them or in none. Each round
+ * starts when the one before it has ended on all nodes:
+ *
+ * <ol>
+ *   <li>Coordinators hold new logged batches back. No other write waits.
+ *   <li>One replica of each range notes an index at which its batch log is empty.
+ *   <li>Those replicas open snapshots that hold every acknowledged write.
+ *   <li>They confirm that their ranges have logged no batch since the noted indexes.
+ *   <li>The batches continue.
+ * </ol>
+ *
+ * A batch that was logged before its range's noted index had all its parts applied before round 3. Any other was logged
+ * after round 3, so none of its parts was applied by then. Neither depends on round 1, on a timeout or on a clock.
+ */
+final class BackupCut {
+    private final Driver driver;
+    private final long id;
+    private final List<Long> nodeIds;
+    private final Map<Long, List<Integer>> rangesByNodeId = new TreeMap<>();
+    private final List<Long> nodeIdsByRange = new ArrayList<>();
+
+    BackupCut(Driver driver) {
+        this.driver = driver;
+        this.id = driver.environment().runtime().random().nextLong(1, Long.MAX_VALUE);
+        this.nodeIds = driver.listReachableMembers();
+    }
+
+    long getId() {
+        return id;
+    }
+
+    /** Returns the node that has the snapshot of {@code range}. */
+    long getNodeId(int range) {
+        return nodeIdsByRange.get(range);
+    }
+
+    CompletableFuture<?> openSnapshots() {
+        return runOptionalRound(_ -> new Task.HoldBatches(id))
+                .thenCompose(_ -> runOptionalRound(this::createDrainTask))
+                .thenAccept(this::assignRanges)
+                .thenCompose(_ ->
+                        runRound(nodeId -> new Task.OpenSnapshots(id, rangesByNodeId.getOrDefault(nodeId, List.of()))))
+                .thenCompose(_ -> runRound(_ -> new Task.CheckBatchLogs(id)))
+                .whenComplete((_, _) -> {
+                    var _ = runOptionalRound(_ -> new Task.ReleaseBatches(id));
+                });
+    }
+
+    private Task createDrainTask(long nodeId) {
+        return new Task.FindDrainedRanges(
+                id, driver.getMetadata().findHeldRanges(nodeId).stream().boxed().toList());
+    }
+
+    /** @param drained the answer of each of {@link #nodeIds} */
+    private void assignRanges(List<TaskResult> drained) {
+        int rangeCount = driver.getMetadata().ranges().size();
+        List<List<Long>> candidatesByRange = IntStream.range(0, rangeCount)
+                .<List<Long>>mapToObj(_ -> new ArrayList<>())
+                .toList();
+        for (int index = 0; index < nodeIds.size(); index++) {
+            for (int range : drained.get(index).ranges()) {
+                candidatesByRange.get(range).add(nodeIds.get(index));
+            }
+        }
+        for (int range = 0; range < rangeCount; range++) {
+            String cause = "range " + range + " has no majority, or an unfinished logged batch";
+            long nodeId = candidatesByRange.get(range).stream()
+                    .min(Comparator.comparingInt(candidate ->
+                            rangesByNodeId.getOrDefault(candidate, List.of()).size()))
+                    .orElseThrow(() -> BackupException.createUnavailable(cause));
+            rangesByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(range);
+            nodeIdsByRange.add(nodeId);
+        }
+    }
+
+    /** Asks all nodes, and goes on without those that fail. */
+    private CompletableFuture<List<TaskResult>> runOptionalRound(LongFunction<Task> taskFactory) {
+        return Steps.collectResults(nodeIds.stream()
+                .map(nodeId -> driver.runTask(nodeId, taskFactory.apply(nodeId)).exceptionally(_ -> TaskResult.EMPTY))
+                .toList());
+    }
+
+    /** Asks the nodes that have ranges. */
+    private CompletableFuture<List<TaskResult>> runRound(LongFunction<Task> taskFactory) {
+        return Steps.collectResults(rangesByNodeId.keySet().stream()
+                .map(nodeId -> driver.runTask(nodeId, taskFactory.apply(nodeId)))
+                .toList());
+    }
+}

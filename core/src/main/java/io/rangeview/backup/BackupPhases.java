@@ -1,0 +1,110 @@
+package io.rangeview.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.backup.format.BackupException;
+import io.rangeview.backup.format.BackupFile;
+import io.rangeview.backup.format.Manifest;
+import io.rangeview.backup.format.RangeImage;
+import io.rangeview.backup.task.Steps;
+import io.rangeview.backup.task.Task;
+import io.rangeview.cluster.ClusterMetadata;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * The phases of a backup. Phase 0 copies each range at a time of its own. Phase 1 takes a {@link BackupCut}, copies what has
+ * changed since, and writes the manifest. If a node fails in phase 1, another cut continues from what was copied.
+ */
+record BackupPhases(Driver driver) {
+    private static final int MAX_PARALLEL_LISTINGS = 16;
+
+    CompletableFuture<?> runPhase() {
+        return driver.job().phase() == 0 ? copyRanges() : copyCut();
+    }
+
+    private CompletableFuture<?> copyRanges() {
+        return new RangeTasks(
+                        driver,
+                        getRangeCount(),
+                        this::listReachableReplicas,
+                        range -> new Task.CopyRange(getLocation(), range, 0),
+                        true)
+                .runTasks();
+    }
+
+    private CompletableFuture<?> copyCut() {
+        driver.progress().clearFinishedRanges();
+        return driver.steps()
+                .awaitResult(driver.getDatabase().refreshMetadata())
+                .thenCompose(metadata -> driver.steps()
+                        .awaitResult(driver.getDatabase().awaitSchemaInAllRanges())
+                        .thenCompose(_ -> copyImages(new BackupCut(driver)))
+                        .thenCompose(
+                                images -> finishBackup(new Manifest(metadata.schema(), metadata.roles(), images))));
+    }
+
+    private CompletableFuture<List<RangeImage>> copyImages(BackupCut cut) {
+        return cut.openSnapshots()
+                .thenCompose(_ -> new RangeTasks(
+                                driver,
+                                getRangeCount(),
+                                range -> List.of(cut.getNodeId(range)),
+                                range -> new Task.CopyRange(getLocation(), range, cut.getId()),
+                                false)
+                        .runTasks())
+                .thenApply(results -> results.values().stream()
+                        .map(result -> requireNonNull(result.image()))
+                        .toList());
+    }
+
+    private CompletableFuture<?> finishBackup(Manifest manifest) {
+        if (manifest.ranges().stream()
+                .anyMatch(image -> image.schemaVersion() != manifest.schema().version())) {
+            throw BackupException.createUnavailable("the schema changed while the snapshots were opened");
+        }
+        String name = Manifest.getFileName(driver.getOptions().backupName());
+        return checkFiles(manifest, 0)
+                .thenCompose(_ -> driver.steps().runOnWorker(() -> BackupFile.encodeJson(name, manifest)))
+                .thenCompose(file -> driver.getStorage().writeFile(getLocation(), name, file));
+    }
+
+    /** A path that names another directory on each machine would otherwise give a backup that nobody can restore. */
+    private CompletableFuture<?> checkFiles(Manifest manifest, int firstRange) {
+        int endRange = Math.min(getRangeCount(), firstRange + MAX_PARALLEL_LISTINGS);
+        CompletableFuture<?> checks = Steps.collectResults(IntStream.range(firstRange, endRange)
+                .mapToObj(range -> checkRangeFiles(range, manifest.ranges().get(range)))
+                .toList());
+        return endRange == getRangeCount() ? checks : checks.thenCompose(_ -> checkFiles(manifest, endRange));
+    }
+
+    private CompletableFuture<Void> checkRangeFiles(int range, RangeImage image) {
+        ClusterMetadata metadata = driver.getMetadata();
+        String directory = RangeImage.getDirectory(metadata.identity().clusterId(), range);
+        return driver.steps()
+                .awaitResult(driver.getStorage().listFiles(getLocation(), directory))
+                .thenAccept(sizesByName -> {
+                    if (!image.isListed(sizesByName)) {
+                        throw new BackupException(
+                                BackupException.Kind.STORAGE,
+                                "files that another node wrote to " + getLocation() + "/" + directory
+                                        + " are missing; all nodes must share the location");
+                    }
+                });
+    }
+
+    private List<Long> listReachableReplicas(int range) {
+        return driver.getMetadata().ranges().get(range).replicas().stream()
+                .filter(driver.channel()::isReachable)
+                .toList();
+    }
+
+    private int getRangeCount() {
+        return driver.getMetadata().ranges().size();
+    }
+
+    private String getLocation() {
+        return driver.getOptions().location();
+    }
+}

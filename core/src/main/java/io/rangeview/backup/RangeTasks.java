@@ -1,0 +1,131 @@
+package io.rangeview.backup;
+
+import io.rangeview.backup.format.BackupException;
+import io.rangeview.backup.task.Task;
+import io.rangeview.backup.task.TaskResult;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one task for each unfinished range of a phase, a few at a time on each node. */
+final class RangeTasks {
+    private static final int MAX_TASKS_PER_NODE = 4;
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private final Driver driver;
+    private final IntFunction<List<Long>> candidateFinder;
+    private final IntFunction<Task> taskFactory;
+    private final boolean isRepeatable;
+    private final BitSet waitingRanges;
+    private final int taskCount;
+    private final Map<Long, Integer> taskCountsByNodeId = new HashMap<>();
+    private final Map<Integer, Long> failedNodeIdsByRange = new HashMap<>();
+    private final Map<Integer, TaskResult> resultsByRange = new TreeMap<>();
+    private final CompletableFuture<Map<Integer, TaskResult>> future = new CompletableFuture<>();
+
+    /**
+     * @param candidateFinder returns the nodes that can run the task of a range
+     * @param isRepeatable whether a task whose node is unavailable is repeated. Otherwise that fails all
+     */
+    RangeTasks(
+            Driver driver,
+            int rangeCount,
+            IntFunction<List<Long>> candidateFinder,
+            IntFunction<Task> taskFactory,
+            boolean isRepeatable) {
+        this.driver = driver;
+        this.candidateFinder = candidateFinder;
+        this.taskFactory = taskFactory;
+        this.isRepeatable = isRepeatable;
+        this.waitingRanges = driver.progress().findUnfinishedRanges(rangeCount);
+        this.taskCount = waitingRanges.cardinality();
+    }
+
+    /** Returns the results by range. */
+    CompletableFuture<Map<Integer, TaskResult>> runTasks() {
+        pollTasks();
+        return future;
+    }
+
+    private void pollTasks() {
+        startTasks();
+        if (!future.isDone()) {
+            var _ = driver.steps().awaitDelay(RETRY_DELAY_NANOS).whenComplete((_, failure) -> {
+                if (failure == null) {
+                    pollTasks();
+                } else {
+                    future.completeExceptionally(failure);
+                }
+            });
+        }
+    }
+
+    private void startTasks() {
+        if (resultsByRange.size() == taskCount) {
+            future.complete(resultsByRange);
+        }
+        long capacity =
+                (long) MAX_TASKS_PER_NODE * driver.getMetadata().members().size();
+        for (int range = waitingRanges.nextSetBit(0);
+                range >= 0 && !future.isDone() && countStartedTasks() < capacity;
+                range = waitingRanges.nextSetBit(range + 1)) {
+            Long nodeId = chooseNode(range);
+            if (nodeId != null) {
+                startTask(range, nodeId);
+            }
+        }
+    }
+
+    private int countStartedTasks() {
+        return taskCount - resultsByRange.size() - waitingRanges.cardinality();
+    }
+
+    /** Returns the least busy candidate, but not the one on which the task last failed, unless it is the only one. */
+    private @Nullable Long chooseNode(int range) {
+        List<Long> candidates = candidateFinder.apply(range);
+        return candidates.stream()
+                .filter(nodeId -> candidates.size() == 1 || !nodeId.equals(failedNodeIdsByRange.get(range)))
+                .filter(nodeId -> countTasks(nodeId) < MAX_TASKS_PER_NODE)
+                .min(Comparator.comparingInt(this::countTasks))
+                .orElse(null);
+    }
+
+    private int countTasks(long nodeId) {
+        return taskCountsByNodeId.getOrDefault(nodeId, 0);
+    }
+
+    private void startTask(int range, long nodeId) {
+        waitingRanges.clear(range);
+        taskCountsByNodeId.merge(nodeId, 1, Integer::sum);
+        var _ = driver.runTask(nodeId, taskFactory.apply(range)).whenComplete((result, failure) -> {
+            if (failure != null) {
+                handleFailure(range, nodeId, BackupException.fromFailure(failure));
+                return;
+            }
+            taskCountsByNodeId.merge(nodeId, -1, Integer::sum);
+            resultsByRange.put(range, result);
+            driver.progress().addResult(range, result);
+            startTasks();
+        });
+    }
+
+    private void handleFailure(int range, long nodeId, BackupException failure) {
+        if (!isRepeatable || failure.getKind() != BackupException.Kind.UNAVAILABLE) {
+            future.completeExceptionally(failure);
+            return;
+        }
+        failedNodeIdsByRange.put(range, nodeId);
+        var _ = driver.steps().awaitDelay(RETRY_DELAY_NANOS).thenRun(() -> {
+            taskCountsByNodeId.merge(nodeId, -1, Integer::sum);
+            waitingRanges.set(range);
+            startTasks();
+        });
+    }
+}

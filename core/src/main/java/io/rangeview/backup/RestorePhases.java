@@ -1,0 +1,126 @@
+package io.rangeview.backup;
+
+import io.rangeview.backup.format.BackupException;
+import io.rangeview.backup.format.BackupFile;
+import io.rangeview.backup.format.Manifest;
+import io.rangeview.backup.task.Steps;
+import io.rangeview.backup.task.Task;
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.role.Role;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+
+/**
+ * The phases of a restore.
+ *
+ * <pre>
+ * 0  reads and checks the whole backup, and changes nothing
+ * 1  adds staged tables, which clients cannot see, and fills them
+ * 2  publishes the tables in one schema change, adds the roles, and waits until the views are built
+ * </pre>
+ *
+ * The metadata drops the staged tables if the job fails or is cancelled.
+ */
+record RestorePhases(Driver driver) {
+    private static final long BUILD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    CompletableFuture<?> runPhase() {
+        String name = Manifest.getFileName(driver.getOptions().backupName());
+        return driver.steps()
+                .awaitResult(driver.getStorage().readFile(getLocation(), name))
+                .thenCompose(
+                        file -> driver.steps().runOnWorker(() -> BackupFile.decodeJson(name, file, Manifest.class)))
+                .thenCompose(manifest -> {
+                    RestorePlan plan = new RestorePlan(manifest.schema(), driver.getOptions());
+                    return switch (driver.job().phase()) {
+                        case 0 -> verifyRanges(manifest);
+                        case 1 -> loadRanges(manifest, plan);
+                        default -> publishTables(manifest, plan);
+                    };
+                });
+    }
+
+    private CompletableFuture<Boolean> verifyRanges(Manifest manifest) {
+        return runTasks(
+                manifest,
+                range -> new Task.VerifyRange(getLocation(), manifest.ranges().get(range)));
+    }
+
+    private CompletableFuture<Boolean> loadRanges(Manifest manifest, RestorePlan plan) {
+        return changeSchema(schema -> {
+                    plan.checkConflicts(schema);
+                    return plan.stageTables(schema, driver.job().id());
+                })
+                .thenCompose(_ -> {
+                    Schema schema = driver.getMetadata().schema();
+                    Map<Integer, Integer> tableIds =
+                            RestorePlan.findStagedTableIds(schema, driver.job().id());
+                    return runTasks(
+                            manifest,
+                            range -> new Task.LoadRange(
+                                    getLocation(), manifest.ranges().get(range), tableIds, schema.version()));
+                });
+    }
+
+    private CompletableFuture<Boolean> publishTables(Manifest manifest, RestorePlan plan) {
+        return changeSchema(schema -> plan.publishTables(schema, driver.job().id()))
+                .thenCompose(_ -> createRoles(manifest))
+                .thenCompose(_ -> driver.steps()
+                        .repeatStep(() ->
+                                driver.steps().awaitDelay(BUILD_POLL_NANOS).thenApply(_ -> isBuilding(plan))));
+    }
+
+    /** An existing role keeps its password and grants, so a restore locks nobody out. */
+    private CompletableFuture<?> createRoles(Manifest manifest) {
+        return driver.steps()
+                .awaitResult(Steps.collectResults(manifest.roles().stream()
+                        .filter(role -> driver.getOptions().table() == null
+                                && driver.getMetadata().findRole(role.name()) == null)
+                        .map(this::createRole)
+                        .toList()));
+    }
+
+    private CompletableFuture<Void> createRole(Role role) {
+        return driver.getDatabase()
+                .submitRoleCommand(new MetadataCommand.CreateRole(role))
+                .thenCompose(result -> driver.getDatabase().refreshMetadata().thenAccept(metadata -> {
+                    if (!result.isAccepted() && metadata.findRole(role.name()) == null) {
+                        throw BackupException.createInvalid(
+                                "the tables are restored, but role " + role.name() + " is not: " + result.message());
+                    }
+                }));
+    }
+
+    private boolean isBuilding(RestorePlan plan) {
+        ClusterMetadata metadata = driver.getMetadata();
+        List<Integer> viewIds = plan.listRestoredViews(metadata.schema()).stream()
+                .map(Table::id)
+                .toList();
+        return metadata.jobs().stream()
+                .anyMatch(job -> job.getKind() == JobKind.BUILD
+                        && !job.state().isTerminal()
+                        && viewIds.contains(job.specification().viewId()));
+    }
+
+    private CompletableFuture<Boolean> changeSchema(UnaryOperator<Schema> change) {
+        return driver.steps().awaitResult(driver.getDatabase().changeSchema(change));
+    }
+
+    private CompletableFuture<Boolean> runTasks(Manifest manifest, IntFunction<Task> taskFactory) {
+        return new RangeTasks(driver, manifest.ranges().size(), _ -> driver.listReachableMembers(), taskFactory, true)
+                .runTasks()
+                .thenApply(_ -> true);
+    }
+
+    private String getLocation() {
+        return driver.getOptions().location();
+    }
+}

@@ -1,0 +1,192 @@
+package io.rangeview.backup;
+
+import static io.rangeview.backup.format.BackupException.createInvalid;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.rangeview.backup.format.BackupException;
+import io.rangeview.cluster.job.BackupOptions;
+import io.rangeview.schema.CqlType;
+import io.rangeview.schema.Keyspace;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.StagedTables;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.UserType;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The schema changes of a restore. The first adds {@link StagedTables}, each named after its id in the backup. The second
+ * gives them their names, and adds their keyspaces, types and views, all at once. Methods throw a {@link BackupException} if
+ * the backup conflicts with the cluster's schema.
+ */
+public final class RestorePlan {
+    private final Schema source;
+    private final BackupOptions options;
+    private final List<Table> sourceTables;
+
+    public RestorePlan(Schema source, BackupOptions options) {
+        this.source = source;
+        this.options = options;
+        List<Table> tables = source.listNamedTables().stream()
+                .filter(table -> !table.isView())
+                .toList();
+        this.sourceTables = tables.stream()
+                .filter(table ->
+                        options.table() == null || table.getQualifiedName().equals(options.table()))
+                .toList();
+        if (options.table() != null && sourceTables.isEmpty()) {
+            throw createInvalid("the backup has no table " + options.table() + "; its tables are "
+                    + tables.stream().map(Table::getQualifiedName).toList());
+        }
+    }
+
+    /** Returns the schema that the restore would leave. */
+    public Schema checkConflicts(Schema schema) {
+        return publishTables(stageTables(schema, 0), 0);
+    }
+
+    /** Returns {@code schema} if it has the staged tables already. */
+    Schema stageTables(Schema schema, long jobId) {
+        if (sourceTables.isEmpty() || !StagedTables.listTables(schema, jobId).isEmpty()) {
+            return schema;
+        }
+        List<Table> tables = new ArrayList<>(schema.tables());
+        int nextId = schema.nextTableId();
+        for (Table table : sourceTables) {
+            // The upgrade of an older format waits until the table is whole, because it scans the keys.
+            tables.add(table.withId(nextId++)
+                    .withName(StagedTables.getKeyspaceName(jobId), Integer.toString(table.id()))
+                    .withFormatVersion(Table.FORMAT_VERSION));
+        }
+        return schema.withTables(tables);
+    }
+
+    /** Returns the id of each staged table by its id in the backup. */
+    static Map<Integer, Integer> findStagedTableIds(Schema schema, long jobId) {
+        Map<Integer, Integer> tableIds = new TreeMap<>();
+        StagedTables.listTables(schema, jobId)
+                .forEach(table -> tableIds.put(Integer.valueOf(table.name()), table.id()));
+        return tableIds;
+    }
+
+    /** Returns {@code schema} if an earlier call has published the tables. */
+    Schema publishTables(Schema schema, long jobId) {
+        Map<Integer, Integer> stagedIds = findStagedTableIds(schema, jobId);
+        if (stagedIds.size() != sourceTables.size()) {
+            return schema;
+        }
+        List<Table> tables = new ArrayList<>(schema.tables());
+        tables.removeAll(StagedTables.listTables(schema, jobId));
+        int nextId = schema.nextTableId();
+        for (Table sourceTable : sourceTables) {
+            Table table = renameTable(sourceTable).withId(requireNonNull(stagedIds.get(sourceTable.id())));
+            tables.add(checkName(table, schema));
+            for (Table view : options.skipsViews() ? List.<Table>of() : source.getViewsOf(sourceTable.id())) {
+                String name = table.name().equals(sourceTable.name()) ? view.name() : table.name() + "_" + view.name();
+                Table newView = view.withId(nextId++)
+                        .withName(table.keyspace(), name)
+                        .withFormatVersion(Table.FORMAT_VERSION)
+                        .withView(requireNonNull(view.view()).withBaseTableId(table.id()));
+                tables.add(checkName(newView, schema));
+            }
+        }
+        return addKeyspaces(schema, tables);
+    }
+
+    /** Returns the views that the restored tables have in {@code schema}. */
+    List<Table> listRestoredViews(Schema schema) {
+        List<Table> views = new ArrayList<>();
+        for (Table sourceTable : sourceTables) {
+            Table renamed = renameTable(sourceTable);
+            Table table = schema.findTable(renamed.keyspace(), renamed.name());
+            if (table != null) {
+                views.addAll(schema.getViewsOf(table.id()));
+            }
+        }
+        return views;
+    }
+
+    private Table renameTable(Table table) {
+        String name = requireNonNullElse(options.targetTable(), table.getQualifiedName());
+        int dotIndex = name.indexOf('.');
+        return table.withName(name.substring(0, dotIndex), name.substring(dotIndex + 1));
+    }
+
+    private static Table checkName(Table table, Schema schema) {
+        if (schema.findTable(table.keyspace(), table.name()) != null) {
+            throw createInvalid(
+                    table.getQualifiedName() + " already exists, and a restore overwrites nothing; drop it, or"
+                            + " restore the table under another name");
+        }
+        return table;
+    }
+
+    /** An existing keyspace keeps its options. An existing type is used if it has the backup's fields, or more. */
+    private Schema addKeyspaces(Schema schema, List<Table> tables) {
+        Map<String, Keyspace> keyspaces = new LinkedHashMap<>();
+        schema.keyspaces().forEach(keyspace -> keyspaces.put(keyspace.name(), keyspace));
+        List<UserType> existingTypes = new ArrayList<>();
+        for (Keyspace restored : listRestoredKeyspaces()) {
+            Keyspace keyspace = keyspaces.getOrDefault(restored.name(), restored.withUserTypes(List.of()));
+            List<UserType> types = new ArrayList<>(keyspace.userTypes());
+            for (UserType type : restored.userTypes()) {
+                UserType existingType = keyspace.findUserType(type.name());
+                if (existingType == null) {
+                    types.add(type);
+                } else {
+                    existingTypes.add(checkFields(existingType, type));
+                }
+            }
+            keyspaces.put(keyspace.name(), keyspace.withUserTypes(types));
+        }
+        Schema newSchema = schema.withContent(List.copyOf(keyspaces.values()), tables);
+        for (UserType type : existingTypes) {
+            newSchema = newSchema.withUserType(type);
+        }
+        return newSchema;
+    }
+
+    private List<Keyspace> listRestoredKeyspaces() {
+        if (options.table() == null) {
+            return source.keyspaces();
+        }
+        Table table = sourceTables.getFirst();
+        Keyspace keyspace = requireNonNull(source.findKeyspace(table.keyspace()));
+        List<UserType> types = keyspace.userTypes().stream()
+                .filter(type -> usesType(table, type))
+                .toList();
+        String name = renameTable(table).keyspace();
+        if (!types.isEmpty() && !name.equals(keyspace.name())) {
+            throw createInvalid(table.getQualifiedName() + " uses the type "
+                    + types.getFirst().getQualifiedName() + ", so it can be restored only into keyspace "
+                    + keyspace.name());
+        }
+        return List.of(new Keyspace(name, keyspace.replication(), keyspace.hasDurableWrites(), types));
+    }
+
+    private static boolean usesType(Table table, UserType type) {
+        UserType emptyType = new UserType(type.keyspace(), type.name(), List.of(), List.of(), false);
+        return !table.withUserType(emptyType).getColumns().equals(table.getColumns());
+    }
+
+    private static UserType checkFields(UserType existingType, UserType restoredType) {
+        int fieldCount = restoredType.fieldTypes().size();
+        if (!listFields(existingType, fieldCount).equals(listFields(restoredType, fieldCount))) {
+            throw createInvalid("type " + existingType.getQualifiedName() + " already exists with other fields");
+        }
+        return existingType;
+    }
+
+    private static List<List<String>> listFields(UserType type, int maxCount) {
+        return List.of(
+                type.fieldNames().stream().limit(maxCount).toList(),
+                type.fieldTypes().stream()
+                        .limit(maxCount)
+                        .map(CqlType::getCqlName)
+                        .toList());
+    }
+}

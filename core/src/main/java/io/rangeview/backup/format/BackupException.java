@@ -1,0 +1,52 @@
+package io.rangeview.backup.format;
+
+import io.rangeview.request.RequestException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
+
+/** A failed step of a backup or restore. Its message is shown to operators, so it holds no secret. */
+public final class BackupException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final Kind kind;
+
+    /** What the job does about the failure. */
+    public enum Kind {
+        /** A node or range is not available. The step is repeated until it succeeds. */
+        UNAVAILABLE,
+        /** The location failed. The step is repeated a few times. */
+        STORAGE,
+        /** The backup is damaged or conflicts with the cluster. The job fails. */
+        INVALID
+    }
+
+    public BackupException(Kind kind, String message) {
+        super(message);
+        this.kind = kind;
+    }
+
+    public static BackupException createUnavailable(String message) {
+        return new BackupException(Kind.UNAVAILABLE, message);
+    }
+
+    public static BackupException createInvalid(String message) {
+        return new BackupException(Kind.INVALID, message);
+    }
+
+    /** Classifies the failure of a future. */
+    public static BackupException fromFailure(Throwable failure) {
+        return switch (failure) {
+            case CompletionException wrapper when wrapper.getCause() != null -> fromFailure(wrapper.getCause());
+            case BackupException exception -> exception;
+            case RequestException exception
+            when exception.getKind() == RequestException.Kind.INVALID ->
+                createInvalid(String.valueOf(failure.getMessage()));
+            case RequestException _, TimeoutException _ -> createUnavailable(String.valueOf(failure.getMessage()));
+            default -> createInvalid(failure.toString());
+        };
+    }
+
+    public Kind getKind() {
+        return kind;
+    }
+}

@@ -1,0 +1,32 @@
+package io.rangeview.backup.format;
+
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * The rows of one base range at one index of its log. The latest image of each range is also stored by itself, as the
+ * checkpoint from which the same or a later backup continues.
+ *
+ * @param chain the delta chain at {@code index}
+ * @param tableDigests by the id of each base table
+ * @param pendingDeletes the range deletes that had not reached all their rows, which a restore finishes
+ * @param layers oldest first. A row's record is that of its newest layer, and a large cell is in the newest that has it
+ */
+public record RangeImage(
+        int epoch,
+        long index,
+        long chain,
+        long schemaVersion,
+        Map<Integer, Long> tableDigests,
+        byte[] pendingDeletes,
+        List<Layer> layers) {
+    public static String getDirectory(UUID clusterId, int range) {
+        return "data/" + clusterId + "/" + range;
+    }
+
+    /** Returns whether the listing of the range's directory has every file. */
+    public boolean isListed(Map<String, Long> sizesByName) {
+        return layers.stream().allMatch(layer -> layer.isListed(sizesByName));
+    }
+}

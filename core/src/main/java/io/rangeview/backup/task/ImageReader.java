@@ -1,0 +1,42 @@
+package io.rangeview.backup.task;
+
+import io.rangeview.backup.format.LayerMerger;
+import io.rangeview.backup.format.RangeImage;
+import io.rangeview.table.row.RowMutation;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads the rows of a {@link RangeImage} from its location, on the node's maintenance budget. */
+final class ImageReader {
+    private static final int CHUNK_BYTES = 1 << 20;
+
+    private final TaskEnvironment environment;
+    private final Steps steps;
+    private final String location;
+    private final LayerMerger merger;
+
+    ImageReader(TaskEnvironment environment, Steps steps, String location, RangeImage image) {
+        this.environment = environment;
+        this.steps = steps;
+        this.location = location;
+        this.merger = new LayerMerger(image);
+    }
+
+    boolean hasMoreRows() {
+        return !merger.isFinished();
+    }
+
+    /** Returns the next rows, which may be none although more remain. It fails if the image is damaged. */
+    CompletableFuture<List<RowMutation>> readRows() {
+        String name = merger.findRequiredFile();
+        if (name == null) {
+            return steps.runOnWorker(() -> merger.mergeRows(CHUNK_BYTES));
+        }
+        return steps.awaitResult(environment.storage().readFile(location, name))
+                .thenCompose(file -> environment.paceChunk(file.length, 0).thenApply(_ -> file))
+                .thenCompose(file -> steps.runOnWorker(() -> {
+                    merger.addFile(file);
+                    return merger.mergeRows(CHUNK_BYTES);
+                }));
+    }
+}

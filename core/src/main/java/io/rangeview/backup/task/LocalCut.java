@@ -1,0 +1,82 @@
+package io.rangeview.backup.task;
+
+import io.rangeview.backup.format.BackupException;
+import io.rangeview.table.snapshot.RangeScan;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** One node's part of one attempt to take the snapshots of all ranges together. */
+final class LocalCut {
+    /** A replica that lags is left out after this time, so that another takes its range. */
+    private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    private final long id;
+    private final LocalReplicas replicas;
+    private final Map<Integer, LocalReplicas.DrainedReplica> drainedReplicas = new TreeMap<>();
+    private final Map<Integer, CompletableFuture<RangeScan>> scans = new TreeMap<>();
+    private boolean isClosed;
+
+    LocalCut(long id, LocalReplicas replicas) {
+        this.id = id;
+        this.replicas = replicas;
+    }
+
+    long getId() {
+        return id;
+    }
+
+    CompletableFuture<TaskResult> findDrainedRanges(List<Integer> ranges, Steps steps) {
+        CompletableFuture<?> answers = Steps.collectResults(ranges.stream()
+                .map(range -> replicas.findDrainedReplica(range).thenAccept(found -> drainedReplicas.put(range, found)))
+                .toList());
+        return CompletableFuture.anyOf(answers, steps.awaitDelay(DRAIN_TIMEOUT_NANOS))
+                .handle((_, _) -> new TaskResult(null, List.copyOf(drainedReplicas.keySet()), 0, 0));
+    }
+
+    /** Completes once the snapshots are open. The slower preparation of their scans does not delay logged batches. */
+    CompletableFuture<?> openSnapshots(List<Integer> ranges) {
+        drainedReplicas.keySet().retainAll(ranges);
+        if (drainedReplicas.size() != ranges.size()) {
+            throw createEndedFailure();
+        }
+        return Steps.collectResults(ranges.stream()
+                .map(range -> replicas.openSnapshot(range).thenAccept(snapshot -> {
+                    scans.put(range, replicas.openScan(snapshot));
+                    if (isClosed) {
+                        closeCut();
+                    }
+                }))
+                .toList());
+    }
+
+    CompletableFuture<?> checkBatchLogs() {
+        return Steps.collectResults(scans.keySet().stream()
+                .map(drainedReplicas::get)
+                .map(replicas::checkBatchLog)
+                .toList());
+    }
+
+    /** Hands the scan of {@code range} over to the caller. */
+    CompletableFuture<RangeScan> takeScan(int range) {
+        CompletableFuture<RangeScan> scan = scans.remove(range);
+        if (scan == null) {
+            throw createEndedFailure();
+        }
+        return scan;
+    }
+
+    void closeCut() {
+        isClosed = true;
+        for (CompletableFuture<RangeScan> scan : scans.values()) {
+            var _ = scan.thenAccept(RangeScan::close);
+        }
+        scans.clear();
+    }
+
+    static BackupException createEndedFailure() {
+        return BackupException.createUnavailable("the node no longer has the snapshots of the backup");
+    }
+}

@@ -1,0 +1,120 @@
+package io.rangeview.backup.task;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.rangeview.backup.format.BackupException;
+import io.rangeview.request.EncodedWrite;
+import io.rangeview.request.WriteKind;
+import io.rangeview.schema.RangeLayout;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.table.apply.RestoredRows;
+import io.rangeview.table.row.RowMutation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Sends the rows of one range of a backup through the logs of their ranges in this cluster. */
+final class RangeLoad {
+    /** A client's write waits behind these entries, so each is applied within a few milliseconds. */
+    private static final int MAX_ENTRY_BYTES = 256 << 10;
+
+    private static final int MAX_ENTRY_ROW_COUNT = 512;
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** The rows cost this many times their size, because every replica logs and stores them. */
+    private static final int WRITE_COST_FACTOR = 3;
+
+    private final TaskEnvironment environment;
+    private final Steps steps;
+    private final Task.LoadRange task;
+    private final RangeLayout layout;
+    private final ImageReader reader;
+    private CompletableFuture<?> previousChunk = completedFuture(true);
+    private long byteCount;
+    private long rowCount;
+
+    private record Entry(int range, EncodedWrite write, int rowCount) {}
+
+    RangeLoad(TaskEnvironment environment, Steps steps, Task.LoadRange task) {
+        this.environment = environment;
+        this.steps = steps;
+        this.task = task;
+        this.layout = environment.database().getMetadata().getLayout();
+        this.reader = new ImageReader(environment, steps, task.location(), task.image());
+    }
+
+    CompletableFuture<TaskResult> loadRange() {
+        return steps.repeatStep(this::loadChunk)
+                .thenCompose(_ -> previousChunk)
+                .thenApply(_ -> new TaskResult(null, List.of(), byteCount, rowCount));
+    }
+
+    /** Reads a chunk while the previous one is being written. */
+    private CompletableFuture<Boolean> loadChunk() {
+        return reader.readRows()
+                .thenCompose(rows -> steps.runOnWorker(() -> encodeEntries(rows)))
+                .thenCombine(previousChunk, (entries, _) -> {
+                    previousChunk = Steps.collectResults(
+                            entries.stream().map(this::writeEntry).toList());
+                    return reader.hasMoreRows();
+                });
+    }
+
+    private List<Entry> encodeEntries(List<RowMutation> rows) {
+        List<Entry> entries = new ArrayList<>();
+        for (int start = 0; start < rows.size(); ) {
+            int end = findEntryEnd(rows, start);
+            byte[] firstKey = rows.get(start).key();
+            Integer stagedTableId = task.stagedTableIds().get(RowKeys.getTableId(firstKey));
+            if (stagedTableId != null) {
+                var content = new RestoredRows(
+                        stagedTableId, rows.subList(start, end), task.image().pendingDeletes());
+                var write = new EncodedWrite(WriteKind.RESTORE, task.schemaVersion(), content.toBytes());
+                entries.add(new Entry(getRange(firstKey), write, end - start));
+            }
+            start = end;
+        }
+        return entries;
+    }
+
+    /** An entry holds rows of one table and range. */
+    private int findEntryEnd(List<RowMutation> rows, int start) {
+        byte[] firstKey = rows.get(start).key();
+        long entryBytes = rows.get(start).getByteCount();
+        int end = start + 1;
+        for (; end < rows.size() && end - start < MAX_ENTRY_ROW_COUNT; end++) {
+            byte[] key = rows.get(end).key();
+            entryBytes += rows.get(end).getByteCount();
+            if (entryBytes > MAX_ENTRY_BYTES
+                    || RowKeys.getTableId(key) != RowKeys.getTableId(firstKey)
+                    || getRange(key) != getRange(firstKey)) {
+                break;
+            }
+        }
+        return end;
+    }
+
+    private int getRange(byte[] key) {
+        return layout.getRange(RowKeys.getToken(key));
+    }
+
+    private CompletableFuture<Boolean> writeEntry(Entry entry) {
+        int entryBytes = entry.write().payload().length;
+        byteCount += entryBytes;
+        rowCount += entry.rowCount();
+        return environment
+                .paceChunk((long) WRITE_COST_FACTOR * entryBytes, (long) WRITE_COST_FACTOR * entry.rowCount())
+                .thenCompose(_ -> steps.repeatStep(() -> attemptWrite(entry)));
+    }
+
+    /** Yields whether the write must be repeated. */
+    private CompletableFuture<Boolean> attemptWrite(Entry entry) {
+        return steps.awaitResult(environment.database().writeRestoredRows(entry.range(), entry.write()))
+                .thenApply(_ -> false)
+                .exceptionallyCompose(
+                        failure -> BackupException.fromFailure(failure).getKind() == BackupException.Kind.UNAVAILABLE
+                                ? steps.awaitDelay(RETRY_DELAY_NANOS)
+                                : CompletableFuture.failedFuture(failure));
+    }
+}

@@ -1,0 +1,37 @@
+package io.rangeview.backup.task;
+
+import io.rangeview.backup.format.RangeImage;
+import java.util.List;
+import java.util.Map;
+
+/** What a driver asks of one node. Repeating a task, on the same node or another, does no harm. */
+public sealed interface Task {
+    /** Brings the range's image at {@code location} up to a snapshot: that of the cut, or a new one if {@code cutId} is 0. */
+    record CopyRange(String location, int range, long cutId) implements Task {}
+
+    /** Reads all files of {@code image} and checks them. */
+    record VerifyRange(String location, RangeImage image) implements Task {}
+
+    /**
+     * Writes the rows of {@code image} to their ranges in this cluster.
+     *
+     * @param stagedTableIds by the id that each table has in the backup
+     */
+    record LoadRange(String location, RangeImage image, Map<Integer, Integer> stagedTableIds, long schemaVersion)
+            implements Task {}
+
+    /** Delays the logged batches that the node coordinates, and waits for those that have started. */
+    record HoldBatches(long cutId) implements Task {}
+
+    /** Returns those of {@code ranges} whose local replica is current and has an empty batch log. */
+    record FindDrainedRanges(long cutId, List<Integer> ranges) implements Task {}
+
+    /** Opens a snapshot of each of {@code ranges} that holds every acknowledged write. */
+    record OpenSnapshots(long cutId, List<Integer> ranges) implements Task {}
+
+    /** Fails if a range with a snapshot has logged a batch since it was found drained. */
+    record CheckBatchLogs(long cutId) implements Task {}
+
+    /** Lets logged batches continue. */
+    record ReleaseBatches(long cutId) implements Task {}
+}

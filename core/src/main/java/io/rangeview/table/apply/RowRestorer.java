@@ -1,0 +1,91 @@
+package io.rangeview.table.apply;
+
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.request.RequestException;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.StagedTables;
+import io.rangeview.table.changelog.WriteOutcome;
+import io.rangeview.table.row.PartitionHeader;
+import io.rangeview.table.row.RowMutation;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * Stores the rows of a backup in a staged table, with their stamps and expiry. A restore has one version of each row, and
+ * nothing else writes to the table. So entries may be repeated and reordered, and none applies once the table is published.
+ */
+public final class RowRestorer {
+    private final RangeState state;
+    private final RowBuffer buffer;
+    private final ChangeRecorder recorder;
+
+    RowRestorer(RangeState state, RowBuffer buffer, ChangeRecorder recorder) {
+        this.state = state;
+        this.buffer = buffer;
+        this.recorder = recorder;
+    }
+
+    /** Returns what the unfinished range deletes of {@code state} have yet to remove. */
+    public static byte[] encodePendingDeletes(RangeState state) {
+        List<PendingDelete.Remainder> remainders = state.getPendingWork().getDeletes().stream()
+                .flatMap(delete -> delete.remainders().stream())
+                .toList();
+        return new ByteWriter()
+                .writeList(remainders, PendingDelete.Remainder::writeTo)
+                .toByteArray();
+    }
+
+    WriteOutcome restoreRows(Command.Restore command) {
+        RestoredRows content = command.rows();
+        BaseTable table = state.getSchema().findBaseTable(content.stagedTableId());
+        if (table == null || !StagedTables.isStaged(table.getTable())) {
+            return new WriteOutcome(command.id(), RequestException.createStaleSchema(content.stagedTableId()));
+        }
+        List<PendingDelete.Remainder> deletes = content.decodePendingDeletes();
+        content.rows().forEach(row -> restoreRow(table, row, deletes));
+        return new WriteOutcome(command.id(), null);
+    }
+
+    private void restoreRow(BaseTable table, RowMutation row, List<PendingDelete.Remainder> deletes) {
+        int tableId = table.getTable().id();
+        byte[] key = replaceTableId(row.key(), tableId);
+        if (buffer.getRecord(key) != null) {
+            return;
+        }
+        if (RowKeys.isPartitionHeaderKey(key)) {
+            recorder.recordInternal(
+                    key,
+                    null,
+                    moveHeader(PartitionHeader.decode(row.record()), tableId).encode());
+            return;
+        }
+        recorder.recordInsert(new RowMutation(key, row.record(), row.largeValues(), List.of()));
+        if (table.getDroppedColumnCount() > 0
+                || deletes.stream().anyMatch(delete -> delete.keys().contains(row.key()))) {
+            // The backup was taken before a sweep or a range delete had reached the row.
+            PartitionEditor partition =
+                    new PartitionEditor(buffer, table, RowKeys.getPartitionPrefix(key), state.getLeaderTimeMicros());
+            partition.refreshRecord(key);
+            deletes.stream()
+                    .filter(delete -> delete.keys().contains(row.key()))
+                    .forEach(delete ->
+                            partition.deleteRows(new KeyRange(key, KeyRange.getSuccessor(key)), delete.order()));
+            recorder.recordPartition(partition);
+        }
+    }
+
+    private static PartitionHeader moveHeader(PartitionHeader header, int tableId) {
+        return new PartitionHeader(header.tombstones().stream()
+                .map(tombstone -> new PartitionHeader.RangeTombstone(
+                        new KeyRange(
+                                replaceTableId(tombstone.keys().start(), tableId),
+                                replaceTableId(tombstone.keys().end(), tableId)),
+                        tombstone.stamp()))
+                .toList());
+    }
+
+    private static byte[] replaceTableId(byte[] key, int tableId) {
+        return ByteBuffer.wrap(key.clone()).putInt(tableId).array();
+    }
+}

@@ -1,0 +1,143 @@
+package io.rangeview.admin.service;
+
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+
+import io.rangeview.admin.AdminException;
+import io.rangeview.admin.BackupRequest;
+import io.rangeview.admin.JobStatus;
+import io.rangeview.backup.RestorePlan;
+import io.rangeview.backup.format.BackupException;
+import io.rangeview.backup.format.BackupFile;
+import io.rangeview.backup.format.BackupStorage;
+import io.rangeview.backup.format.Manifest;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.job.BackupOptions;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobSpecification;
+import io.rangeview.codec.Json;
+import io.rangeview.query.api.QueryLimits;
+import io.rangeview.schema.Schema;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Checks requests for a backup or restore against the location and the schema, and starts their jobs. Every method blocks. */
+final class BackupOperations {
+    /** A URL with a user or a query could hold a secret, which the job's record would keep. */
+    private static final Pattern LOCATION =
+            Pattern.compile("/\\P{Cc}{1,1000}|s3://[\\w.-]{3,63}(/[^\\p{Cc}?#@]{1,900})?");
+
+    private static final Pattern TABLE_NAME = Pattern.compile(
+            "\\w{1," + QueryLimits.MAX_KEYSPACE_NAME_LENGTH + "}\\.\\w{1," + QueryLimits.MAX_TABLE_NAME_LENGTH + "}");
+
+    private final MetadataAccess metadataAccess;
+    private final JobOperations jobs;
+    private final BackupStorage storage;
+
+    BackupOperations(MetadataAccess metadataAccess, JobOperations jobs, BackupStorage storage) {
+        this.metadataAccess = metadataAccess;
+        this.jobs = jobs;
+        this.storage = storage;
+    }
+
+    JobStatus startBackup(BackupRequest request) {
+        String location = parseLocation(request.location());
+        if (!request.equals(BackupRequest.ofLocation(request.location()))) {
+            throw new AdminException(HTTP_BAD_REQUEST, "a backup takes only the field location");
+        }
+        String name = Manifest.createBackupName(listBackupNames(location), Instant.now());
+        return startJob(JobKind.BACKUP, new BackupOptions(location, name, null, null, false), false);
+    }
+
+    JobStatus startRestore(BackupRequest request) {
+        String location = parseLocation(request.location());
+        checkTargetTable(request);
+        String name = findBackupName(location, request.backup());
+        var options = new BackupOptions(location, name, request.table(), request.targetTable(), request.skipViews());
+        String fileName = Manifest.getFileName(name);
+        try {
+            byte[] file = awaitStorage(storage.readFile(location, fileName));
+            Manifest manifest = BackupFile.decodeJson(fileName, file, Manifest.class);
+            RestorePlan plan = new RestorePlan(manifest.schema(), options);
+            if (!request.verifyOnly()) {
+                checkLimits(plan.checkConflicts(metadataAccess.readLatest().schema()));
+            }
+        } catch (BackupException exception) {
+            throw new AdminException(HTTP_CONFLICT, String.valueOf(exception.getMessage()));
+        }
+        return startJob(JobKind.RESTORE, options, request.verifyOnly());
+    }
+
+    private static void checkLimits(Schema schema) {
+        int byteCount = Json.encode(schema).length;
+        if (schema.tables().size() > QueryLimits.MAX_TABLE_COUNT || byteCount > QueryLimits.MAX_SCHEMA_BYTES) {
+            throw new AdminException(
+                    HTTP_CONFLICT,
+                    "the schema would have %d tables and views in %d bytes, and the limits are %d and %d"
+                            .formatted(
+                                    schema.tables().size(),
+                                    byteCount,
+                                    QueryLimits.MAX_TABLE_COUNT,
+                                    QueryLimits.MAX_SCHEMA_BYTES));
+        }
+    }
+
+    private static String parseLocation(@Nullable String text) {
+        String location = text == null ? "" : text.replaceFirst("/$", "");
+        if (!LOCATION.matcher(location).matches()) {
+            throw new AdminException(
+                    HTTP_BAD_REQUEST,
+                    "location must be an absolute directory, or s3://BUCKET/PREFIX without credentials or a query");
+        }
+        return location;
+    }
+
+    private static void checkTargetTable(BackupRequest request) {
+        String name = request.targetTable();
+        if (name != null && request.table() == null) {
+            throw new AdminException(HTTP_BAD_REQUEST, "target_table needs the field table");
+        }
+        if (name != null && (!TABLE_NAME.matcher(name).matches() || name.matches("system(_\\w+)?\\..*"))) {
+            throw new AdminException(
+                    HTTP_BAD_REQUEST, "target_table must be KEYSPACE.TABLE outside the system keyspaces, got " + name);
+        }
+    }
+
+    private String findBackupName(String location, @Nullable String requestedName) {
+        List<String> names = listBackupNames(location);
+        if (names.isEmpty()) {
+            throw new AdminException(HTTP_NOT_FOUND, location + " holds no complete backup");
+        }
+        if (requestedName != null && !names.contains(requestedName)) {
+            throw new AdminException(
+                    HTTP_NOT_FOUND, location + " has no backup " + requestedName + "; its backups are " + names);
+        }
+        return requestedName == null ? names.getLast() : requestedName;
+    }
+
+    private List<String> listBackupNames(String location) {
+        return Manifest.listBackupNames(awaitStorage(storage.listFiles(location, Manifest.DIRECTORY)));
+    }
+
+    private JobStatus startJob(JobKind kind, BackupOptions options, boolean isDryRun) {
+        int rangeCount = metadataAccess.getLocalCopy().identity().rangeCount();
+        var command =
+                new MetadataCommand.StartJob(JobSpecification.createBackupJob(kind, rangeCount, options, isDryRun));
+        return jobs.getJob(metadataAccess.submitCommand(command).jobId());
+    }
+
+    private static <T> T awaitStorage(CompletableFuture<T> future) {
+        MetadataAccess.awaitResult(future.handle((_, _) -> true), "the location did not answer in time");
+        if (future.isCompletedExceptionally()) {
+            throw new AdminException(
+                    HTTP_CONFLICT,
+                    String.valueOf(
+                            BackupException.fromFailure(future.exceptionNow()).getMessage()));
+        }
+        return future.resultNow();
+    }
+}

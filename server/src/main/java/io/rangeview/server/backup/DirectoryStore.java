@@ -1,0 +1,76 @@
+package io.rangeview.server.backup;
+
+import io.rangeview.storage.Directories;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** Backups in a directory. Only the node's user can read the files, because they hold all data and password hashes. */
+final class DirectoryStore implements FileStore {
+    private static final String TEMPORARY_SUFFIX = ".tmp";
+    private static final FileAttribute<?> OWNER_ONLY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+
+    @Override
+    public byte[] readFile(String location, String name) throws IOException {
+        Path path = resolveName(location, name);
+        // A channel would keep a direct buffer of the file's size for each thread.
+        byte[] content = new byte[Math.toIntExact(Files.size(path))];
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+            file.readFully(content);
+        }
+        return content;
+    }
+
+    @Override
+    public void writeFile(String location, String name, byte[] content) throws IOException {
+        Path path = resolveName(location, name);
+        Path directory = Objects.requireNonNull(path.getParent());
+        Directories.createDurably(directory, OWNER_ONLY);
+        Path temporaryPath = Files.createTempFile(directory, null, TEMPORARY_SUFFIX);
+        try {
+            try (FileOutputStream output = new FileOutputStream(temporaryPath.toFile())) {
+                output.write(content);
+                output.getFD().sync();
+            }
+            Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporaryPath);
+        }
+        Directories.sync(directory);
+    }
+
+    @Override
+    public Map<String, Long> listFiles(String location, String directory) throws IOException {
+        Map<String, Long> sizesByName = new HashMap<>();
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(
+                resolveName(location, directory), path -> !path.toString().endsWith(TEMPORARY_SUFFIX))) {
+            for (Path path : paths) {
+                sizesByName.put(directory + "/" + path.getFileName(), Files.size(path));
+            }
+        } catch (NoSuchFileException _) {
+            return Map.of();
+        }
+        return sizesByName;
+    }
+
+    /** Names come from manifests, which anybody who can write to the location may have made. */
+    private static Path resolveName(String location, String name) throws IOException {
+        Path root = Path.of(location).normalize();
+        Path path = root.resolve(name).normalize();
+        if (!path.startsWith(root)) {
+            throw new IOException("the name is outside the location");
+        }
+        return path;
+    }
+}
