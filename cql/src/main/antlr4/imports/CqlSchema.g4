@@ -13,11 +13,8 @@ dropKeyspace : DROP (KEYSPACE | SCHEMA) ifExists? identifier ;
 
 createTable : CREATE TABLE ifNotExists? tableName '(' tableElement (',' tableElement?)* ')' tableOptions? ;
 alterTable : ALTER TABLE ifExists? tableName alteration ;
-createView
-    : CREATE MATERIALIZED VIEW ifNotExists? view=tableName
-      AS SELECT ('*' | selector (',' selector)*) FROM base=tableName where? primaryKey tableOptions?
-    ;
-alterView : ALTER MATERIALIZED VIEW ifExists? tableName WITH properties ;
+createView : CREATE MATERIALIZED VIEW ifNotExists? tableName AS select primaryKey tableOptions? ;
+alterView : ALTER MATERIALIZED VIEW ifExists? tableName alteration ;
 dropTable : DROP (TABLE | MATERIALIZED VIEW) ifExists? tableName ;
 truncate : TRUNCATE TABLE? tableName ;
 

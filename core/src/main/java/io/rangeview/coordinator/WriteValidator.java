@@ -100,7 +100,7 @@ final class WriteValidator {
 
     private static void validateOperands(CqlType type, Condition.ColumnMatches condition) {
         Operator operator = condition.operator();
-        require(operator != Operator.IS_NOT_NULL, "a condition has the operator IS NOT NULL");
+        require(!operator.isNullTest() && operator != Operator.NOT_IN, "a condition has a null test or NOT IN");
         require(operator == Operator.IN || condition.operands().size() == 1, "a condition needs one operand");
         CqlType operandType = type;
         if (operator == Operator.CONTAINS || operator == Operator.CONTAINS_KEY) {

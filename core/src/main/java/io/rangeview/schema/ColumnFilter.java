@@ -6,21 +6,31 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A condition on one column. It has no operand for {@code IS NOT NULL}, any number for {@code IN}, otherwise one. */
-public record ColumnFilter(int columnId, CqlType type, Operator operator, List<byte[]> operands) {
+/**
+ * A condition on a column. It has no operand for a null test, any number for {@code IN} and {@code NOT IN}, otherwise one.
+ *
+ * @param isMultiColumn whether the value is a tuple of consecutive clustering columns, starting with {@code columnId}
+ */
+public record ColumnFilter(
+        int columnId, CqlType type, Operator operator, List<byte[]> operands, boolean isMultiColumn) {
     public ColumnFilter {
         operands = List.copyOf(operands);
     }
 
-    /** Returns whether {@code value} satisfies the condition. Null satisfies none. */
+    public ColumnFilter(int columnId, CqlType type, Operator operator, List<byte[]> operands) {
+        this(columnId, type, operator, operands, false);
+    }
+
+    /** Returns whether {@code value} satisfies the condition. Null satisfies only {@code IS NULL}. */
     public boolean matches(byte @Nullable [] value) {
         if (value == null) {
-            return false;
+            return operator == Operator.IS_NULL;
         }
         return switch (operator) {
+            case IS_NULL -> false;
             case IS_NOT_NULL -> true;
             case EQUAL, IN -> isOperand(value);
-            case NOT_EQUAL -> !isOperand(value);
+            case NOT_EQUAL, NOT_IN -> !isOperand(value);
             case CONTAINS -> ((CollectionType) type).containsValue(value, operands.getFirst());
             case CONTAINS_KEY -> ((CollectionType) type).findValue(value, operands.getFirst()) != null;
             case LESS -> type.compare(value, operands.getFirst()) < 0;
@@ -48,7 +58,7 @@ public record ColumnFilter(int columnId, CqlType type, Operator operator, List<b
     }
 
     public ColumnFilter withType(CqlType newType) {
-        return new ColumnFilter(columnId, newType, operator, operands);
+        return new ColumnFilter(columnId, newType, operator, operands, isMultiColumn);
     }
 
     @Override
@@ -57,6 +67,7 @@ public record ColumnFilter(int columnId, CqlType type, Operator operator, List<b
                 && columnId == filter.columnId
                 && type.equals(filter.type)
                 && operator == filter.operator
+                && isMultiColumn == filter.isMultiColumn
                 && Arrays.deepEquals(operands.toArray(), filter.operands.toArray());
     }
 

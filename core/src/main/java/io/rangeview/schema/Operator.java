@@ -12,7 +12,9 @@ public enum Operator {
     /** Tests the elements of a list or set, or the values of a map. */
     CONTAINS("CONTAINS"),
     CONTAINS_KEY("CONTAINS KEY"),
-    IS_NOT_NULL("IS NOT NULL");
+    IS_NOT_NULL("IS NOT NULL"),
+    IS_NULL("IS NULL"),
+    NOT_IN("NOT IN");
 
     private final String symbol;
 
@@ -22,6 +24,20 @@ public enum Operator {
 
     public String getSymbol() {
         return symbol;
+    }
+
+    public boolean isNullTest() {
+        return this == IS_NULL || this == IS_NOT_NULL;
+    }
+
+    /** Returns whether the operand is a list of values. */
+    public boolean takesList() {
+        return this == IN || this == NOT_IN;
+    }
+
+    /** Returns whether a restriction of a key column with this operator selects key ranges. */
+    public boolean selectsKeys() {
+        return this == EQUAL || this == IN || isSlice();
     }
 
     public boolean isLowerBound() {
@@ -38,6 +54,6 @@ public enum Operator {
 
     /** Returns whether a value equal to the operand satisfies the operator. */
     public boolean isInclusive() {
-        return this != NOT_EQUAL && this != LESS && this != GREATER;
+        return this != NOT_EQUAL && this != NOT_IN && this != LESS && this != GREATER;
     }
 }

@@ -69,10 +69,10 @@ class SchemaTest {
     }
 
     @Test
-    void matchesNoFilterWithNull() {
+    void matchesNullOnlyWithIsNull() {
         for (Operator operator : Operator.values()) {
             assertThat(new ColumnFilter(0, ScalarType.INT, operator, FILTER.operands()).matches(null))
-                    .isFalse();
+                    .isEqualTo(operator == Operator.IS_NULL);
         }
         assertThat(FILTER.matches(Values.encodeInt(3))).isTrue();
         assertThat(FILTER.matches(Values.encodeInt(2))).isFalse();

@@ -71,6 +71,10 @@ final class InMemoryDatabase implements Database {
         localMetadata = metadata;
     }
 
+    long getViewDeltaCount() {
+        return range.getViewDeltaCount();
+    }
+
     /** Moves the clock by which values expire. */
     void advanceTime(Duration duration) {
         range.advanceTime(duration);

@@ -167,8 +167,8 @@ class SchemaStatementTest {
             missing FROM loans PRIMARY KEY (day, book)                         | undefined column
             book AS alias FROM loans PRIMARY KEY (day, book)                   | aliases
             * FROM loans WHERE book = ? PRIMARY KEY (day, book)                | bind markers
-            * FROM loans WHERE book = null PRIMARY KEY (day, book)             | non-null literals
-            * FROM loans WHERE day < currentDate() PRIMARY KEY (day, book)     | non-null literals
+            * FROM loans WHERE book = null PRIMARY KEY (day, book)             | null value for book
+            * FROM loans WHERE day < currentDate() PRIMARY KEY (day, book)     | current time
             * FROM loans WHERE period > 1h PRIMARY KEY (day, book)             | no order
             * FROM loans WHERE token(book) > 0 PRIMARY KEY (day, book)         | token()
             """)

@@ -145,7 +145,7 @@ class SelectTest {
             * FROM loans WHERE branch = 1 AND (slot, shelf) > (1, 1)            | consecutive
             * FROM loans WHERE branch = 1 AND (shelf, slot) > (1)               | expected 2 values
             * FROM loans WHERE branch = null                                    | null value for branch
-            * FROM loans WHERE branch != 1                                      | !=
+            * FROM loans WHERE branch != 1                                      | needs ALLOW FILTERING
             * FROM loans WHERE token(shelf) > 0                                 | partition key columns
             * FROM loans ORDER BY shelf                                         | requires = or IN
             * FROM loans WHERE branch = 1 ORDER BY slot                         | key order

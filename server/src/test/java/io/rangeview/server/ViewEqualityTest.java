@@ -77,6 +77,24 @@ class ViewEqualityTest {
         }
     }
 
+    /** The expected ids are stated, so that the test does not rely on the filters of a SELECT. */
+    @Test
+    void rowsEnterViewsWhenTheirValuesExpire() {
+        executeStatement("CREATE TABLE loads (id int PRIMARY KEY, depot int, driver int, holds set<int>, state int)");
+        RandomView followingView = createUnassignedView("unassigned");
+        for (int id = 0; id < 6; id++) {
+            executeStatement("INSERT INTO loads (id, depot, driver, state) VALUES (" + id + ", 1, 7, " + id + ")");
+        }
+        executeStatement("UPDATE loads USING TTL 100000 SET holds += {1} WHERE id IN (2, 5)");
+        executeStatement("UPDATE loads USING TTL 1 SET holds += {2}, driver = 7 WHERE id IN (0, 1, 2, 3, 5)");
+        List<RandomView> views = List.of(followingView, createUnassignedView("unassigned_built"));
+
+        views.forEach(view -> waitForIds(view, List.of(1, 3)));
+        executeStatement("UPDATE loads USING TTL 1 SET holds += {1} WHERE id = 2");
+        executeStatement("UPDATE loads USING TTL 100000 SET driver = 8 WHERE id = 3");
+        views.forEach(view -> waitForIds(view, List.of(1, 2)));
+    }
+
     @Test
     void reportsMissingExtraAndStaleRows() {
         executeStatement("CREATE TABLE parcels (id int PRIMARY KEY, number int, tags set<int>)");
@@ -124,8 +142,28 @@ class ViewEqualityTest {
         return rowCount;
     }
 
+    private RandomView createUnassignedView(String name) {
+        String filter = "driver IS NULL AND holds IS NULL AND state NOT IN (0, 9)";
+        String definition = "CREATE MATERIALIZED VIEW " + name
+                + " AS SELECT driver FROM loads WHERE depot IS NOT NULL AND " + filter + " PRIMARY KEY (depot, id)";
+        return createView(new RandomView(name, "loads", definition, List.of("depot", "id", "driver"), 2, filter));
+    }
+
+    private void waitForIds(RandomView view, List<Integer> expectedIds) {
+        waitUntil(
+                () -> selectRows(view, view.name())
+                        .map(row -> row.getInt("id"))
+                        .toList()
+                        .equals(expectedIds),
+                "the ids " + expectedIds + " in " + view.name());
+        waitUntil(() -> selectViewRows(view).equals(selectExpectedRows(view)), view.definition());
+    }
+
     private RandomView createView(Scenario scenario) {
-        RandomView view = scenario.generateView();
+        return createView(scenario.generateView());
+    }
+
+    private RandomView createView(RandomView view) {
         executeStatement(view.definition());
         waitUntil(() -> isReadable(view), view.definition());
         return view;

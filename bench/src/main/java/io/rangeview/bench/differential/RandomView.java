@@ -1,6 +1,7 @@
 package io.rangeview.bench.differential;
 
 import io.rangeview.bench.differential.RandomColumn.Role;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,7 +30,7 @@ public record RandomView(
         Set<RandomColumn> columns = new LinkedHashSet<>(key);
         columns.addAll(choices.pickSubset(cells, 65));
 
-        String filter = choices.isChosen(40) ? "number " + choices.pickText("= 1", ">= 1", "< 2", "IN (0, 2)") : "";
+        String filter = String.join(" AND ", generateFilters(table, cells, key, choices));
         String restrictions =
                 key.stream().map(column -> column.name() + " IS NOT NULL").collect(Collectors.joining(" AND "));
         int partitionKeySize = choices.pickNumber(1, Math.min(2, key.size()));
@@ -47,5 +48,23 @@ public record RandomView(
                 columns.stream().map(RandomColumn::name).toList(),
                 key.size(),
                 filter);
+    }
+
+    private static List<String> generateFilters(
+            RandomTable table, List<RandomColumn> cells, List<RandomColumn> key, Choices choices) {
+        List<String> filters = new ArrayList<>();
+        if (choices.isChosen(40)) {
+            filters.add("number " + choices.pickText("= 1", ">= 1", "< abs(-2)", "IN (0, 2)", "NOT IN (0, 2)", "!= 1"));
+        }
+        List<RandomColumn> nullableCells =
+                cells.stream().filter(column -> !key.contains(column)).toList();
+        if (!nullableCells.isEmpty() && choices.isChosen(40)) {
+            filters.add(choices.pickElement(nullableCells).name() + " IS NULL");
+        }
+        if (choices.isChosen(30)) {
+            List<String> restrictions = new ClauseGenerator(table, choices).generateClusteringRange(50);
+            restrictions.forEach(restriction -> filters.add(Step.formatWithLiterals(restriction)));
+        }
+        return filters;
     }
 }

@@ -61,7 +61,7 @@ public final class RowProjector {
         }
         if (CellSection.isStatic(header)) {
             if (OmittedRow.isOmitted(header)) {
-                OmittedRow.refuseUnlessExpired(iterator.getValue(), request.nowSeconds());
+                OmittedRow.refuseIfVisible(iterator.getValue(), request.nowSeconds());
                 return false;
             }
             return request.includesStaticOnlyRows()

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * header (varint): cell count * 4 + (2 for a partition's static cells) + (1 if anything expires)
- * if anything expires: the first expiry in Unix seconds (varint), and the {@link RowExpiry} (length and bytes)
+ * if anything expires: the first Unix second at which anything is hidden (varint), and the {@link RowExpiry} (length and bytes)
  * for each live cell, key columns included, by ascending column id:
  *     column id (varint), payload length * 2 + (1 if large) (varint), payload
  * </pre>
@@ -40,7 +40,7 @@ public record CellSection(boolean isStatic, @Nullable RowExpiry expiry, List<Cel
         int flags = (isStatic && liveCellCount > 0 ? STATIC_FLAG : 0) | (expiry == null ? 0 : EXPIRY_FLAG);
         writer.writeVarLong(liveCellCount << FLAG_BITS | flags);
         if (expiry != null) {
-            writer.writeVarLong(expiry.getFirstExpirySeconds()).writeBytes(expiry.toBytes());
+            writer.writeVarLong(expiry.getFirstHiddenSeconds()).writeBytes(expiry.toBytes());
         }
         for (int index = 0; index < cells.size(); index++) {
             Cell cell = cells.get(index);
@@ -92,14 +92,14 @@ public record CellSection(boolean isStatic, @Nullable RowExpiry expiry, List<Cel
         return RowExpiry.decode(reader.readBytes());
     }
 
-    /** Advances {@code reader} from after the header to the first cell, and returns the first expiry, if any. */
+    /** Advances {@code reader} from after the header to the first cell, and returns when anything is first hidden. */
     public static long skipExpiry(int header, ByteReader reader) {
         if ((header & EXPIRY_FLAG) == 0) {
             return Long.MAX_VALUE;
         }
-        long firstExpirySeconds = reader.readVarLong();
+        long firstHiddenSeconds = reader.readVarLong();
         reader.skip(reader.readVarInt());
-        return firstExpirySeconds;
+        return firstHiddenSeconds;
     }
 
     public static int getPayloadLength(int cellHeader) {

@@ -34,10 +34,10 @@ public final class OmittedRow {
         return CellSection.isStatic(header) && CellSection.getCellCount(header) == 1;
     }
 
-    /** @throws OmittedRowException unless the omitted row with {@code record} has expired */
-    public static void refuseUnlessExpired(byte[] record, long nowSeconds) {
+    /** @throws OmittedRowException if the omitted row with {@code record} is in the view at {@code nowSeconds} */
+    public static void refuseIfVisible(byte[] record, long nowSeconds) {
         CellSection section = CellSection.readFrom(new ByteReader(record));
-        if (section.expiry() == null || !section.expiry().isRowExpired(nowSeconds)) {
+        if (section.expiry() == null || section.expiry().isRowVisible(nowSeconds)) {
             throw new OmittedRowException(
                     CellSection.read(new ByteReader(section.cells().getFirst().payload())));
         }

@@ -4,6 +4,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -15,13 +16,18 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * expiry of the row (varint), count (varint) of the expiring cells, and for each:
  *     column id, expiry, element count (varints); unless that is 0, layout (1 byte) and each element's expiry (varint)
+ * only for a view row that is hidden until a value expires: the start of the row (varint)
  * </pre>
  */
 public final class RowExpiry implements Encodable {
+    /** When a view row starts to satisfy {@code IS NULL}, or 0 if it is visible from its creation. */
+    private final long rowStartSeconds;
+
     private final long rowExpirySeconds;
     private final List<CellExpiry> cells;
 
-    private RowExpiry(long rowExpirySeconds, List<CellExpiry> cells) {
+    private RowExpiry(long rowStartSeconds, long rowExpirySeconds, List<CellExpiry> cells) {
+        this.rowStartSeconds = rowStartSeconds;
         this.rowExpirySeconds = rowExpirySeconds;
         this.cells = cells;
     }
@@ -44,26 +50,31 @@ public final class RowExpiry implements Encodable {
             isPermanent |= cells.getLast().expiresAtSeconds() == 0;
             lastSeconds = Math.max(lastSeconds, cells.getLast().expiresAtSeconds());
         }
-        return create(isPermanent ? 0 : lastSeconds, cells);
+        return create(0, isPermanent ? 0 : lastSeconds, cells);
     }
 
     /**
-     * Returns the expiry of a view row, which ends with its base row, with any of the cells that it requires, or at
-     * {@code filterExpirySeconds}.
+     * Returns the expiry of a view row. It starts when all of {@code nullColumnIds} have expired, and ends with its base
+     * row, with any of {@code requiredColumnIds}, or at {@code filterExpirySeconds}.
      */
     @Nullable
-    RowExpiry deriveViewExpiry(IntPredicate isSelected, IntPredicate isRequired, long filterExpirySeconds) {
+    RowExpiry deriveViewExpiry(
+            IntPredicate isSelected, BitSet requiredColumnIds, BitSet nullColumnIds, long filterExpirySeconds) {
+        long startSeconds = 0;
         long viewRowSeconds = getEarlier(rowExpirySeconds, filterExpirySeconds);
         List<CellExpiry> selectedCells = new ArrayList<>(cells.size());
         for (CellExpiry cell : cells) {
-            if (isRequired.test(cell.columnId())) {
+            if (nullColumnIds.get(cell.columnId())) {
+                startSeconds = Math.max(startSeconds, cell.expiresAtSeconds());
+            }
+            if (requiredColumnIds.get(cell.columnId())) {
                 viewRowSeconds = getEarlier(viewRowSeconds, cell.expiresAtSeconds());
             }
             if (isSelected.test(cell.columnId())) {
                 selectedCells.add(cell);
             }
         }
-        return create(viewRowSeconds, selectedCells);
+        return create(startSeconds, viewRowSeconds, selectedCells);
     }
 
     /** Returns when the first value, or the row, expires. */
@@ -75,8 +86,17 @@ public final class RowExpiry implements Encodable {
         return firstSeconds;
     }
 
-    boolean isRowExpired(long nowSeconds) {
-        return isDue(rowExpirySeconds, nowSeconds);
+    /** Returns the time before which nothing is hidden, so that a read need not decode this object. */
+    long getFirstHiddenSeconds() {
+        return rowStartSeconds == 0 ? getFirstExpirySeconds() : 0;
+    }
+
+    boolean isRowVisible(long nowSeconds) {
+        return (rowStartSeconds == 0 || rowStartSeconds <= nowSeconds) && !isDue(rowExpirySeconds, nowSeconds);
+    }
+
+    boolean isRowEverVisible() {
+        return isRowVisible(rowStartSeconds);
     }
 
     @Nullable
@@ -92,11 +112,16 @@ public final class RowExpiry implements Encodable {
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeVarLong(rowExpirySeconds).writeList(cells, CellExpiry::writeTo);
+        if (rowStartSeconds != 0) {
+            writer.writeVarLong(rowStartSeconds);
+        }
     }
 
     static RowExpiry decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
-        return new RowExpiry(reader.readVarLong(), reader.readList(CellExpiry::readFrom));
+        long rowExpirySeconds = reader.readVarLong();
+        List<CellExpiry> cells = reader.readList(CellExpiry::readFrom);
+        return new RowExpiry(reader.hasRemaining() ? reader.readVarLong() : 0, rowExpirySeconds, cells);
     }
 
     static boolean isDue(long expirySeconds, long nowSeconds) {
@@ -113,7 +138,9 @@ public final class RowExpiry implements Encodable {
         return firstSeconds == 0 || secondSeconds == 0 ? 0 : Math.max(firstSeconds, secondSeconds);
     }
 
-    private static @Nullable RowExpiry create(long rowExpirySeconds, List<CellExpiry> cells) {
-        return rowExpirySeconds == 0 && cells.isEmpty() ? null : new RowExpiry(rowExpirySeconds, cells);
+    private static @Nullable RowExpiry create(long rowStartSeconds, long rowExpirySeconds, List<CellExpiry> cells) {
+        return rowStartSeconds == 0 && rowExpirySeconds == 0 && cells.isEmpty()
+                ? null
+                : new RowExpiry(rowStartSeconds, rowExpirySeconds, cells);
     }
 }

@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.schema.Column;
-import io.rangeview.schema.ColumnFilter;
 import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.InvalidValueException;
-import io.rangeview.schema.Operator;
 import io.rangeview.schema.PartitionKeys;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
@@ -16,7 +14,6 @@ import io.rangeview.schema.ViewDefinition;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,15 +39,7 @@ public final class ViewFunction {
     private final BitSet selectedColumnIds = new BitSet();
     private final BitSet keyColumnIds = new BitSet();
     private final BitSet baseKeyColumnIds = new BitSet();
-    /** The key and filter columns. A row in which one of them is null has no view row. */
-    private final BitSet requiredColumnIds = new BitSet();
-
-    /** The filters that a complete key does not imply. */
-    private final List<ColumnFilter> filters;
-
-    /** The filters that can fail while their column still has other elements. No expiry makes a filter hold. */
-    private final List<ColumnFilter> elementFilters;
-
+    private final ViewFilter filter;
     private final boolean needsKeySuffix;
     private final @Nullable ViewBuckets buckets;
 
@@ -61,14 +50,7 @@ public final class ViewFunction {
         view.getColumns().forEach(column -> selectedColumnIds.set(column.id()));
         view.getPrimaryKey().forEach(column -> keyColumnIds.set(column.id()));
         baseTable.getPrimaryKey().forEach(column -> baseKeyColumnIds.set(column.id()));
-        requiredColumnIds.or(keyColumnIds);
-        definition.filters().forEach(filter -> requiredColumnIds.set(filter.columnId()));
-        this.filters = definition.filters().stream()
-                .filter(filter -> filter.operator() != Operator.IS_NOT_NULL || !isKeyColumn(filter.columnId()))
-                .toList();
-        this.elementFilters = filters.stream()
-                .filter(filter -> view.hasCurrentFormat() && filter.testsExpirableElement())
-                .toList();
+        this.filter = new ViewFilter(baseTable, view, keyColumnIds);
         Stream<Column> paddedColumns = view.partitionKey().stream()
                 .filter(column -> view.hasCurrentFormat() && PartitionKeys.hasFields(column.type()));
         this.needsKeySuffix = Stream.concat(paddedColumns, view.clusteringKey().stream())
@@ -97,7 +79,7 @@ public final class ViewFunction {
     public @Nullable ViewRow deriveRow(byte[] baseKey, BaseRow row, ValueLoader loader) {
         List<byte[]> partitionKey = loadKeyValues(view.partitionKey(), row, loader);
         List<byte[]> clustering = partitionKey == null ? null : loadKeyValues(view.clusteringKey(), row, loader);
-        if (partitionKey == null || clustering == null || !matchesFilters(row, loader)) {
+        if (partitionKey == null || clustering == null || !filter.matchesRow(row, loader)) {
             return null;
         }
         partitionKey = toCanonicalKey(partitionKey);
@@ -121,7 +103,7 @@ public final class ViewFunction {
      */
     public @Nullable ViewRow deriveNextRow(
             @Nullable ViewRow oldViewRow, BitSet changedColumnIds, byte[] baseKey, BaseRow row, ValueLoader loader) {
-        if (changedColumnIds.intersects(requiredColumnIds) || hasOversizedKey(row)) {
+        if (filter.dependsOnColumns(changedColumnIds) || filter.dependsOnExpiry() || hasOversizedKey(row)) {
             return deriveRow(baseKey, row, loader);
         }
         return oldViewRow == null ? null : createRow(oldViewRow.key(), baseKey, row, loader);
@@ -131,7 +113,7 @@ public final class ViewFunction {
     public boolean dependsOnColumns(BitSet columnIds) {
         return definition.includesAllColumns()
                 || columnIds.intersects(selectedColumnIds)
-                || columnIds.intersects(requiredColumnIds);
+                || filter.dependsOnColumns(columnIds);
     }
 
     /** Returns whether a value of {@code row} is too long for this view's key. */
@@ -165,7 +147,7 @@ public final class ViewFunction {
                 row.cells().stream()
                         .filter(cell -> baseKeyColumnIds.get(cell.columnId()))
                         .toList(),
-                deriveExpiry(row, _ -> false, loader),
+                filter.deriveExpiry(row, _ -> false, loader),
                 RowKeys.getToken(baseKey));
     }
 
@@ -177,24 +159,8 @@ public final class ViewFunction {
                 cells.add(cell);
             }
         }
-        return ViewRow.create(key, cells, deriveExpiry(row, this::isSelectedColumn, loader), RowKeys.getToken(baseKey));
-    }
-
-    private @Nullable RowExpiry deriveExpiry(BaseRow row, IntPredicate isSelected, ValueLoader loader) {
-        RowExpiry baseExpiry = row.expiry();
-        if (baseExpiry == null) {
-            return null;
-        }
-        long filterExpirySeconds = 0;
-        for (ColumnFilter filter : elementFilters) {
-            CellExpiry cellExpiry = baseExpiry.findCell(filter.columnId());
-            Cell cell = Cell.find(row.cells(), filter.columnId());
-            if (cellExpiry != null && cell != null) {
-                long seconds = cellExpiry.getLastExpirySeconds(filter.findMatchingEntries(loader.loadValue(cell)));
-                filterExpirySeconds = RowExpiry.getEarlier(filterExpirySeconds, seconds);
-            }
-        }
-        return baseExpiry.deriveViewExpiry(isSelected, requiredColumnIds::get, filterExpirySeconds);
+        return ViewRow.create(
+                key, cells, filter.deriveExpiry(row, this::isSelectedColumn, loader), RowKeys.getToken(baseKey));
     }
 
     /** Every written value was validated, so stored ones are validated again only to explain a failure. */
@@ -227,16 +193,5 @@ public final class ViewFunction {
             values.add(loader.loadValue(cell));
         }
         return values;
-    }
-
-    private boolean matchesFilters(BaseRow row, ValueLoader loader) {
-        for (int index = 0; index < filters.size(); index++) {
-            ColumnFilter filter = filters.get(index);
-            Cell cell = Cell.find(row.cells(), filter.columnId());
-            if (!filter.matches(cell == null || cell.isTombstone() ? null : loader.loadValue(cell))) {
-                return false;
-            }
-        }
-        return true;
     }
 }

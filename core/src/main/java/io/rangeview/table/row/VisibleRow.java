@@ -18,9 +18,9 @@ public final class VisibleRow {
     /** Decodes {@code record}, which is null for a row that does not exist. */
     public VisibleRow(byte @Nullable [] record, ValueLoader loader, long nowSeconds) {
         BaseRow storedRow = BaseRow.decodeLiveCells(record);
-        boolean isExpired = storedRow.expiry() != null && storedRow.expiry().isRowExpired(nowSeconds);
+        boolean isVisible = storedRow.expiry() == null || storedRow.expiry().isRowVisible(nowSeconds);
         this.record = record;
-        this.row = isExpired ? BaseRow.ABSENT : storedRow;
+        this.row = isVisible ? storedRow : BaseRow.ABSENT;
         this.loader = loader;
         this.nowSeconds = nowSeconds;
     }

@@ -61,11 +61,11 @@ condition : IF (EXISTS | relation (AND relation)*) ;
 
 where : WHERE relation (AND relation)* ;
 relation
-    : columnReference (operator expression | IS NOT NULL | (CONTAINS | CONTAINS_KEY KEY | LIKE) expression)
+    : columnReference (operator expression | IS NOT? NULL | (CONTAINS | CONTAINS_KEY KEY | LIKE) expression)
     | TOKEN? '(' identifiers ')' operator expression
     | '(' relation ')'
     ;
-operator : '=' | '!=' | '<' | '<=' | '>' | '>=' | IN ;
+operator : '=' | '!=' | '<' | '<=' | '>' | '>=' | NOT? IN ;
 
 expressions : expression (',' expression)* ;
 

@@ -1,11 +1,9 @@
 package io.rangeview.query.ddl;
 
 import static io.rangeview.query.api.QueryException.createInvalid;
-import static io.rangeview.query.api.QueryException.createUnsupported;
 
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.parse.CqlFormatter;
-import io.rangeview.query.parse.Expression;
 import io.rangeview.query.parse.Property;
 import io.rangeview.query.parse.Relation;
 import io.rangeview.query.parse.SchemaStatement;
@@ -13,17 +11,16 @@ import io.rangeview.query.parse.Statement;
 import io.rangeview.query.parse.StatementParser;
 import io.rangeview.query.parse.TableName;
 import io.rangeview.query.plan.SchemaLookup;
-import io.rangeview.query.restriction.FilterTypes;
-import io.rangeview.query.term.Term;
+import io.rangeview.query.restriction.ViewFilterCompiler;
 import io.rangeview.query.term.TermCompiler;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnFilter;
-import io.rangeview.schema.CqlType;
 import io.rangeview.schema.Operator;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.ViewDefinition;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -83,9 +80,11 @@ final class ViewChanges {
         Statement.Select select =
                 (Statement.Select) StatementParser.parseStatement(query, null).statement();
         List<Relation> relations = new ArrayList<>(select.relations());
-        relations.replaceAll(relation -> relation.columnNames().contains(oldName)
-                ? new Relation(relation.kind(), List.of(newName), relation.operator(), relation.operand())
-                : relation);
+        relations.replaceAll(relation -> {
+            List<String> names = new ArrayList<>(relation.columnNames());
+            Collections.replaceAll(names, oldName, newName);
+            return new Relation(relation.kind(), names, relation.operator(), relation.operand());
+        });
         return view.withFilters(view.filters(), formatWhereClause(relations));
     }
 
@@ -136,37 +135,21 @@ final class ViewChanges {
             }
         }
         for (Column column : view.getPrimaryKey()) {
-            boolean isRestricted = filters.stream().anyMatch(filter -> filter.columnId() == column.id());
-            if (!isRestricted && !baseKeyIds.contains(column.id())) {
+            List<Operator> operators = filters.stream()
+                    .filter(filter -> filter.columnId() == column.id())
+                    .map(ColumnFilter::operator)
+                    .toList();
+            if (operators.contains(Operator.IS_NULL)) {
+                throw createInvalid("view key column " + column.name() + " is never null, so it cannot have IS NULL");
+            }
+            if (operators.isEmpty() && !baseKeyIds.contains(column.id())) {
                 throw createInvalid("view key column " + column.name() + " must be restricted, as by IS NOT NULL");
             }
         }
     }
 
     private static ColumnFilter compileFilter(Relation relation, TermCompiler compiler) {
-        if (relation.kind() != Relation.Kind.COLUMN) {
-            throw createUnsupported("token(), element and multi-column restrictions in a materialized view");
-        }
-        Column column = compiler.getColumn(relation.columnNames().getFirst());
-        Operator operator = relation.operator();
-        checkNotStatic(column);
-        CqlType operandType = FilterTypes.getOperandType(column.name(), column.type(), operator);
-        List<Expression> expressions = List.of(relation.operand());
-        if (operator == Operator.IN || operator == Operator.IS_NOT_NULL) {
-            if (!(relation.operand() instanceof Expression.Tuple tuple)) {
-                throw createInvalid("IN on " + column.name() + " needs values in parentheses");
-            }
-            expressions = tuple.elements();
-        }
-        List<byte[]> operands = new ArrayList<>();
-        for (Expression expression : expressions) {
-            Term term = compiler.compileTerm(expression, operandType, column.name());
-            byte[] value = term instanceof Term.Constant constant ? constant.value() : null;
-            if (value == null) {
-                throw createInvalid("a view can compare column " + column.name() + " only with non-null literals");
-            }
-            operands.add(value);
-        }
-        return new ColumnFilter(column.id(), column.type(), operator, operands);
+        relation.columnNames().forEach(name -> checkNotStatic(compiler.getColumn(name)));
+        return ViewFilterCompiler.compileFilter(relation, compiler);
     }
 }

@@ -2,6 +2,7 @@ package io.rangeview.query.parse;
 
 import static io.rangeview.schema.Names.formatName;
 
+import io.rangeview.schema.Names;
 import io.rangeview.schema.Operator;
 import java.util.List;
 import java.util.StringJoiner;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class CqlFormatter {
     private CqlFormatter() {}
 
-    /** Formats restrictions of single columns as a {@code WHERE} clause without its keyword. */
+    /** Formats restrictions of whole columns as a {@code WHERE} clause without its keyword. */
     public static String formatRelations(List<Relation> relations) {
         return relations.stream().map(CqlFormatter::formatRelation).collect(Collectors.joining(" AND "));
     }
@@ -41,16 +42,21 @@ public final class CqlFormatter {
             case Expression.Cast cast -> "cast(" + formatExpression(cast.value()) + " as " + cast.type() + ")";
             case Expression.Arithmetic(char operator, Expression left, Expression right) ->
                 formatExpression(left) + " " + operator + " " + formatExpression(right);
-            case Expression.Negation negation -> "-" + formatExpression(negation.value());
+            case Expression.Negation negation -> formatNegation(formatExpression(negation.value()));
         };
     }
 
     private static String formatRelation(Relation relation) {
         Operator operator = relation.operator();
-        Expression part = relation.part();
-        String left = part == null ? formatName(relation.columnNames().getFirst()) : formatExpression(part);
+        String names = relation.columnNames().stream().map(Names::formatName).collect(Collectors.joining(", "));
+        String left = relation.kind() == Relation.Kind.COLUMN_TUPLE ? "(" + names + ")" : names;
         String text = left + " " + operator.getSymbol();
-        return operator == Operator.IS_NOT_NULL ? text : text + " " + formatExpression(relation.operand());
+        return operator.isNullTest() ? text : text + " " + formatExpression(relation.operand());
+    }
+
+    /** Two adjacent minus signs would start a comment. */
+    private static String formatNegation(String operand) {
+        return (operand.startsWith("-") ? "- " : "-") + operand;
     }
 
     private static String formatList(List<Expression> expressions) {

@@ -14,11 +14,11 @@ final class KeywordResolver {
 
     /** {@code tokens} ends with the EOF token. */
     static void resolveKeywords(List<Token> tokens) {
-        if (tokens.getFirst().getType() == CqlLexer.SELECT) {
-            boolean isJson = resolveModifier(tokens, 1, CqlLexer.JSON, CqlParser.JSON_MODIFIER);
-            resolveModifier(tokens, isJson ? 2 : 1, CqlLexer.DISTINCT, CqlParser.DISTINCT_MODIFIER);
-        }
         for (int index = 0; index < tokens.size() - 1; index++) {
+            if (tokens.get(index).getType() == CqlLexer.SELECT) {
+                boolean isJson = resolveModifier(tokens, index + 1, CqlLexer.JSON, CqlParser.JSON_MODIFIER);
+                resolveModifier(tokens, index + (isJson ? 2 : 1), CqlLexer.DISTINCT, CqlParser.DISTINCT_MODIFIER);
+            }
             if (tokens.get(index).getType() == CqlLexer.CONTAINS
                     && tokens.get(index + 1).getType() == CqlLexer.KEY) {
                 ((WritableToken) tokens.get(index)).setType(CqlParser.CONTAINS_KEY);

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One restriction of a {@code WHERE} clause, or one condition of an {@code IF} clause.
  *
- * @param operand an empty tuple for {@code IS NOT NULL}
+ * @param operand an empty tuple for {@code IS NULL} and {@code IS NOT NULL}
  * @param part the left side if {@code kind} is {@link Kind#COLUMN_PART}, otherwise null
  */
 public record Relation(

@@ -41,7 +41,7 @@ final class RelationBuilder {
                 part == null ? Relation.Kind.COLUMN : Relation.Kind.COLUMN_PART,
                 List.of(NameBuilder.buildIdentifier(column.identifier())),
                 operator,
-                operator == Operator.IS_NOT_NULL
+                operator.isNullTest()
                         ? new Expression.Tuple(List.of())
                         : expressions.buildExpression(context.expression()),
                 part);
@@ -54,7 +54,7 @@ final class RelationBuilder {
                 throw createUnsupported("LIKE; use a slice of a clustering column");
             }
             if (context.IS() != null) {
-                return Operator.IS_NOT_NULL;
+                return context.NOT() == null ? Operator.IS_NULL : Operator.IS_NOT_NULL;
             }
             return context.KEY() != null ? Operator.CONTAINS_KEY : Operator.CONTAINS;
         }
@@ -65,7 +65,7 @@ final class RelationBuilder {
             case "<=" -> Operator.LESS_OR_EQUAL;
             case ">" -> Operator.GREATER;
             case ">=" -> Operator.GREATER_OR_EQUAL;
-            default -> Operator.IN;
+            default -> operator.NOT() == null ? Operator.IN : Operator.NOT_IN;
         };
     }
 }

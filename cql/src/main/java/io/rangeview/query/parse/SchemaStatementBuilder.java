@@ -15,6 +15,7 @@ import io.rangeview.query.parse.SchemaStatement.TableOptions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.jspecify.annotations.Nullable;
@@ -38,11 +39,7 @@ final class SchemaStatementBuilder {
                 new SchemaStatement.DropKeyspace(buildIdentifier(context.identifier()), context.ifExists() != null);
             case CqlParser.CreateTableContext context -> buildCreateTable(context);
             case CqlParser.CreateViewContext context -> buildCreateView(context);
-            case CqlParser.AlterViewContext context ->
-                new SchemaStatement.AlterView(
-                        expressions.buildTableName(context.tableName()),
-                        context.ifExists() != null,
-                        buildProperties(context.properties().property()));
+            case CqlParser.AlterViewContext context -> buildAlterView(context);
             case CqlParser.DropTableContext context ->
                 new SchemaStatement.DropTable(
                         expressions.buildTableName(context.tableName()),
@@ -102,22 +99,26 @@ final class SchemaStatementBuilder {
     }
 
     private SchemaStatement buildCreateView(CqlParser.CreateViewContext context) {
+        CqlParser.SelectContext select = context.select();
+        checkViewClauses(select);
         List<String> columnNames = new ArrayList<>();
-        for (CqlParser.SelectorContext selector : context.selector()) {
+        for (CqlParser.SelectorContext selector : select.selector()) {
             Expression expression = expressions.buildExpression(selector.expression());
             if (selector.AS() != null || !(expression instanceof Expression.ColumnName column)) {
-                throw createInvalid("a materialized view can select only columns, without aliases");
+                throw createInvalid(
+                        "a materialized view can select only columns, without aliases, functions or aggregates");
             }
             columnNames.add(column.name());
         }
-        List<Relation> relations = RelationBuilder.buildWhere(context.where(), expressions);
+        List<Relation> relations = RelationBuilder.buildWhere(select.where(), expressions);
         if (expressions.getMarkerCount() > 0) {
             throw createInvalid("a materialized view cannot have bind markers");
         }
-        TableName view = expressions.buildTableName(context.view);
-        TableName baseTable = context.base.keyspace == null
-                ? new TableName(view.keyspace(), buildIdentifier(context.base.name))
-                : expressions.buildTableName(context.base);
+        TableName view = expressions.buildTableName(context.tableName());
+        CqlParser.TableNameContext baseName = select.tableName();
+        TableName baseTable = baseName.keyspace == null
+                ? new TableName(view.keyspace(), buildIdentifier(baseName.name))
+                : expressions.buildTableName(baseName);
         return new SchemaStatement.CreateView(
                 view,
                 context.ifNotExists() != null,
@@ -126,6 +127,35 @@ final class SchemaStatementBuilder {
                 relations,
                 buildPrimaryKey(context.primaryKey()),
                 buildTableOptions(context.tableOptions()));
+    }
+
+    /** A view has one row for each matching base row, in the order of its key. */
+    private static void checkViewClauses(CqlParser.SelectContext select) {
+        if (select.GROUP() != null) {
+            throw createUnsupported(
+                    "GROUP BY in a materialized view; key the view by those columns, and group when reading it");
+        }
+        if (select.ORDER() != null) {
+            throw createUnsupported("ORDER BY in a materialized view; use WITH CLUSTERING ORDER BY");
+        }
+        if (!select.LIMIT().isEmpty() || select.DISTINCT_MODIFIER() != null || select.JSON_MODIFIER() != null) {
+            throw createUnsupported("LIMIT, DISTINCT and JSON in a materialized view; use them when reading it");
+        }
+        if (select.FILTERING() != null) {
+            throw createUnsupported("ALLOW FILTERING in a materialized view; its filters do not need it");
+        }
+    }
+
+    private SchemaStatement buildAlterView(CqlParser.AlterViewContext context) {
+        if (!(context.alteration() instanceof CqlParser.OptionsAlterationContext options)) {
+            String action = context.alteration().getStart().getText().toUpperCase(Locale.ROOT);
+            throw createUnsupported(
+                    "ALTER MATERIALIZED VIEW " + action + "; alter the base table, or create another view");
+        }
+        return new SchemaStatement.AlterView(
+                expressions.buildTableName(context.tableName()),
+                context.ifExists() != null,
+                buildProperties(options.properties().property()));
     }
 
     private static PrimaryKey buildPrimaryKey(CqlParser.PrimaryKeyContext context) {

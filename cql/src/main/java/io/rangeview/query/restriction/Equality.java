@@ -10,7 +10,6 @@ import io.rangeview.query.term.TermCompiler;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
-import io.rangeview.schema.Operator;
 import io.rangeview.schema.TupleType;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,10 +30,13 @@ public record Equality(
         List<List<Term>> tuples,
         @Nullable Term listVariable,
         boolean isListOfTuples) {
-    /** Compiles a relation whose left side is {@code columns}. Any operator but {@code IN} has one alternative. */
+    /** Compiles a relation whose left side is {@code columns}. A null test has no alternative. */
     public static Equality compileRelation(Relation relation, List<Column> columns, TermCompiler compiler) {
         Expression operand = relation.operand();
-        if (relation.operator() != Operator.IN) {
+        if (relation.operator().isNullTest()) {
+            return new Equality(columns, List.of(), null, false);
+        }
+        if (!relation.operator().takesList()) {
             return new Equality(
                     columns, List.of(KeyTerms.compileTuple(relation, operand, columns, compiler)), null, false);
         }

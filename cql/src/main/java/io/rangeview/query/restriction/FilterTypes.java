@@ -25,7 +25,7 @@ public final class FilterTypes {
             }
             throw createInvalid("CONTAINS KEY needs a map, but " + description);
         }
-        if (type.isMultiCell() && operator != Operator.IS_NOT_NULL) {
+        if (type.isMultiCell() && !operator.isNullTest()) {
             throw createInvalid(operator.getSymbol() + " needs a frozen value, but " + description);
         }
         if (operator.isSlice() && !type.isOrdered()) {

@@ -94,8 +94,7 @@ public record ReadRestrictions(
     private static boolean isComparison(Relation relation) {
         boolean hasWholeColumns =
                 relation.kind() == Relation.Kind.COLUMN || relation.kind() == Relation.Kind.COLUMN_TUPLE;
-        Operator operator = relation.operator();
-        return hasWholeColumns && (operator == Operator.EQUAL || operator == Operator.IN || operator.isSlice());
+        return hasWholeColumns && relation.operator().selectsKeys();
     }
 
     private static boolean hasSingleValue(Relation relation) {

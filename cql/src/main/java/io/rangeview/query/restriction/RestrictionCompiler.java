@@ -71,10 +71,6 @@ public final class RestrictionCompiler {
     static List<Column> resolveColumns(Relation relation, TermCompiler compiler) {
         List<Column> columns =
                 relation.columnNames().stream().map(compiler::getColumn).toList();
-        Operator operator = relation.operator();
-        if (operator == Operator.NOT_EQUAL || operator == Operator.IS_NOT_NULL) {
-            throw QueryException.createUnsupported(operator.getSymbol() + " outside CREATE MATERIALIZED VIEW");
-        }
         if (relation.kind() == Relation.Kind.COLUMN_TUPLE) {
             checkConsecutiveClustering(columns, relation, compiler.getTable());
         }
@@ -89,6 +85,10 @@ public final class RestrictionCompiler {
                 || operator == Operator.CONTAINS
                 || operator == Operator.CONTAINS_KEY) {
             throw createInvalid("the elements and fields of column " + firstColumn.name() + " are not a key");
+        }
+        if (!operator.selectsKeys()) {
+            throw QueryException.createUnsupported(
+                    operator.getSymbol() + " on token(), or in the WHERE clause of a write");
         }
         if (relation.kind() == Relation.Kind.TOKEN) {
             addTokenRelation(relation, columns);

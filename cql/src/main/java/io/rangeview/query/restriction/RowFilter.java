@@ -16,10 +16,10 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * A restriction that is tested on each row that was read. A null value satisfies none.
+ * A restriction that is tested on each row that was read. A null value satisfies only {@code IS NULL}.
  *
  * @param values the left side: one term, or one for each column of a multi-column restriction
- * @param alternatives the right side; only {@code IN} has other than one
+ * @param alternatives the right side
  */
 public record RowFilter(List<Term> values, Operator operator, Equality alternatives) {
     /** {@code rowCompiler} reads columns, and {@code compiler} does not. */
@@ -62,8 +62,12 @@ public record RowFilter(List<Term> values, Operator operator, Equality alternati
 
     private Predicate<Scope> bindOperands(Scope scope) {
         List<List<byte[]>> operands = alternatives.evaluateTuples(scope);
-        if (operator == Operator.CONTAINS || operator == Operator.CONTAINS_KEY) {
-            ColumnFilter filter = new ColumnFilter(0, values.getFirst().type(), operator, operands.getFirst());
+        if (operator.isNullTest() || operator == Operator.CONTAINS || operator == Operator.CONTAINS_KEY) {
+            ColumnFilter filter = new ColumnFilter(
+                    0,
+                    values.getFirst().type(),
+                    operator,
+                    operands.stream().map(List::getFirst).toList());
             return row -> filter.matches(values.getFirst().evaluate(row));
         }
         return row -> {
@@ -81,7 +85,8 @@ public record RowFilter(List<Term> values, Operator operator, Equality alternati
 
     private boolean matchesTuple(List<byte[]> tuple, List<List<byte[]>> sortedOperands) {
         if (!operator.isSlice()) {
-            return Collections.binarySearch(sortedOperands, tuple, alternatives::compareTuples) >= 0;
+            boolean isOperand = Collections.binarySearch(sortedOperands, tuple, alternatives::compareTuples) >= 0;
+            return isOperand == operator.isInclusive();
         }
         int order = alternatives.compareTuples(tuple, sortedOperands.getFirst());
         return order == 0 ? operator.isInclusive() : (order > 0) == operator.isLowerBound();

@@ -20,9 +20,24 @@ public final class ValueGenerator {
     private final AtomicLong lastTicks = new AtomicLong();
 
     public ValueGenerator(Supplier<OptionalLong> clusterTimeMicros, RandomGenerator random) {
+        this(clusterTimeMicros, random, generateLowBits(random));
+    }
+
+    private ValueGenerator(Supplier<OptionalLong> clusterTimeMicros, RandomGenerator random, long timeuuidLowBits) {
         this.clusterTimeMicros = clusterTimeMicros;
         this.random = random;
-        this.timeuuidLowBits = generateLowBits(random);
+        this.timeuuidLowBits = timeuuidLowBits;
+    }
+
+    /** Returns a generator for constant expressions, whose every use is invalid with {@code message}. */
+    public static ValueGenerator createRefusing(String message) {
+        Supplier<OptionalLong> clock = () -> {
+            throw QueryException.createInvalid(message);
+        };
+        RandomGenerator random = () -> {
+            throw QueryException.createInvalid(message);
+        };
+        return new ValueGenerator(clock, random, 0);
     }
 
     long getEpochMillis() {

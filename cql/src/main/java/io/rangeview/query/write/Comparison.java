@@ -32,10 +32,13 @@ record Comparison(
         Operator operator = relation.operator();
         if (relation.kind() == Relation.Kind.TOKEN
                 || relation.kind() == Relation.Kind.COLUMN_TUPLE
-                || operator == Operator.IS_NOT_NULL) {
+                || operator.isNullTest()) {
             throw new QueryException(
                     QueryException.Kind.SYNTAX,
                     "IF compares one column, element or field with a value, as in column != null");
+        }
+        if (operator == Operator.NOT_IN) {
+            throw QueryException.createUnsupported("NOT IN in an IF clause; use != for each value");
         }
         Expression partSyntax = relation.part();
         Column column = partSyntax == null
