@@ -1,12 +1,10 @@
 package io.rangeview.storage;
 
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -57,14 +55,8 @@ public final class ChecksummedFile implements DurableFile {
         byte[] bytes = new byte[HEADER_BYTES + content.length + Integer.BYTES];
         ByteBuffer buffer = ByteBuffer.wrap(bytes).putInt(MAGIC).putInt(VERSION).put(content);
         buffer.putInt(computeChecksum(bytes, buffer.position()));
-        Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
         try {
-            try (FileOutputStream output = new FileOutputStream(temporaryPath.toFile())) {
-                output.write(bytes);
-                output.getFD().sync();
-            }
-            Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
-            Directories.sync(path.resolveSibling("."));
+            DurableFiles.writeFile(path, bytes);
         } catch (IOException exception) {
             throw new StorageException("cannot write " + path + ": " + exception, exception);
         }

@@ -6,11 +6,11 @@ import io.rangeview.server.config.ConfigurationFile;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.ClusterDirectory;
 import io.rangeview.server.directory.ClusterSettings;
+import io.rangeview.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -253,10 +253,7 @@ public final class LocalCluster {
     }
 
     private void writeDescriptor(Descriptor descriptor) throws IOException {
-        Path temporaryFile = directory.resolve(DESCRIPTOR_FILE + ".tmp");
-        Files.deleteIfExists(temporaryFile);
-        Files.write(temporaryFile, Json.encode(descriptor), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
-        Files.move(temporaryFile, directory.resolve(DESCRIPTOR_FILE), StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.writeFile(directory.resolve(DESCRIPTOR_FILE), Json.encode(descriptor));
     }
 
     /** Excludes other processes until the returned channel is closed. */

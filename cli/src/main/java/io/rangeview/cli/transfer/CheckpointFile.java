@@ -2,13 +2,12 @@ package io.rangeview.cli.transfer;
 
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Json;
+import io.rangeview.storage.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
 
@@ -40,10 +39,7 @@ final class CheckpointFile {
     }
 
     void saveState(Object state) throws IOException {
-        Path temporaryFile = Path.of(path + ".tmp");
-        Files.deleteIfExists(temporaryFile);
-        Files.write(temporaryFile, Json.encode(state), StandardOpenOption.CREATE_NEW, StandardOpenOption.DSYNC);
-        Files.move(temporaryFile, path, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.writeFile(path, Json.encode(state));
         lastSaveNanos = System.nanoTime();
     }
 

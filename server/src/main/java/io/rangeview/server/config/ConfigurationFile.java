@@ -1,7 +1,10 @@
 package io.rangeview.server.config;
 
+import io.rangeview.storage.Directories;
+import io.rangeview.storage.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -43,8 +46,9 @@ public final class ConfigurationFile {
         DumperOptions options = new DumperOptions();
         options.setDefaultFlowStyle(DumperOptions.FlowStyle.BLOCK);
         try {
-            Files.createDirectories(getDirectory(file));
-            Files.writeString(file, new Yaml(options).dump(new LinkedHashMap<>(settings)));
+            Directories.createDurably(getDirectory(file));
+            String content = new Yaml(options).dump(new LinkedHashMap<>(settings));
+            DurableFiles.writeFile(file, content.getBytes(StandardCharsets.UTF_8));
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot write " + file + ": " + exception, exception);
         }

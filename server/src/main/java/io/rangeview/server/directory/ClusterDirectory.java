@@ -6,6 +6,7 @@ import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Json;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.server.security.NodeSecurity;
+import io.rangeview.storage.DurableFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;

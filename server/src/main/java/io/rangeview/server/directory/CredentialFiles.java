@@ -10,6 +10,7 @@ import io.rangeview.server.security.CertificateAuthority;
 import io.rangeview.server.security.NodeCertificate;
 import io.rangeview.server.security.NodeSecurity;
 import io.rangeview.server.security.Pem;
+import io.rangeview.storage.DurableFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;

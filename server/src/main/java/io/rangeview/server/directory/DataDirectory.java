@@ -8,6 +8,8 @@ import io.rangeview.cluster.metadata.MetadataRecovery;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.storage.ChecksummedFile;
 import io.rangeview.storage.CorruptionException;
+import io.rangeview.storage.Directories;
+import io.rangeview.storage.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -249,8 +251,8 @@ public final class DataDirectory implements AutoCloseable {
                 Files.move(path.resolve(name), target.resolve(name), StandardCopyOption.ATOMIC_MOVE);
             }
         }
-        DurableFiles.syncDirectory(target);
-        DurableFiles.syncDirectory(path);
+        Directories.sync(target);
+        Directories.sync(path);
     }
 
     private void writeFile(String name, byte[] content) {

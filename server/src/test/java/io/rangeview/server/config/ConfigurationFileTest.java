@@ -36,6 +36,18 @@ class ConfigurationFileTest {
                 .isTrue();
     }
 
+    /** A file that is truncated and written in place is empty after a power loss. */
+    @Test
+    void replacesAnExistingFileWithoutTruncatingIt() throws IOException {
+        Path file = Files.writeString(directory.resolve("node.yaml"), "memory: 1g");
+        Path previousFile = Files.createLink(directory.resolve("previous.yaml"), file);
+
+        ConfigurationFile.writeSettings(file, Map.of("memory", "2g"));
+
+        assertThat(previousFile).hasContent("memory: 1g");
+        assertThat(file).hasContent("memory: 2g");
+    }
+
     @Test
     void readsWhatItWrote() {
         Path file = directory.resolve("node1/node.yaml");

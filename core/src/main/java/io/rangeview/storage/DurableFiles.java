@@ -1,4 +1,4 @@
-package io.rangeview.server.directory;
+package io.rangeview.storage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,21 +12,21 @@ import java.util.Objects;
 import java.util.Set;
 
 /** File operations that survive a power loss. What they create is accessible to its owner only. */
-final class DurableFiles {
+public final class DurableFiles {
     private DurableFiles() {}
 
-    static void createDirectory(Path directory) throws IOException {
+    public static void createDirectory(Path directory) throws IOException {
         if (!Files.isDirectory(directory)) {
             Path parent = getParent(directory);
             Files.createDirectories(parent);
             Files.createDirectory(
                     directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-            syncDirectory(parent);
+            Directories.sync(parent);
         }
     }
 
     /** Replaces {@code file} atomically. */
-    static void writeFile(Path file, byte[] content) throws IOException {
+    public static void writeFile(Path file, byte[] content) throws IOException {
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
         Files.deleteIfExists(temporaryFile);
         try (FileChannel channel = FileChannel.open(
@@ -40,13 +40,7 @@ final class DurableFiles {
             channel.force(true);
         }
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-        syncDirectory(getParent(file));
-    }
-
-    static void syncDirectory(Path directory) throws IOException {
-        try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
+        Directories.sync(getParent(file));
     }
 
     private static Path getParent(Path path) {
