@@ -8,6 +8,7 @@ import io.rangeview.cli.local.LocalNode;
 import io.rangeview.cli.local.Processes;
 import io.rangeview.cli.local.StoppedNode;
 import io.rangeview.repair.DriftKind;
+import io.rangeview.server.config.ConfigurationFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -157,6 +158,7 @@ final class DiskFaults {
 
     /** Changes stored rows without their checksums or digests noticing, so that only a repair can find them. */
     void injectDrift() throws IOException, InterruptedException {
+        long stopNanos = System.nanoTime();
         cluster.stopNode(victim);
         try (StoppedNode files = StoppedNode.openDirectory(dataDirectory)) {
             for (DriftKind kind : DriftKind.values()) {
@@ -168,6 +170,13 @@ final class DiskFaults {
             }
         }
         restartVictim("damaged " + damagedRowCount + " rows");
+        Duration nodeDownTimeout = ConfigurationFile.readConfiguration(victim.getConfigurationFile())
+                .nodeDownTimeout();
+        if (System.nanoTime() - stopNanos >= nodeDownTimeout.toNanos()) {
+            damagedRowCount = 0;
+            timeline.recordEvent(
+                    "SKIPPED: the node was down beyond node_down_timeout, so its damaged replicas may have moved away");
+        }
     }
 
     private boolean limitFileSize(ProcessHandle process) throws InterruptedException {

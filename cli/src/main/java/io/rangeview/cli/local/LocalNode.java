@@ -82,7 +82,7 @@ public record LocalNode(int number, String address, int cqlPort, Path directory)
                 .filter(process -> process.info().commandLine().orElse("").contains(getMarkerOption() + " "));
     }
 
-    Path getConfigurationFile() {
+    public Path getConfigurationFile() {
         return directory.resolve("rangeview.yaml");
     }
 
