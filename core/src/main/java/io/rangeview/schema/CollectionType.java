@@ -109,16 +109,12 @@ public record CollectionType(Kind kind, List<CqlType> elementTypes, boolean isFr
 
     /** Writes 0x01 before each element and 0x00 after the last. */
     @Override
-    public void writeComparable(byte[] value, boolean isDescending, ByteWriter writer) {
-        int offset = writer.getLength();
+    public void writeComparable(byte[] value, KeyEncoding encoding, ByteWriter writer) {
         List<byte[]> elements = decodeElements(value);
         for (int index = 0; index < elements.size(); index++) {
-            getElementType(index).writeComparable(elements.get(index), false, writer.writeByte(1));
+            getElementType(index).writeComparable(elements.get(index), encoding, writer.writeByte(1));
         }
         writer.writeByte(0);
-        if (isDescending) {
-            ComparableEncoding.invertFrom(offset, writer);
-        }
     }
 
     @Override

@@ -22,13 +22,50 @@ import java.util.UUID;
  * </pre>
  *
  * Values that compare equal, such as the decimals 1.0 and 1.00, have equal encodings.
+ *
+ * <p>No fixed-size encoding has a code left for a zero-length value. {@link KeyEncoding#V2} therefore extends the lowest
+ * code, which has only zero bytes, by 0x00 for the zero-length value and by 0x01 for the value that has the code, if any.
  */
 final class ComparableEncoding {
     private static final long SIGN_BIT_OF_EACH_BYTE = 0x8080808080808080L;
 
     private ComparableEncoding() {}
 
-    static void writeScalar(ScalarType type, byte[] value, ByteWriter writer) {
+    static void writeScalar(ScalarType type, byte[] value, KeyEncoding encoding, ByteWriter writer) {
+        int lowestCodeLength = encoding == KeyEncoding.V1 ? 0 : getLowestCodeLength(type);
+        if (lowestCodeLength > 0 && value.length == 0) {
+            writer.writeRaw(new byte[lowestCodeLength]).writeByte(0);
+            return;
+        }
+        int offset = writer.getLength();
+        writeRegularValue(type, value, writer);
+        if (writer.getLength() - offset == lowestCodeLength && hasOnlyZeroBytesFrom(offset, writer)) {
+            writer.writeByte(1);
+        }
+    }
+
+    /** Returns 0 if the type has no zero-length value, or encodes it as a byte string. No longer code starts with these zeros. */
+    private static int getLowestCodeLength(ScalarType type) {
+        return switch (type) {
+            case BOOLEAN -> 1;
+            case FLOAT, INT, VARINT -> Integer.BYTES;
+            case BIGINT, DOUBLE, TIMESTAMP -> Long.BYTES;
+            case DECIMAL -> 1 + Long.BYTES;
+            case TIMEUUID, UUID -> 2 * Long.BYTES;
+            case ASCII, BLOB, DATE, DURATION, INET, SMALLINT, TEXT, TIME, TINYINT -> 0;
+        };
+    }
+
+    private static boolean hasOnlyZeroBytesFrom(int offset, ByteWriter writer) {
+        for (int index = offset; index < writer.getLength(); index++) {
+            if (writer.getArray()[index] != 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static void writeRegularValue(ScalarType type, byte[] value, ByteWriter writer) {
         switch (type) {
             case ASCII, BLOB, DURATION, INET, TEXT -> writeByteString(value, writer);
             case BIGINT, INT, SMALLINT, TIMESTAMP, TINYINT ->

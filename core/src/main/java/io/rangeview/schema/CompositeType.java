@@ -80,8 +80,7 @@ public sealed interface CompositeType extends CqlType permits TupleType, UserTyp
 
     /** Writes 0x01 for a null field, 0x02 before any other, and 0x00 after the last field that is not null. */
     @Override
-    default void writeComparable(byte[] value, boolean isDescending, ByteWriter writer) {
-        int offset = writer.getLength();
+    default void writeComparable(byte[] value, KeyEncoding encoding, ByteWriter writer) {
         List<byte @Nullable []> fields = decodeFields(value);
         while (!fields.isEmpty() && fields.getLast() == null) {
             fields.removeLast();
@@ -90,13 +89,10 @@ public sealed interface CompositeType extends CqlType permits TupleType, UserTyp
             byte[] field = fields.get(index);
             writer.writeByte(field == null ? 1 : 2);
             if (field != null) {
-                fieldTypes().get(index).writeComparable(field, false, writer);
+                fieldTypes().get(index).writeComparable(field, encoding, writer);
             }
         }
         writer.writeByte(0);
-        if (isDescending) {
-            ComparableEncoding.invertFrom(offset, writer);
-        }
     }
 
     @Override

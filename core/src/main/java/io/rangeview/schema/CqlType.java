@@ -29,10 +29,10 @@ public sealed interface CqlType permits ScalarType, CollectionType, CompositeTyp
     }
 
     /**
-     * Writes bytes whose unsigned order is that of {@link #compare}, or its reverse with {@code isDescending}. No
-     * encoding is a prefix of another, so encodings can be concatenated. They are never decoded.
+     * Writes bytes whose unsigned order is that of {@link #compare}. No encoding is a prefix of another, so
+     * encodings can be concatenated. They are never decoded.
      */
-    void writeComparable(byte[] value, boolean isDescending, ByteWriter writer);
+    void writeComparable(byte[] value, KeyEncoding encoding, ByteWriter writer);
 
     /** Returns whether values with different bytes may compare equal, as the decimals 1.0 and 1.00 do. */
     boolean hasEquivalentValues();

@@ -75,14 +75,14 @@ public final class PartitionKeys {
         return false;
     }
 
-    private static List<byte @Nullable []> decodeParts(CqlType type, byte[] value) {
+    static List<byte @Nullable []> decodeParts(CqlType type, byte[] value) {
         if (type instanceof CompositeType composite) {
             return composite.decodeFields(value);
         }
         return ((CollectionType) type).decodeNullableElements(value);
     }
 
-    private static CqlType getPartType(CqlType type, int index) {
+    static CqlType getPartType(CqlType type, int index) {
         return type.getSubtypes().get(index % type.getSubtypes().size());
     }
 }

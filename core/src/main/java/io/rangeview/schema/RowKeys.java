@@ -50,8 +50,7 @@ public final class RowKeys {
         ByteWriter writer = new ByteWriter(partitionPrefix.length + ESTIMATED_CLUSTERING_BYTES);
         writer.writeRaw(partitionPrefix).writeByte(ROW_TAG);
         for (int index = 0; index < clustering.size(); index++) {
-            Column column = table.clusteringKey().get(index);
-            column.type().writeComparable(clustering.get(index), column.isDescending(), writer);
+            table.clusteringKey().get(index).writeComparable(clustering.get(index), writer);
         }
         return writer.toByteArray();
     }

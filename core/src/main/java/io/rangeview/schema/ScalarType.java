@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** The CQL types without parameters. Only {@link #ASCII}, {@link #TEXT} and {@link #BLOB} have an empty value. */
+/** The CQL types without parameters. Some also have {@link ZeroLengthValues}. */
 public enum ScalarType implements CqlType {
     ASCII,
     BIGINT,
@@ -53,6 +53,9 @@ public enum ScalarType implements CqlType {
 
     @Override
     public int compare(byte[] left, byte[] right) {
+        if (left.length == 0 || right.length == 0) {
+            return Integer.compare(left.length, right.length);
+        }
         return switch (this) {
             case ASCII, BLOB, DATE, DURATION, INET, TEXT, TIME -> Arrays.compareUnsigned(left, right);
             case BIGINT, INT, SMALLINT, TIMESTAMP, TINYINT ->
@@ -67,12 +70,8 @@ public enum ScalarType implements CqlType {
     }
 
     @Override
-    public void writeComparable(byte[] value, boolean isDescending, ByteWriter writer) {
-        int offset = writer.getLength();
-        ComparableEncoding.writeScalar(this, value, writer);
-        if (isDescending) {
-            ComparableEncoding.invertFrom(offset, writer);
-        }
+    public void writeComparable(byte[] value, KeyEncoding encoding, ByteWriter writer) {
+        ComparableEncoding.writeScalar(this, value, encoding, writer);
     }
 
     @Override
@@ -98,7 +97,7 @@ public enum ScalarType implements CqlType {
 
     private byte[] encodeComparable(byte[] value) {
         ByteWriter writer = new ByteWriter(value.length);
-        ComparableEncoding.writeScalar(this, value, writer);
+        ComparableEncoding.writeScalar(this, value, KeyEncoding.V2, writer);
         return writer.toByteArray();
     }
 }

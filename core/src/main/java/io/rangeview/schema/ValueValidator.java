@@ -17,6 +17,9 @@ final class ValueValidator {
     private ValueValidator() {}
 
     static void validateScalar(ScalarType type, byte[] value) {
+        if (ZeroLengthValues.isZeroLength(type, value)) {
+            return;
+        }
         switch (type) {
             case BLOB -> {}
             case ASCII -> checkCondition(isAscii(value), "an ascii value must have no byte above 127");

@@ -96,6 +96,22 @@ class CqlTypeTest {
                         "00000000-0001-1000-0000-000000000000"));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            BOOLEAN   | 00
+            INT       | 80000000
+            TIMESTAMP | 8000000000000000
+            UUID      | 00000000000000000000000000000000
+            """)
+    void ordersZeroLengthValueBeforeLowestValueAndKeepsReleasedKeys(ScalarType type, String lowestHex) {
+        byte[] lowestValue = HexFormat.of().parseHex(lowestHex);
+        ByteWriter releasedKey = new ByteWriter();
+        type.writeComparable(lowestValue, KeyEncoding.V1, releasedKey);
+
+        assertAscending(type, List.of(new byte[0], lowestValue));
+        assertThat(releasedKey.toByteArray()).isEqualTo(new byte[lowestValue.length]);
+    }
+
     @Test
     void ordersNegativeZeroBeforeZeroAndNanLast() {
         assertAscending(
@@ -117,10 +133,8 @@ class CqlTypeTest {
     }
 
     @ParameterizedTest
-    @EnumSource(
-            mode = EnumSource.Mode.EXCLUDE,
-            names = {"ASCII", "BLOB", "TEXT"})
-    void refusesEmptyValueUnlessTypeIsByteString(ScalarType type) {
+    @EnumSource(names = {"DATE", "DURATION", "SMALLINT", "TIME", "TINYINT"})
+    void refusesZeroLengthValueAsCassandraDoes(ScalarType type) {
         assertThatThrownBy(() -> type.validate(new byte[0])).isInstanceOf(InvalidValueException.class);
     }
 
@@ -184,7 +198,7 @@ class CqlTypeTest {
 
     private static byte[] encodeComparable(CqlType type, byte[] value, boolean isDescending) {
         ByteWriter writer = new ByteWriter();
-        type.writeComparable(value, isDescending, writer);
+        new Column(0, "key", type, ColumnKind.CLUSTERING, isDescending).writeComparable(value, writer);
         return writer.toByteArray();
     }
 

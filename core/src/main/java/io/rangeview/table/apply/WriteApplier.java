@@ -4,7 +4,6 @@ import io.rangeview.metrics.Counters;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
-import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.RowKeys;
@@ -13,7 +12,6 @@ import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.internal.BatchLog;
 import io.rangeview.table.row.DriftException;
-import io.rangeview.table.row.ViewFunction;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -151,9 +149,7 @@ final class WriteApplier {
         PartitionEditor partition = new PartitionEditor(buffer, table, partitionPrefix, command.leaderTimeMicros());
         partition.applyWrite(write, command.kind());
         if (!isLoggedPart) {
-            for (RowOperation operation : write.operations()) {
-                checkViewKeys(table, operation);
-            }
+            ViewKeyCheck.checkWrite(table, write);
             checkOwnDeletes(table, partition, command.kind());
         }
         checkPendingDeletes(table, partition);
@@ -238,32 +234,6 @@ final class WriteApplier {
                         RequestException.Kind.OVERLOADED,
                         "an earlier delete of more than " + PartitionEditor.MAX_DELETED_ROWS_PER_ENTRY
                                 + " rows has not reached this row yet. Retry the write");
-            }
-        }
-    }
-
-    /** Refuses a key value that is too long for a view which the coordinator did not know of yet. */
-    private static void checkViewKeys(BaseTable table, RowOperation operation) {
-        if (operation instanceof RowOperation.Timestamped timestamped) {
-            checkViewKeys(table, timestamped.operation());
-        } else if (operation instanceof RowOperation.Upsert upsert) {
-            for (RowOperation.Assignment assignment : upsert.assignments()) {
-                byte[] value = assignment.value();
-                if (value != null && value.length > ViewFunction.MAX_KEY_VALUE_BYTES) {
-                    refuseIfViewKey(table, assignment.columnId(), value.length);
-                }
-            }
-        }
-    }
-
-    private static void refuseIfViewKey(BaseTable table, int columnId, int valueLength) {
-        for (ViewFunction view : table.getViews()) {
-            if (view.isKeyColumn(columnId)) {
-                throw new RequestException(
-                        RequestException.Kind.INVALID,
-                        "A value of " + valueLength + " bytes is too long for the key of view "
-                                + view.getView().getQualifiedName() + "; the limit is "
-                                + ViewFunction.MAX_KEY_VALUE_BYTES);
             }
         }
     }

@@ -109,7 +109,7 @@ record Aggregate(Kind kind, Term argument, int resultIndex) {
         }
     }
 
-    /** A sum or an average. Both are 0 for no values. */
+    /** A sum or an average. Both skip zero-length values, and are 0 for no values. */
     private static final class Sum implements Accumulator {
         private final ScalarType type;
         private final boolean isAverage;
@@ -128,6 +128,9 @@ record Aggregate(Kind kind, Term argument, int resultIndex) {
 
         @Override
         public void addValue(byte[] value) {
+            if (value.length == 0) {
+                return;
+            }
             count++;
             switch (Numbers.decodeNumber(type, value)) {
                 case Long integer -> integerSum = integerSum.add(BigInteger.valueOf(integer));

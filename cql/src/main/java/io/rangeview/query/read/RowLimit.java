@@ -26,7 +26,7 @@ record RowLimit(@Nullable Term term, String clauseName) {
         if (QueryOptions.isUnset(value)) {
             return NONE;
         }
-        if (value == null || Values.decodeInteger(value) <= 0) {
+        if (value == null || value.length == 0 || Values.decodeInteger(value) <= 0) {
             throw QueryException.createInvalid(clauseName + " must be a positive number");
         }
         return Values.decodeInteger(value);

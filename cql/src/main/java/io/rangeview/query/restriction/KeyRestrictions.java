@@ -10,7 +10,6 @@ import io.rangeview.schema.PartitionKeys;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Tokens;
-import io.rangeview.schema.Values;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -159,7 +158,7 @@ public final class KeyRestrictions {
     }
 
     private static long evaluateToken(Bound bound, Scope scope) {
-        return Values.decodeInteger(bound.terms().getFirst().evaluateRequired(scope, "the token"));
+        return bound.terms().getFirst().evaluateInteger(scope, "the token");
     }
 
     private static List<List<byte[]>> evaluateProduct(List<Equality> equalities, Scope scope, int repetitionCount) {

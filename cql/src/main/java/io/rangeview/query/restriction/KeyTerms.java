@@ -82,6 +82,10 @@ public final class KeyTerms {
             throw QueryException.createInvalid(
                     "invalid " + (value == null ? "null" : "unset") + " value for " + column.name());
         }
+        if (!column.canStoreValue(value)) {
+            throw QueryException.createInvalid("clustering column " + column.name()
+                    + " cannot take a zero-length value, because release 0.1.0 created its table or view");
+        }
         return column.isPrimaryKey() ? checkLength(value, column) : value;
     }
 

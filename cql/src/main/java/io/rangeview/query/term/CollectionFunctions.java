@@ -99,7 +99,7 @@ final class CollectionFunctions {
     /** Keeps the entries whose keys are at least {@code bound}, or with a negative {@code sign} at most. */
     private static Term compileBound(Term collection, CollectionType type, Term bound, int sign) {
         int entrySize = type.elementTypes().size();
-        return Function.createCall("a slice", List.of(collection, bound), type, (arguments, _) -> {
+        return Function.createRawCall("a slice", List.of(collection, bound), type, (arguments, _) -> {
             List<byte[]> elements = type.decodeElements(arguments.getFirst());
             List<byte[]> selectedElements = new ArrayList<>();
             for (int index = 0; index < elements.size(); index += entrySize) {
@@ -137,6 +137,7 @@ final class CollectionFunctions {
         ScalarType sumType = elementType == ScalarType.FLOAT ? ScalarType.DOUBLE : elementType;
         return new Function(name, List.of(type), elementType, (arguments, _) -> {
             List<byte[]> elements = decodeNonNullElements(type, arguments.getFirst());
+            elements.removeIf(element -> element.length == 0);
             Number sum = 0L;
             for (byte[] element : elements) {
                 sum = Numbers.applyOperator('+', sumType, sum, Numbers.decodeNumber(elementType, element));

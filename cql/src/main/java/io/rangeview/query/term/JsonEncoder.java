@@ -8,6 +8,7 @@ import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.TupleType;
 import io.rangeview.schema.UserType;
 import io.rangeview.schema.Values;
+import io.rangeview.schema.ZeroLengthValues;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.IntFunction;
@@ -32,7 +33,7 @@ public final class JsonEncoder {
         CqlType type = argument.type();
         Function.Body body = (arguments, _) -> Values.encodeText(formatValue(type, arguments.getFirst()));
         return new Term.Call(
-                new Function("tojson", List.of(type), ScalarType.TEXT, Values.encodeText(NULL_TEXT), body),
+                new Function("tojson", List.of(type), ScalarType.TEXT, Values.encodeText(NULL_TEXT), false, body),
                 List.of(argument));
     }
 
@@ -48,6 +49,7 @@ public final class JsonEncoder {
             return;
         }
         switch (type) {
+            case ScalarType _ when ZeroLengthValues.isZeroLength(type, value) -> appendString("");
             case ScalarType scalar -> appendScalar(scalar, value);
             case CollectionType map
             when map.kind() == CollectionType.Kind.MAP -> appendMap(map, map.decodeElements(value));

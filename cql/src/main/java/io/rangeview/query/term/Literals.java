@@ -8,6 +8,7 @@ import io.rangeview.schema.CqlType;
 import io.rangeview.schema.InvalidValueException;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Values;
+import io.rangeview.schema.ZeroLengthValues;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.InetAddress;
@@ -86,6 +87,9 @@ public final class Literals {
     }
 
     private static byte[] convertText(ScalarType type, String text) {
+        if (text.isEmpty() && ZeroLengthValues.isAllowed(type)) {
+            return new byte[0];
+        }
         if (type != ScalarType.ASCII && type != ScalarType.TEXT && type != ScalarType.BLOB) {
             QueryLimits.checkLimit("the length of a literal", text.length(), QueryLimits.MAX_NUMBER_LENGTH);
         }

@@ -34,7 +34,7 @@ final class NativeFunctions {
         if (name.equals("token")) {
             List<CqlType> types =
                     table.partitionKey().stream().map(Column::type).toList();
-            return List.of(new Function(
+            return List.of(Function.createRaw(
                     name,
                     types,
                     BIGINT,
@@ -95,8 +95,8 @@ final class NativeFunctions {
             return arguments.getFirst();
         };
         return List.of(
-                new Function(typeName + "asblob", List.of(type), BLOB, (arguments, _) -> arguments.getFirst()),
-                new Function("blobas" + typeName, List.of(BLOB), type, validateBlob));
+                Function.createRaw(typeName + "asblob", List.of(type), BLOB, (arguments, _) -> arguments.getFirst()),
+                Function.createRaw("blobas" + typeName, List.of(BLOB), type, validateBlob));
     }
 
     static long decodeEpochMillis(ScalarType type, byte[] value) {

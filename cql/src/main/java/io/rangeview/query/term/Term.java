@@ -7,6 +7,7 @@ import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.UserType;
 import io.rangeview.schema.Values;
+import io.rangeview.schema.ZeroLengthValues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +28,15 @@ public sealed interface Term {
                     "invalid " + (value == null ? "null" : "unset") + " value for " + subject);
         }
         return value;
+    }
+
+    /** As {@link #evaluateRequired}, for a term of an integer type. It also refuses a zero-length value. */
+    default long evaluateInteger(Scope scope, String subject) {
+        byte[] value = evaluateRequired(scope, subject);
+        if (value.length == 0) {
+            throw QueryException.createInvalid("invalid zero-length value for " + subject);
+        }
+        return Values.decodeInteger(value);
     }
 
     record Constant(CqlType type, byte @Nullable [] value) implements Term {
@@ -126,11 +136,12 @@ public sealed interface Term {
             List<byte[]> values = new ArrayList<>(arguments.size());
             for (Term argument : arguments) {
                 byte[] value = argument.evaluate(scope);
-                if (value == null) {
-                    return function.resultForNull();
-                }
                 if (QueryOptions.isUnset(value)) {
                     throw QueryException.createInvalid("invalid unset value for an argument of " + function.name());
+                }
+                if (value == null
+                        || (!function.acceptsZeroLength() && ZeroLengthValues.isZeroLength(argument.type(), value))) {
+                    return function.resultForNull();
                 }
                 values.add(value);
             }

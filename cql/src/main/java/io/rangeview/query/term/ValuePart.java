@@ -63,7 +63,7 @@ public record ValuePart(CqlType containerType, Term key, CqlType type, String na
     static Term compileSelection(Expression part, Expression container, TermCompiler compiler, String subject) {
         Term containerTerm = compiler.compileTypedTerm(container, subject);
         ValuePart valuePart = compilePart(part, containerTerm.type(), compiler);
-        return Function.createCall(
+        return Function.createRawCall(
                 valuePart.name,
                 List.of(containerTerm, valuePart.key),
                 valuePart.type,
@@ -73,7 +73,7 @@ public record ValuePart(CqlType containerType, Term key, CqlType type, String na
     /** Returns the timestamp or TTL of this part, given that of {@code container}: a list if that is multi-cell. */
     Term selectAttribute(Term container, Term attribute) {
         CqlType resultType = attribute.type() instanceof CollectionType list ? list.getValueType() : attribute.type();
-        return Function.createCall(name, List.of(container, key, attribute), resultType, (arguments, _) -> {
+        return Function.createRawCall(name, List.of(container, key, attribute), resultType, (arguments, _) -> {
             if (findValue(arguments.get(0), arguments.get(1)) == null) {
                 return null;
             }
@@ -96,7 +96,7 @@ public record ValuePart(CqlType containerType, Term key, CqlType type, String na
     /** Returns the index of a field or list element, or the number of keys below {@code keyValue}. */
     private int findIndex(byte[] container, byte[] keyValue) {
         if (!(containerType instanceof CollectionType collection) || collection.kind() == CollectionType.Kind.LIST) {
-            return (int) Values.decodeInteger(keyValue);
+            return keyValue.length == 0 ? -1 : (int) Values.decodeInteger(keyValue);
         }
         List<byte[]> elements = collection.decodeElements(container);
         int entrySize = collection.elementTypes().size();

@@ -7,6 +7,7 @@ import io.rangeview.query.term.Term;
 import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.RowOperation;
 import io.rangeview.schema.CollectionType;
+import io.rangeview.schema.Values;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -62,10 +63,13 @@ record CellUpdates(List<CellUpdate> updates) {
         if (isList && value == null && keyTerm != null && QueryOptions.isUnset(keyTerm.evaluate(scope))) {
             return;
         }
-        byte[] key = keyTerm == null
-                ? null
-                : keyTerm.evaluateRequired(
-                        scope, "the key or index of " + update.column().name());
+        byte[] key = null;
+        if (keyTerm != null) {
+            String subject = "the key or index of " + update.column().name();
+            key = isList
+                    ? Values.encodeInt((int) keyTerm.evaluateInteger(scope, subject))
+                    : keyTerm.evaluateRequired(scope, subject);
+        }
         if (!QueryOptions.isUnset(value) && (value != null || key != null)) {
             elementUpdates.add(new ElementUpdate(update.column().id(), kind, key, value));
         }

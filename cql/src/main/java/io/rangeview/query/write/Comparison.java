@@ -93,12 +93,15 @@ record Comparison(
         if (part == null) {
             return null;
         }
-        byte[] key = part.key().evaluateRequired(scope, "the key or index of " + column.name());
-        if (column.type() instanceof CollectionType type && type.kind() == CollectionType.Kind.LIST && key[0] < 0) {
-            throw createInvalid(
-                    "the index of list " + column.name() + " must not be negative, got " + Values.decodeInteger(key));
+        String subject = "the key or index of " + column.name();
+        if (!(column.type() instanceof CollectionType type) || type.kind() != CollectionType.Kind.LIST) {
+            return part.key().evaluateRequired(scope, subject);
         }
-        return key;
+        int index = (int) part.key().evaluateInteger(scope, subject);
+        if (index < 0) {
+            throw createInvalid("the index of list " + column.name() + " must not be negative, got " + index);
+        }
+        return Values.encodeInt(index);
     }
 
     private boolean acceptsNull() {

@@ -34,8 +34,8 @@ record UsingClause(@Nullable Term timestamp, @Nullable Term ttl) {
         if (QueryOptions.isUnset(value)) {
             return QueryOptions.NO_TIMESTAMP;
         }
-        if (value == null || Values.decodeInteger(value) == QueryOptions.NO_TIMESTAMP) {
-            throw createInvalid("USING TIMESTAMP must not be null or " + QueryOptions.NO_TIMESTAMP);
+        if (value == null || value.length == 0 || Values.decodeInteger(value) == QueryOptions.NO_TIMESTAMP) {
+            throw createInvalid("USING TIMESTAMP must not be null, zero-length or " + QueryOptions.NO_TIMESTAMP);
         }
         return Values.decodeInteger(value);
     }
@@ -53,13 +53,13 @@ record UsingClause(@Nullable Term timestamp, @Nullable Term ttl) {
                         .withIssueTime(execution.client().origin().issueTime());
     }
 
-    /** Returns 0 for no expiry, which a null operand also means. */
+    /** Returns 0 for no expiry, which a null or zero-length operand also means. */
     int evaluateTtlSeconds(Scope scope, Table table) {
         byte[] value = ttl == null ? QueryOptions.UNSET : ttl.evaluate(scope);
         if (QueryOptions.isUnset(value)) {
             return table.defaultTtlSeconds();
         }
-        int ttlSeconds = value == null ? 0 : (int) Values.decodeInteger(value);
+        int ttlSeconds = value == null || value.length == 0 ? 0 : (int) Values.decodeInteger(value);
         if (ttlSeconds < 0 || ttlSeconds > RowOperation.MAX_TTL_SECONDS) {
             throw createInvalid(
                     "USING TTL must be from 0 to " + RowOperation.MAX_TTL_SECONDS + " seconds, got " + ttlSeconds);
