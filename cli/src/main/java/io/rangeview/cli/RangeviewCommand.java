@@ -9,6 +9,7 @@ import io.rangeview.cli.cluster.InitCommand;
 import io.rangeview.cli.cluster.NodeCommand;
 import io.rangeview.cli.command.QualifiedName;
 import io.rangeview.cli.command.RangeInterval;
+import io.rangeview.cli.command.TablePart;
 import io.rangeview.cli.console.FailureMessages;
 import io.rangeview.cli.demo.DemoCommand;
 import io.rangeview.cli.drill.DrillCommand;
@@ -27,6 +28,7 @@ import io.rangeview.cli.operations.RepairCommand;
 import io.rangeview.cli.operations.RestoreCommand;
 import io.rangeview.cli.operations.StatusCommand;
 import io.rangeview.cli.shell.ShellCommand;
+import io.rangeview.cli.transfer.CompareCommand;
 import io.rangeview.cli.transfer.ExportCommand;
 import io.rangeview.cli.transfer.ImportCommand;
 import io.rangeview.server.BuildVersion;
@@ -69,6 +71,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ShellCommand.class,
             ImportCommand.class,
             ExportCommand.class,
+            CompareCommand.class,
             BenchCommand.class,
             BenchShapesCommand.class,
             ChaosCommand.class,
@@ -104,6 +107,7 @@ public final class RangeviewCommand {
                 .registerConverter(CpuList.class, createConverter(CpuList::parseList))
                 .registerConverter(QualifiedName.class, createConverter(QualifiedName::parseName))
                 .registerConverter(RangeInterval.class, createConverter(RangeInterval::parseInterval))
+                .registerConverter(TablePart.class, createConverter(TablePart::parsePart))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(110)

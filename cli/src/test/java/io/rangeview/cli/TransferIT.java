@@ -10,8 +10,10 @@ import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.data.ByteUtils;
 import io.rangeview.cli.client.CqlSessions;
+import io.rangeview.cli.command.TablePart;
 import io.rangeview.cli.fixture.CommandResult;
 import io.rangeview.cli.fixture.ProcessCluster;
+import io.rangeview.cli.transfer.ExportOptions;
 import io.rangeview.cli.transfer.ExportOutput;
 import io.rangeview.cli.transfer.Exporter;
 import io.rangeview.cli.transfer.FileFormat;
@@ -129,6 +131,114 @@ class TransferIT {
         assertThat(row.isNull(1)).isTrue();
         assertThat(row.getInt(2)).isBetween(29_000, 30_001);
         assertThat(row.getList(3, Integer.class)).hasSize(2).allMatch(ttl -> ttl > 19_000 && ttl <= 20_001);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rows.csv", "rows.jsonl"})
+    void keepsTheWriteTimesOfEveryTypeThroughRepeatedImports(String fileName) throws IOException {
+        Path file = directory.resolve(fileName);
+        String timeQuery = "SELECT writetime(shared), writetime(c_date), writetime(c_list), writetime(c_map),"
+                + " writetime(c_address), writetime(c_frozen) FROM k.all_types";
+        List<String> expectedRows = readEncodedRows("SELECT * FROM k.all_types");
+        List<String> expectedTimes = readEncodedRows(timeQuery);
+
+        runCommand("export", "--table=k.all_types", "--keep-writetime", file).assertSuccess();
+        session.execute("TRUNCATE k.all_types");
+        runCommand("import", "--table=k.all_types", "--keep-writetime", file).assertFailure(1, "--append-only-lists");
+        importWithWriteTimes("k.all_types", file);
+        importWithWriteTimes("k.all_types", file);
+
+        assertThat(readEncodedRows("SELECT * FROM k.all_types")).isEqualTo(expectedRows);
+        assertThat(readEncodedRows(timeQuery)).isEqualTo(expectedTimes);
+    }
+
+    @Test
+    void undoesNoWriteThatFollowsTheExportOnlyIfItKeepsWriteTimes() throws IOException {
+        List<String> laterWrites = List.of(
+                "UPDATE T SET status = 'delivered' WHERE id = ? AND leg = 1",
+                "UPDATE T USING TTL 5000 SET status = 'booked' WHERE id = ? AND leg = 1",
+                "UPDATE T SET tags = {9}, scans = {9: 9}, stops = [9], target = {zip: 9} WHERE id = ? AND leg = 1",
+                "UPDATE T SET tags = tags - {1}, stops = stops + [1], target.zip = 9 WHERE id = ? AND leg = 1",
+                "UPDATE T SET owners = [9] WHERE id = ?",
+                "DELETE status, scans[1], stops FROM T WHERE id = ? AND leg = 1",
+                "DELETE owners FROM T WHERE id = ?",
+                "DELETE FROM T WHERE id = ? AND leg = 1",
+                "DELETE FROM T WHERE id = ? AND leg = 2",
+                "DELETE FROM T WHERE id = ? AND leg >= 1",
+                "DELETE FROM T WHERE id = ?");
+        executeOnBothTables("CREATE TABLE T (id int, leg int, owners list<int> STATIC, status text, tags set<int>,"
+                + " scans map<int, int>, stops list<int>, target address, PRIMARY KEY (id, leg))");
+        for (int id = 0; id < laterWrites.size(); id++) {
+            session.execute(
+                    "INSERT INTO k.source (id, leg, owners, status, tags, scans, stops, target)"
+                            + " VALUES (?, 1, [1], 'booked', {1, 2}, {1: 1, 2: 2}, [1, 1, 2], {street: 'a', zip: 1})",
+                    id);
+            session.execute("INSERT INTO k.source (id, leg) VALUES (?, 2)", id);
+            executeOnBothTables("UPDATE T USING TTL 9000 SET stops = stops + [2] WHERE id = ? AND leg = 1", id);
+        }
+        Path plainFile = directory.resolve("plain.jsonl");
+        runCommand("export", "--table=k.source", "--keep-ttl", plainFile).assertSuccess();
+        List<Path> partFiles = List.of(directory.resolve("1.jsonl"), directory.resolve("2.jsonl"));
+        for (int part = 1; part <= 2; part++) {
+            runCommand("export", "--table=k.source", "--keep-writetime", "--part", part + "/2", partFiles.get(part - 1))
+                    .assertSuccess();
+        }
+        for (int id = 0; id < laterWrites.size(); id++) {
+            executeOnBothTables(laterWrites.get(id), id);
+        }
+        List<String> expectedRows = readEncodedRows("SELECT * FROM k.source");
+
+        for (Path file : partFiles) {
+            importWithWriteTimes("k.target", file);
+        }
+        assertThat(Files.readAllLines(partFiles.get(0)))
+                .isNotEmpty()
+                .hasSize(2 * laterWrites.size()
+                        - Files.readAllLines(partFiles.get(1)).size());
+        assertThat(readEncodedRows("SELECT * FROM k.target")).isEqualTo(expectedRows);
+        compareTables("k.source", "k.target").assertSuccess();
+
+        runCommand("import", "--table=k.target", "--keep-ttl", plainFile).assertSuccess();
+        session.execute("DELETE FROM k.target WHERE id = 0");
+        assertThat(compareTables("k.source", "k.target", "--fix")
+                        .assertExitCode(1)
+                        .output())
+                .contains(
+                        "id = 0, leg = 2: only in the source",
+                        "id = 1, leg = 1: different value or TTL in status",
+                        "id = 4: different value or TTL in owners",
+                        "id = 7, leg = 1: only in the target");
+        assertThat(readEncodedRows("SELECT * FROM k.target")).isEqualTo(expectedRows);
+        compareTables("k.source", "k.target").assertSuccess();
+        compareTables("k.source", "k.source").assertFailure(1, "the same cluster");
+        compareTables("k.source", "k.all_types").assertFailure(1, "differ in the definition of column");
+    }
+
+    @Test
+    void refusesAnExportThatIsOlderThanTombstonesLast() throws IOException {
+        session.execute("CREATE TABLE k.aged (id int PRIMARY KEY, a int, s set<int>)");
+        Path file = Files.writeString(directory.resolve("rows.jsonl"), """
+                {"id": 1, "a": 1, "writetime(a)": 5, "exporttime()": 1000}
+                {"id": 2, "a": 1, "writetime(a)": 5, "expiry(a)": 2000}
+                {"id": 3, "a": 1}
+                {"id": 4, "s": [1, 2], "writetime(s)": [5]}
+                """);
+
+        runCommand("import", "--table=k.aged", "--keep-writetime", file).assertFailure(1, "more than 9 days ago");
+        assertThat(runCommand("import", "--table=k.aged", "--max-errors=0", "--concurrency=1", file)
+                        .assertExitCode(1)
+                        .errorOutput())
+                .contains("needs --keep-writetime");
+        assertThat(session.execute("SELECT * FROM k.aged")).isEmpty();
+        CommandResult forced = runCommand(
+                "import", "--table=k.aged", "--keep-writetime", "--ignore-export-age", "--no-row-markers", file);
+
+        assertThat(forced.assertExitCode(1).errorOutput())
+                .contains("line 3: column a has a value but no write time", "line 4: column writetime(s): expected 2");
+        assertThat(session.execute("SELECT id FROM k.aged").map(row -> row.getInt(0)))
+                .containsExactly(1);
+        session.execute("DELETE a FROM k.aged WHERE id = 1");
+        assertThat(session.execute("SELECT * FROM k.aged")).isEmpty();
     }
 
     @Test
@@ -253,9 +363,7 @@ class TransferIT {
         var exporter = new Exporter(
                 new RetryingSession(failAfterRequests(3), Duration.ZERO),
                 TableLayout.loadLayout(session, "k", "numbers"),
-                List.of(),
-                FileFormat.CSV,
-                true,
+                new ExportOptions(FileFormat.CSV, List.of(), TablePart.WHOLE, true, false),
                 log);
 
         try (ExportOutput output = ExportOutput.openFile(file)) {
@@ -272,6 +380,28 @@ class TransferIT {
                 .containsPattern("Resuming after [1-9]")
                 .contains("2,000 rows");
         assertThat(Files.readAllLines(file)).containsExactlyInAnyOrderElementsOf(Files.readAllLines(input));
+    }
+
+    private void importWithWriteTimes(String table, Path file) throws IOException {
+        runCommand("import", "--table", table, "--keep-writetime", "--append-only-lists", file)
+                .assertSuccess();
+    }
+
+    private CommandResult compareTables(String sourceTable, String targetTable, String... options) throws IOException {
+        List<String> arguments = new ArrayList<>(
+                List.of("compare", "--source-table", sourceTable, "--table", targetTable, "--settle-time=1"));
+        arguments.add("--source-host=" + cluster.getNode(1).address());
+        arguments.addAll(List.of(options));
+        return runCommand(arguments.toArray());
+    }
+
+    /** Executes {@code statement} with one timestamp on {@code k.source} and {@code k.target}, in place of {@code T}. */
+    private void executeOnBothTables(String statement, Object... values) {
+        long micros = session.getContext().getTimestampGenerator().next();
+        for (String table : List.of(" k.source ", " k.target ")) {
+            session.execute(SimpleStatement.newInstance(statement.replace(" T ", table), values)
+                    .setQueryTimestamp(micros));
+        }
     }
 
     private CqlSession failAfterRequests(int requestCount) {

@@ -69,7 +69,7 @@ record CsvHeader(char separator, long lineNumber, List<Field> fields, List<Integ
     private static CsvHeader createHeader(char separator, long lineNumber, List<Field> fields, NameMatcher matcher) {
         List<String> names = fields.stream().map(Field::text).toList();
         List<Integer> columnIndexes = names.stream()
-                .map(name -> matcher.findIndex(FormulaEscaping.unescapeText(name)))
+                .map(name -> matcher.findIndex(TextFormulas.decodeText(name)))
                 .toList();
         boolean isPadded = names.size() > 1 && names.stream().skip(1).allMatch(name -> name.startsWith(" "));
         return new CsvHeader(separator, lineNumber, fields, columnIndexes, isPadded);
@@ -77,7 +77,12 @@ record CsvHeader(char separator, long lineNumber, List<Field> fields, List<Integ
 
     /** Returns whether all names are quoted, as by a program that also quotes the empty field of a null. */
     boolean isQuoted() {
-        return fields.stream().allMatch(Field::isQuoted);
+        return !hasTextFormulas() && fields.stream().allMatch(Field::isQuoted);
+    }
+
+    /** Returns whether the file is from {@code export --spreadsheet}. */
+    boolean hasTextFormulas() {
+        return fields.stream().anyMatch(field -> TextFormulas.isTextFormula(field.text()));
     }
 
     /** cqlsh quotes no name, and an export quotes the first. */

@@ -34,6 +34,7 @@ final class CsvSource implements RowSource {
     private final Iterator<CsvRecord> records;
     private final int requiredFieldCount;
     private final boolean isHeaderQuoted;
+    private final boolean hasTextFormulas;
     private final boolean checksEscapes;
     private long lastLineNumber;
 
@@ -44,6 +45,7 @@ final class CsvSource implements RowSource {
         this.options = options;
         this.header = CsvHeader.findHeader(sample, table, options);
         this.isHeaderQuoted = header.isQuoted();
+        this.hasTextFormulas = header.hasTextFormulas();
         this.checksEscapes = !options.hasLiteralBackslashes() && header.isPossiblyFromCqlsh();
         Notation notation = options.notation();
         this.valueParser = new ValueParser(header.separator() == ';' ? notation.withLikelyDecimalComma() : notation);
@@ -154,7 +156,8 @@ final class CsvSource implements RowSource {
             row.reject(InputText.INVALID_BYTES_MESSAGE);
         } else {
             try {
-                row.setValue(columnIndex, valueParser.parseText(FormulaEscaping.unescapeText(text), column.type()));
+                String value = hasTextFormulas ? TextFormulas.decodeText(text) : FormulaEscaping.unescapeText(text);
+                row.setValue(columnIndex, valueParser.parseText(value, column.type()));
             } catch (IllegalArgumentException failure) {
                 row.reject("column " + column.name() + ": " + failure.getMessage());
             }

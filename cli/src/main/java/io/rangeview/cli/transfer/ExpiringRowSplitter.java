@@ -10,13 +10,12 @@ import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Divides a row that has {@link ExpiryColumns} into one {@code INSERT} for each TTL. */
+/** Divides a row that has {@link TimeColumns} into one {@code INSERT} for each TTL. */
 final class ExpiringRowSplitter {
     /** For a value whose expiry the file omits. */
     static final int DEFAULT_TTL = -1;
 
     private static final int NO_TTL = 0;
-    private static final int MAX_TTL = 630_720_000;
     private static final Comparator<Integer> SHORTEST_FIRST =
             Comparator.comparingInt(ttl -> ttl == NO_TTL ? Integer.MAX_VALUE : ttl);
 
@@ -29,7 +28,7 @@ final class ExpiringRowSplitter {
     ExpiringRowSplitter(List<TableColumn> columns) {
         this.columns = columns;
         this.expiryIndexes = columns.stream()
-                .mapToInt(column -> columns.indexOf(ExpiryColumns.createExpiryColumn(column)))
+                .mapToInt(column -> columns.indexOf(TimeColumns.createExpiryColumn(column)))
                 .toArray();
     }
 
@@ -84,6 +83,6 @@ final class ExpiringRowSplitter {
         if (expirySeconds <= nowSeconds) {
             return null;
         }
-        return (int) Math.min(expirySeconds - nowSeconds, MAX_TTL);
+        return (int) Math.min(expirySeconds - nowSeconds, TimeColumns.MAX_TTL);
     }
 }

@@ -1,5 +1,6 @@
 package io.rangeview.cli.transfer;
 
+import io.rangeview.cli.command.TablePart;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -29,17 +30,31 @@ public final class ExportCommand extends TransferCommand {
     @Option(names = "--drop-ttl", description = "Export expiring values without their TTL, instead of stopping at one.")
     boolean dropsTtl;
 
+    @Option(names = "--part", paramLabel = "I/N", description = PART_DESCRIPTION)
+    TablePart part = TablePart.WHOLE;
+
+    @Option(
+            names = "--spreadsheet",
+            description =
+                    "Write CSV in which a spreadsheet keeps text such as 00150, and numbers of over 15 digits, unchanged.")
+    boolean isForSpreadsheet;
+
     @Override
     void checkOptions() {
-        if (keepsTtl && dropsTtl) {
-            throw createUsageError("--keep-ttl and --drop-ttl exclude each other");
+        if ((keepsTtl || keepsWriteTime) && dropsTtl) {
+            throw createUsageError("--drop-ttl excludes --keep-ttl and --keep-writetime");
+        }
+        if (isForSpreadsheet && getFormat() == FileFormat.JSONL) {
+            throw createUsageError("--spreadsheet needs the format csv or tsv");
         }
         checkOptionRange("--concurrency", concurrency, 1, 256);
     }
 
     @Override
     int transferRows(RetryingSession session, TableLayout table) throws IOException, InterruptedException {
-        var exporter = new Exporter(session, table, columnNames, getFormat(), !keepsTtl && !dropsTtl, getErrorOutput());
+        boolean refusesTtl = !keepsTtl && !keepsWriteTime && !dropsTtl;
+        var options = new ExportOptions(getFormat(), columnNames, part, refusesTtl, isForSpreadsheet);
+        var exporter = new Exporter(session, table, options, getErrorOutput());
         // System.out would hide a closed pipe or a full disk.
         try (ExportOutput output = isStandardStream()
                 ? ExportOutput.wrapStream(new FileOutputStream(FileDescriptor.out))

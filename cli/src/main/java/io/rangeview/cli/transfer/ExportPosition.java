@@ -1,6 +1,5 @@
 package io.rangeview.cli.transfer;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,15 +26,6 @@ final class ExportPosition {
 
     Split getSplit(int index) {
         return splits.get(index);
-    }
-
-    /** Split i has the tokens above boundary i, up to boundary i + 1. No key has the minimum token. */
-    long getBoundary(int index) {
-        if (index == splits.size()) {
-            return Long.MAX_VALUE;
-        }
-        BigInteger offset = BigInteger.valueOf(index).shiftLeft(Long.SIZE).divide(BigInteger.valueOf(splits.size()));
-        return Long.MIN_VALUE + offset.longValue();
     }
 
     void addPage(int splitIndex, int pageRowCount, byte @Nullable [] nextPagingState) {

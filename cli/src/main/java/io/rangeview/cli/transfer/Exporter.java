@@ -1,10 +1,11 @@
 package io.rangeview.cli.transfer;
 
+import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Row;
-import com.datastax.oss.driver.api.core.data.ByteUtils;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
+import io.rangeview.cli.command.TablePart;
 import io.rangeview.cli.console.FailureMessages;
 import io.rangeview.cli.console.ProgressPrinter;
 import io.rangeview.cli.transfer.TableLayout.ColumnKind;
@@ -16,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletionService;
@@ -25,7 +27,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,11 +37,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Exporter {
     private static final int SPLITS_PER_WORKER = 8;
-    private static final int FIRST_PAGE_ROWS = 100;
-    private static final int MAX_PAGE_ROWS = 5000;
-    private static final long TARGET_PAGE_BYTES = 1 << 20;
 
     private final RetryingSession session;
+    private final TablePart part;
     private final List<TableColumn> columns;
 
     /** The columns whose TTLs are selected after {@link #columns}, and must be null. */
@@ -54,30 +53,20 @@ public final class Exporter {
     private record Page(
             int splitIndex, ByteArrayOutputStream content, int rowCount, byte @Nullable [] nextPagingState) {}
 
-    /** Exports all columns if {@code columnNames} is empty. With {@code refusesTtl}, a value that has a TTL stops the export. */
-    public Exporter(
-            RetryingSession session,
-            TableLayout table,
-            List<String> columnNames,
-            FileFormat format,
-            boolean refusesTtl,
-            PrintWriter log) {
+    public Exporter(RetryingSession session, TableLayout table, ExportOptions options, PrintWriter log) {
         this.session = session;
-        this.columns = columnNames.isEmpty() ? table.columns() : findColumns(table, columnNames);
-        this.ttlCheckedColumns =
-                columns.stream().filter(column -> refusesTtl && !column.isKey()).toList();
-        this.encoder = new RowEncoder(format, columns);
-        List<TableColumn> partitionKey = table.columns().stream()
-                .filter(column -> column.kind() == ColumnKind.PARTITION_KEY)
+        this.part = options.part();
+        this.columns = options.columnNames().isEmpty() ? table.columns() : findColumns(table, options.columnNames());
+        this.ttlCheckedColumns = columns.stream()
+                .filter(column -> options.refusesTtl() && !column.isKey())
                 .toList();
-        String token = "token(" + TableLayout.joinNames(partitionKey) + ")";
-        String selectors = Stream.concat(
-                        columns.stream(), ttlCheckedColumns.stream().map(ExpiryColumns::createExpiryColumn))
-                .map(Exporter::formatSelector)
-                .collect(Collectors.joining(", "));
-        this.query =
-                "SELECT " + selectors + " FROM " + table.name() + " WHERE " + token + " > ? AND " + token + " <= ?";
-        this.identity = format + " " + table.id() + " " + query;
+        this.encoder = new RowEncoder(options.format(), columns, options.isForSpreadsheet());
+        String selectors = RowSelection.formatSelectors(
+                Stream.concat(columns.stream(), ttlCheckedColumns.stream().map(TimeColumns::createExpiryColumn))
+                        .toList());
+        this.query = "SELECT " + selectors + " FROM " + table.name() + " WHERE " + table.formatTokenRestriction();
+        this.identity =
+                options.format() + " " + table.id() + " " + query + " " + part + " " + options.isForSpreadsheet();
         this.log = log;
     }
 
@@ -117,6 +106,9 @@ public final class Exporter {
         try {
             return session.session().prepare(query);
         } catch (InvalidQueryException failure) {
+            if (columns.contains(TimeColumns.EXPORT_TIME)) {
+                throw CellReader.createWriteTimeRefusal(failure);
+            }
             if (ttlCheckedColumns.isEmpty()) {
                 throw failure;
             }
@@ -139,14 +131,16 @@ public final class Exporter {
                 .filter(index -> !position.getSplit(index).isFinished())
                 .boxed()
                 .toList());
-        int pageRowCount = FIRST_PAGE_ROWS;
+        int pageRowCount = PageSizes.FIRST_ROW_COUNT;
         int runningCount = 0;
         while (runningCount > 0 || !waitingSplits.isEmpty()) {
             for (; runningCount < concurrency && !waitingSplits.isEmpty(); runningCount++) {
                 int splitIndex = waitingSplits.removeFirst();
                 byte[] pagingState = position.getSplit(splitIndex).pagingState();
                 var request = statement
-                        .bind(position.getBoundary(splitIndex), position.getBoundary(splitIndex + 1))
+                        .bind(
+                                part.getBoundary(splitIndex, position.getSplitCount()),
+                                part.getBoundary(splitIndex + 1, position.getSplitCount()))
                         .setPagingState(pagingState == null ? null : ByteBuffer.wrap(pagingState))
                         .setPageSize(pageRowCount);
                 pages.submit(() ->
@@ -160,12 +154,8 @@ public final class Exporter {
                 position.addPage(page.splitIndex(), page.rowCount(), page.nextPagingState());
                 if (page.nextPagingState() != null) {
                     waitingSplits.addFirst(page.splitIndex());
-                    pageRowCount = Math.clamp(
-                            TARGET_PAGE_BYTES
-                                    * page.rowCount()
-                                    / (page.content().size() + 1),
-                            1,
-                            MAX_PAGE_ROWS);
+                    pageRowCount = PageSizes.getNextRowCount(
+                            page.rowCount(), page.content().size());
                 }
                 if (output.isCheckpointDue()) {
                     output.saveCheckpoint(identity, position);
@@ -183,13 +173,7 @@ public final class Exporter {
         long nowSeconds = Instant.now().getEpochSecond();
         for (Row row : result.currentPage()) {
             checkNoTtl(row);
-            List<byte @Nullable []> values = new ArrayList<>(columns.size());
-            for (int index = 0; index < columns.size(); index++) {
-                byte[] value = copyBytes(row.getBytesUnsafe(index));
-                boolean isExpiry = columns.get(index).kind() == ColumnKind.EXPIRY;
-                values.add(isExpiry ? ExpiryColumns.convertTtl(value, row.getType(index), nowSeconds) : value);
-            }
-            rows.add(values);
+            rows.add(RowSelection.convertRow(row, columns, nowSeconds));
         }
         var content = new ByteArrayOutputStream();
         encoder.writeRows(rows, content);
@@ -197,13 +181,16 @@ public final class Exporter {
                 splitIndex,
                 content,
                 rows.size(),
-                copyBytes(result.getExecutionInfo().getPagingState()));
+                RowSelection.copyBytes(result.getExecutionInfo().getPagingState()));
     }
 
     private void checkNoTtl(Row row) {
         for (int index = 0; index < ttlCheckedColumns.size(); index++) {
             int ttlIndex = columns.size() + index;
-            if (ExpiryColumns.hasTtl(copyBytes(row.getBytesUnsafe(ttlIndex)), row.getType(ttlIndex))) {
+            byte[] ttls = RowSelection.copyBytes(row.getBytesUnsafe(ttlIndex));
+            if (ttls != null
+                    && Arrays.stream(TimeColumns.decodeTimes(ttls, row.getType(ttlIndex)))
+                            .anyMatch(ttl -> ttl != 0)) {
                 throw new TransferException(
                         "a value of column " + ttlCheckedColumns.get(index).name()
                                 + " has a TTL, which the file would lose; pass --keep-ttl to export and import, or --drop-ttl");
@@ -211,24 +198,21 @@ public final class Exporter {
         }
     }
 
-    private static byte @Nullable [] copyBytes(@Nullable ByteBuffer buffer) {
-        return buffer == null ? null : ByteUtils.getArray(buffer);
-    }
-
-    private static String formatSelector(TableColumn column) {
-        return column.kind() == ColumnKind.EXPIRY
-                ? ExpiryColumns.formatTtlSelector(column)
-                : column.name().asCql(true);
-    }
-
-    /** Appends the expiry columns of the named columns, if {@code table} has them. */
+    /** Appends the time columns of the named columns, if {@code table} has them. */
     private static List<TableColumn> findColumns(TableLayout table, List<String> names) {
-        List<TableColumn> namedColumns =
-                names.stream().map(name -> findColumn(table, name)).toList();
-        Stream<TableColumn> expiryColumns = namedColumns.stream()
-                .map(ExpiryColumns::createExpiryColumn)
-                .filter(column -> table.columns().contains(column) && !namedColumns.contains(column));
-        return Stream.concat(namedColumns.stream(), expiryColumns).toList();
+        List<TableColumn> namedColumns = names.stream()
+                .map(name -> findColumn(table, name))
+                .filter(column -> column.kind() != ColumnKind.EXPORT_TIME)
+                .toList();
+        List<CqlIdentifier> identifiers =
+                namedColumns.stream().map(TableColumn::name).toList();
+        Stream<TableColumn> timeColumns = table.columns().stream().filter(column -> switch (column.kind()) {
+            case EXPIRY, WRITE_TIME ->
+                identifiers.contains(TimeColumns.getSourceName(column)) && !namedColumns.contains(column);
+            case EXPORT_TIME -> true;
+            default -> false;
+        });
+        return Stream.concat(namedColumns.stream(), timeColumns).toList();
     }
 
     private static TableColumn findColumn(TableLayout table, String name) {

@@ -1,6 +1,7 @@
 package io.rangeview.cli.transfer;
 
 import io.rangeview.cli.command.CommandException;
+import io.rangeview.cli.transfer.TableLayout.TableColumn;
 import io.rangeview.cli.value.Notation;
 import java.io.IOException;
 import java.io.InputStream;
@@ -98,8 +99,28 @@ public final class ImportCommand extends TransferCommand {
     @Nullable
     Path checkpointFile;
 
+    @Option(
+            names = "--append-only-lists",
+            description =
+                    "For --keep-writetime. Until the import ends, the application changes a list only by appending to it,"
+                            + " replacing it or deleting it.")
+    boolean hasAppendOnlyLists;
+
+    @Option(names = "--no-row-markers", description = "For --keep-writetime. " + NO_ROW_MARKERS_DESCRIPTION)
+    boolean omitsRowMarkers;
+
+    @Option(
+            names = "--ignore-export-age",
+            description =
+                    "For --keep-writetime. Import rows that were exported more than 9 days ago, although values that were deleted since can return.")
+    boolean ignoresExportAge;
+
     @Override
     void checkOptions() throws IOException {
+        if (!keepsWriteTime && (hasAppendOnlyLists || omitsRowMarkers || ignoresExportAge)) {
+            throw createUsageError(
+                    "--append-only-lists, --no-row-markers and --ignore-export-age need --keep-writetime");
+        }
         checkOptionRange("--max-errors", maxRejectedCount, 0, Long.MAX_VALUE);
         checkOptionRange("--concurrency", concurrency, 1, 8000);
         if (decimalSeparator != null && decimalSeparator != '.' && decimalSeparator != ',') {
@@ -121,7 +142,7 @@ public final class ImportCommand extends TransferCommand {
                 ? ImportCheckpoints.createForFile(checkpointPath, file, table, getErrorOutput())
                 : ImportCheckpoints.createDisabled(getErrorOutput());
         var limits = new Importer.Limits(concurrency, maxRejectedCount);
-        var importer = new Importer(session, table, limits, checkpoints, getErrorOutput());
+        var importer = new Importer(createSink(session, table), table, limits, checkpoints, getErrorOutput());
         var notation = new Notation(dateOrder, timeZone, decimalSeparator, false);
         var options = new InputOptions(
                 getFormat(),
@@ -143,5 +164,24 @@ public final class ImportCommand extends TransferCommand {
                     + " rejected; correct the file or the options and import it again");
         }
         return ExitCode.OK;
+    }
+
+    private RowSink createSink(RetryingSession session, TableLayout table) {
+        if (table.isView()) {
+            throw new TransferException(table.name() + " is a view; import into its base table");
+        }
+        if (!keepsWriteTime) {
+            return new RowInserter(session, table);
+        }
+        List<TableColumn> lists =
+                table.columns().stream().filter(TableColumn::isMultiCellList).toList();
+        if (!lists.isEmpty() && !hasAppendOnlyLists) {
+            throw new TransferException(
+                    "write times cannot order a prepend, a removal or a change by index in the list column "
+                            + TableLayout.joinNames(lists)
+                            + "; pass --append-only-lists if the application makes none until the import ends");
+        }
+        return new RowMerger(
+                table, new CellWriter(session, table, !omitsRowMarkers), !ignoresExportAge, getErrorOutput());
     }
 }

@@ -26,7 +26,7 @@ public final class Importer {
     private static final long MAX_WINDOW_BYTES = 16 << 20;
     private static final int PROGRESS_INTERVAL_ROWS = 64;
 
-    private final RetryingSession session;
+    private final RowSink sink;
     private final TableLayout table;
     private final Limits limits;
     private final ImportCheckpoints checkpoints;
@@ -50,12 +50,8 @@ public final class Importer {
 
     private record PendingWrite(InputRow row, CompletableFuture<?> completion) {}
 
-    public Importer(
-            RetryingSession session, TableLayout table, Limits limits, ImportCheckpoints checkpoints, PrintWriter log) {
-        if (table.isView()) {
-            throw new TransferException(table.name() + " is a view; import into its base table");
-        }
-        this.session = session;
+    Importer(RowSink sink, TableLayout table, Limits limits, ImportCheckpoints checkpoints, PrintWriter log) {
+        this.sink = sink;
         this.table = table;
         this.limits = limits;
         this.checkpoints = checkpoints;
@@ -73,7 +69,6 @@ public final class Importer {
         BoundedInputStream countingInput =
                 BoundedInputStream.builder().setInputStream(input).get();
         RowSource source = RowSource.openSource(countingInput, table, options, log);
-        var inserter = new RowInserter(session, table);
         checkpoints.deleteCheckpoint();
         if (isResumed) {
             checkpoints.savePosition(position);
@@ -88,7 +83,7 @@ public final class Importer {
                     && (isWindowFull(row) || window.getFirst().completion().isDone())) {
                 completeFirstWrite();
             }
-            window.addLast(new PendingWrite(row, inserter.insertRow(row)));
+            window.addLast(new PendingWrite(row, startWrite(row)));
             windowBytes += row.getByteCount();
             if (rowCount % PROGRESS_INTERVAL_ROWS == 0 && progress.isReportDue()) {
                 long readByteCount = countingInput.getCount();
@@ -109,6 +104,15 @@ public final class Importer {
         } catch (TransferException failure) {
             drainWindow();
             checkpoints.deleteCheckpoint();
+            throw new TransferException(failure.getMessage() + "; " + describeImportedRows(), failure);
+        }
+    }
+
+    private CompletableFuture<?> startWrite(InputRow row) throws InterruptedException {
+        try {
+            return sink.writeRow(row);
+        } catch (TransferException failure) {
+            drainWindow();
             throw new TransferException(failure.getMessage() + "; " + describeImportedRows(), failure);
         }
     }

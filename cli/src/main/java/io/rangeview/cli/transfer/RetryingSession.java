@@ -11,8 +11,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Repeats idempotent statements through overload, elections and node restarts, for up to {@code retryTimeout} each. */
 public record RetryingSession(CqlSession session, Duration retryTimeout) {
@@ -21,14 +23,22 @@ public record RetryingSession(CqlSession session, Duration retryTimeout) {
 
     /** Fails with a {@link QueryValidationException} if the statement is refused, else with a {@link TransferException}. */
     CompletableFuture<AsyncResultSet> executeStatement(Statement<?> statement) {
+        return retryOperation(() -> session.executeAsync(statement));
+    }
+
+    /** As {@link #executeStatement}, for an {@code operation} whose statements are idempotent only together. */
+    CompletableFuture<AsyncResultSet> retryOperation(Supplier<CompletionStage<AsyncResultSet>> operation) {
         var result = new CompletableFuture<AsyncResultSet>();
-        sendAttempt(statement, result, System.nanoTime(), FIRST_DELAY_MILLIS);
+        sendAttempt(operation, result, System.nanoTime(), FIRST_DELAY_MILLIS);
         return result;
     }
 
     private void sendAttempt(
-            Statement<?> statement, CompletableFuture<AsyncResultSet> result, long startNanos, long delayMillis) {
-        session.executeAsync(statement).whenComplete((rows, wrappedFailure) -> {
+            Supplier<CompletionStage<AsyncResultSet>> operation,
+            CompletableFuture<AsyncResultSet> result,
+            long startNanos,
+            long delayMillis) {
+        operation.get().whenComplete((rows, wrappedFailure) -> {
             if (wrappedFailure == null) {
                 result.complete(rows);
                 return;
@@ -46,7 +56,7 @@ public record RetryingSession(CqlSession session, Duration retryTimeout) {
                 CompletableFuture.delayedExecutor(
                                 ThreadLocalRandom.current().nextLong(delayMillis, 2 * delayMillis),
                                 TimeUnit.MILLISECONDS)
-                        .execute(() -> sendAttempt(statement, result, startNanos, nextDelayMillis));
+                        .execute(() -> sendAttempt(operation, result, startNanos, nextDelayMillis));
             }
         });
     }

@@ -1,6 +1,7 @@
 package io.rangeview.cli.transfer;
 
 import com.datastax.oss.driver.api.core.type.DataType;
+import com.datastax.oss.driver.api.core.type.DataTypes;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import de.siegmar.fastcsv.writer.CsvWriter;
@@ -11,8 +12,11 @@ import io.rangeview.cli.value.ValueTypes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.commons.io.ByteOrderMark;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,23 +24,31 @@ import org.jspecify.annotations.Nullable;
  * ({@link FormulaEscaping}). Thread-safe.
  */
 final class RowEncoder {
+    /** A spreadsheet rounds a number to this many digits. */
+    private static final int SPREADSHEET_PRECISION = 15;
+
     private final FileFormat format;
+    private final boolean isForSpreadsheet;
     private final List<TableColumn> columns;
     private final ValueFormatter formatter = new ValueFormatter();
     private final JsonFactory jsonFactory = new JsonFactory().setRootValueSeparator(null);
 
-    RowEncoder(FileFormat format, List<TableColumn> columns) {
+    RowEncoder(FileFormat format, List<TableColumn> columns, boolean isForSpreadsheet) {
+        this.isForSpreadsheet = isForSpreadsheet;
         this.format = format;
         this.columns = columns;
     }
 
     byte[] encodeHeader() throws IOException {
         var output = new ByteArrayOutputStream();
+        if (isForSpreadsheet) {
+            output.write(ByteOrderMark.UTF_8.getBytes());
+        }
         if (format != FileFormat.JSONL) {
             try (CsvWriter writer =
                     createCsvWriter().quoteStrategy(new HeaderQuoting()).build(output)) {
-                writer.writeRecord(columns.stream()
-                        .map(column -> FormulaEscaping.escapeText(column.name().asInternal()))
+                writer.writeRecord(IntStream.range(0, columns.size())
+                        .mapToObj(this::formatName)
                         .toList());
             }
         }
@@ -81,10 +93,29 @@ final class RowEncoder {
 
     private @Nullable String formatField(byte @Nullable [] value, DataType type) {
         String text = formatter.formatText(value, type);
-        if (text == null || (ValueTypes.isNumber(type) && !text.equals("-Infinity"))) {
-            return text;
+        if (text == null) {
+            return null;
         }
-        return FormulaEscaping.escapeText(text);
+        if (ValueTypes.isNumber(type) && !text.equals("-Infinity")) {
+            return isForSpreadsheet && isRoundedBySpreadsheet(text, type) ? escapeText(text) : text;
+        }
+        boolean hasSpreadsheetType = type.equals(DataTypes.DATE) || type.equals(DataTypes.BOOLEAN);
+        return hasSpreadsheetType ? FormulaEscaping.escapeText(text) : escapeText(text);
+    }
+
+    /** A program that ignores the byte order mark would not recognize a formula right after it. */
+    private String formatName(int columnIndex) {
+        String name = columns.get(columnIndex).name().asInternal();
+        return columnIndex == 0 && columns.size() > 1 ? FormulaEscaping.escapeText(name) : escapeText(name);
+    }
+
+    private String escapeText(String text) {
+        return isForSpreadsheet ? TextFormulas.encodeText(text) : FormulaEscaping.escapeText(text);
+    }
+
+    private static boolean isRoundedBySpreadsheet(String number, DataType type) {
+        boolean isExact = !type.equals(DataTypes.FLOAT) && !type.equals(DataTypes.DOUBLE);
+        return isExact && new BigDecimal(number).precision() > SPREADSHEET_PRECISION;
     }
 
     private CsvWriter.CsvWriterBuilder createCsvWriter() {
@@ -95,7 +126,7 @@ final class RowEncoder {
     private final class HeaderQuoting implements QuoteStrategy {
         @Override
         public boolean quoteValue(int lineNumber, int fieldIndex, String value) {
-            return fieldIndex == 0 && columns.size() > 1;
+            return fieldIndex == 0 && columns.size() > 1 && !isForSpreadsheet;
         }
     }
 

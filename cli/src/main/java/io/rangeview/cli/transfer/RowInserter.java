@@ -5,7 +5,6 @@ import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import io.rangeview.cli.transfer.TableLayout.ColumnKind;
 import io.rangeview.cli.transfer.TableLayout.TableColumn;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Sends one {@code INSERT} for each row, or for each TTL in it. Driver timestamps rise in file order, and a retry keeps its timestamp. The
  * server orders one session's writes by timestamp, so the last of duplicate keys wins in whatever order they arrive.
  */
-final class RowInserter {
+final class RowInserter implements RowSink {
     private final RetryingSession session;
     private final List<TableColumn> columns;
     private final Insert rowInsert;
@@ -39,7 +38,8 @@ final class RowInserter {
     }
 
     /** Rejects {@code row} instead if it lacks a key. */
-    CompletableFuture<?> insertRow(InputRow row) {
+    @Override
+    public CompletableFuture<?> writeRow(InputRow row) {
         Insert insert = getInsert(staticInsert != null && hasOnlyPartitionValues(row));
         for (int columnIndex : insert.columnIndexes()) {
             if (columns.get(columnIndex).isKey() && !row.hasValue(columnIndex)) {
@@ -109,9 +109,7 @@ final class RowInserter {
     private static Insert prepareInsert(RetryingSession session, TableLayout table, Predicate<TableColumn> filter) {
         List<TableColumn> selectedColumns =
                 table.columns().stream().filter(filter).toList();
-        String text = "INSERT INTO " + table.name() + " (" + TableLayout.joinNames(selectedColumns) + ") VALUES ("
-                + String.join(", ", Collections.nCopies(selectedColumns.size(), "?")) + ")"
-                + (table.hasExpiryColumns() ? " USING TTL ?" : "");
+        String text = table.formatInsert(selectedColumns) + (table.hasExpiryColumns() ? " USING TTL ?" : "");
         return new Insert(
                 session.session().prepare(text),
                 selectedColumns.stream().mapToInt(table.columns()::indexOf).toArray());

@@ -1,26 +1,17 @@
 package io.rangeview.cli.transfer;
 
 import com.datastax.oss.driver.api.core.CqlSession;
-import io.rangeview.cli.command.BaseCommand;
-import io.rangeview.cli.command.CqlConnectionArguments;
-import io.rangeview.cli.command.QualifiedName;
 import io.rangeview.cli.console.Quantities;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** What {@code import} and {@code export} share: the table, the file and the session. */
-abstract class TransferCommand extends BaseCommand {
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
-
-    @Option(names = "--table", required = true, paramLabel = "KS.T", description = "The table.")
-    QualifiedName tableName;
-
+/** What {@code import} and {@code export} share: the file and the session. */
+abstract class TransferCommand extends TableCommand {
     @Parameters(paramLabel = "FILE", description = "The file, or - for standard input or output.")
     Path file;
 
@@ -36,34 +27,36 @@ abstract class TransferCommand extends BaseCommand {
             description = "The file also holds when each value expires. Pass it to export and import.")
     boolean keepsTtl;
 
+    @Option(
+            names = "--keep-writetime",
+            description =
+                    "The file also holds the write time and the expiry of each cell, so its import undoes no later write or"
+                            + " delete. Pass it to export and import.")
+    boolean keepsWriteTime;
+
     @Option(names = "--resume", description = "Continue an interrupted run from its checkpoint.")
     boolean isResumed;
-
-    @Option(
-            names = "--retry-timeout",
-            paramLabel = "SECONDS",
-            defaultValue = "120",
-            description = "Stop when one request has failed for this long (default: ${DEFAULT-VALUE}).")
-    int retryTimeoutSeconds;
-
-    @Mixin
-    CqlConnectionArguments connection;
 
     private final long startNanos = System.nanoTime();
 
     @Override
     public final Integer call() throws IOException, InterruptedException {
-        checkOptionRange("--retry-timeout", retryTimeoutSeconds, 0, 86_400);
+        Duration retryTimeout = getRetryTimeout();
         if (isResumed && isStandardStream()) {
             throw createUsageError("--resume needs a file");
         }
         checkOptions();
         try (CqlSession session = connection.openCqlSession(REQUEST_TIMEOUT)) {
             TableLayout table = TableLayout.loadLayout(session, tableName.keyspace(), tableName.name());
-            return transferRows(
-                    new RetryingSession(session, Duration.ofSeconds(retryTimeoutSeconds)),
-                    keepsTtl ? table.withExpiryColumns() : table);
+            return transferRows(new RetryingSession(session, retryTimeout), addTimeColumns(table));
         }
+    }
+
+    private TableLayout addTimeColumns(TableLayout table) {
+        if (keepsWriteTime) {
+            return table.withWriteTimeColumns();
+        }
+        return keepsTtl ? table.withExpiryColumns() : table;
     }
 
     abstract void checkOptions() throws IOException;

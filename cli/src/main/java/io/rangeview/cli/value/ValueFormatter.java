@@ -129,7 +129,7 @@ public final class ValueFormatter {
     }
 
     /** A user type's value ends before the fields that were added after it was written. */
-    private static byte @Nullable [] readElement(ByteBuffer buffer) {
+    public static byte @Nullable [] readElement(ByteBuffer buffer) {
         int length = buffer.hasRemaining() ? buffer.getInt() : -1;
         if (length < 0) {
             return null;

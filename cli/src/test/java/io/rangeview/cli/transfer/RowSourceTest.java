@@ -18,6 +18,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.StringReader;
 import java.io.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -168,13 +170,36 @@ class RowSourceTest {
             rows.add(Arrays.asList(Values.encodeInt(id), Values.encodeText(text.toString()), null));
             expectedRows.add(id + "|<" + text + ">|null");
         }
-        var encoder = new RowEncoder(format, TABLE.columns());
+        ByteArrayOutputStream output = encodeRows(new RowEncoder(format, TABLE.columns(), false), rows);
+        ByteArrayOutputStream spreadsheet = encodeRows(new RowEncoder(FileFormat.CSV, TABLE.columns(), true), rows);
+
+        assertThat(readRows(output.toByteArray(), createOptions(format))).isEqualTo(expectedRows);
+        assertThat(readRows(spreadsheet.toByteArray(), createOptions(FileFormat.CSV)))
+                .isEqualTo(expectedRows);
+        assertThat(output.toString(UTF_8)).doesNotContainPattern(Pattern.compile("(?m)^\\d+[,\t]\"?[ \0]*[-=+@\t\r]"));
+    }
+
+    @Test
+    void writesTextForASpreadsheetAsOneStringLiteral() throws IOException {
+        List<List<byte[]>> rows = Stream.of("00150", "\"&A1&\"")
+                .map(text -> Arrays.asList(Values.encodeInt(1), Values.encodeText(text), null))
+                .toList();
+
+        String content = encodeRows(new RowEncoder(FileFormat.CSV, TABLE.columns(), true), rows)
+                .toString(UTF_8);
+
+        assertThat(content).startsWith("\ufeff");
+        assertThat(CsvRecords.readRecords(new StringReader(content.substring(1)), ',', false))
+                .toIterable()
+                .map(record -> record.fields().get(1).text())
+                .containsExactly("=\"driver_name\"", "=\"00150\"", "=\"\"\"&A1&\"\"\"");
+    }
+
+    private static ByteArrayOutputStream encodeRows(RowEncoder encoder, List<List<byte[]>> rows) throws IOException {
         var output = new ByteArrayOutputStream();
         output.write(encoder.encodeHeader());
         encoder.writeRows(rows, output);
-
-        assertThat(readRows(output.toByteArray(), createOptions(format))).isEqualTo(expectedRows);
-        assertThat(output.toString(UTF_8)).doesNotContainPattern(Pattern.compile("(?m)^\\d+[,\t]\"?[ \0]*[-=+@\t\r]"));
+        return output;
     }
 
     private static InputOptions createOptions(FileFormat format) {

@@ -1,0 +1,113 @@
+package io.rangeview.cli.transfer;
+
+import com.datastax.oss.driver.api.core.data.ByteUtils;
+import com.datastax.oss.driver.api.core.type.ContainerType;
+import com.datastax.oss.driver.api.core.type.DataType;
+import com.datastax.oss.driver.api.core.type.MapType;
+import com.datastax.oss.driver.api.core.type.UserDefinedType;
+import io.rangeview.cli.transfer.TableLayout.TableColumn;
+import io.rangeview.cli.value.ValueFormatter;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the columns in which two copies of a row differ, by value and expiry. Write times do not count, because a
+ * conditional write and a fix have another write time in each cluster. Thread-safe.
+ */
+final class RowDifferences {
+    /** Stands for the existence of the row among column indexes. */
+    static final int EXISTENCE = -1;
+
+    /** A TTL starts when its write arrives, which is at another time in each cluster. */
+    private static final long EXPIRY_TOLERANCE_SECONDS = 60;
+
+    private final List<TableColumn> columns;
+    private final ValueFormatter formatter = new ValueFormatter();
+
+    RowDifferences(TableLayout table) {
+        this.columns = table.columns();
+    }
+
+    /** A null row does not exist. */
+    SortedSet<Integer> findDifferentColumns(@Nullable CellRow source, @Nullable CellRow target) {
+        return findColumns(
+                source,
+                target,
+                index -> !areEquivalent(columns.get(index), getCells(source, index), getCells(target, index)));
+    }
+
+    /** Returns the columns that a write or an expiry has changed between two reads from one cluster. */
+    static SortedSet<Integer> findChangedColumns(@Nullable CellRow earlier, @Nullable CellRow later) {
+        return findColumns(
+                earlier, later, index -> !listVersions(earlier, index).equals(listVersions(later, index)));
+    }
+
+    private static SortedSet<Integer> findColumns(
+            @Nullable CellRow first, @Nullable CellRow second, IntPredicate isIncluded) {
+        SortedSet<Integer> indexes = Stream.concat(Stream.ofNullable(first), Stream.ofNullable(second))
+                .flatMap(row -> row.cells().keySet().stream())
+                .collect(Collectors.toCollection(TreeSet::new));
+        indexes.removeIf(index -> !isIncluded.test(index));
+        if ((first == null) != (second == null)) {
+            indexes.add(EXISTENCE);
+        }
+        return indexes;
+    }
+
+    private boolean areEquivalent(TableColumn column, List<Cell> sourceCells, List<Cell> targetCells) {
+        if (sourceCells.equals(targetCells)) {
+            return true;
+        }
+        List<Cell> expectedCells = removeEmptyScalars(column, sourceCells);
+        List<Cell> actualCells = removeEmptyScalars(column, targetCells);
+        return expectedCells.size() == actualCells.size()
+                && IntStream.range(0, expectedCells.size())
+                        .allMatch(index -> areEquivalent(column, expectedCells.get(index), actualCells.get(index)));
+    }
+
+    /** A frozen user type has several encodings, with and without its last null fields, so unequal bytes are compared as text. */
+    private boolean areEquivalent(TableColumn column, Cell source, Cell target) {
+        return Objects.equals(source.path(), target.path())
+                && Math.abs(source.expirySeconds() - target.expirySeconds()) <= EXPIRY_TOLERANCE_SECONDS
+                && (source.value().equals(target.value())
+                        || Objects.equals(formatValue(column, source), formatValue(column, target)));
+    }
+
+    /** Drivers and exports read zero bytes as null, except as text or a blob. */
+    private List<Cell> removeEmptyScalars(TableColumn column, List<Cell> cells) {
+        return cells.stream()
+                .filter(cell -> cell.value().hasRemaining() || formatValue(column, cell) != null)
+                .toList();
+    }
+
+    private @Nullable String formatValue(TableColumn column, Cell cell) {
+        return formatter.formatText(ByteUtils.getArray(cell.value()), getValueType(column, cell));
+    }
+
+    private static DataType getValueType(TableColumn column, Cell cell) {
+        if (!column.isMultiCell()) {
+            return column.type();
+        }
+        return switch (column.type()) {
+            case MapType map -> map.getValueType();
+            case UserDefinedType userType ->
+                userType.getFieldTypes().get(Objects.requireNonNull(cell.path()).getInt(0));
+            default -> ((ContainerType) column.type()).getElementType();
+        };
+    }
+
+    private static List<Cell> listVersions(@Nullable CellRow row, int columnIndex) {
+        return getCells(row, columnIndex).stream().map(Cell::withoutExpiry).toList();
+    }
+
+    private static List<Cell> getCells(@Nullable CellRow row, int columnIndex) {
+        return row == null ? List.of() : row.getCells(columnIndex);
+    }
+}

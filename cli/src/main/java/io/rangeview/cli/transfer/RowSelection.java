@@ -1,0 +1,62 @@
+package io.rangeview.cli.transfer;
+
+import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.data.ByteUtils;
+import com.datastax.oss.driver.api.core.type.ListType;
+import io.rangeview.cli.transfer.TableLayout.ColumnKind;
+import io.rangeview.cli.transfer.TableLayout.TableColumn;
+import io.rangeview.schema.Values;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Selects the columns of a file from a table, and converts the results to the values that the file holds. */
+final class RowSelection {
+    private RowSelection() {}
+
+    /** {@link TimeColumns#EXPORT_TIME} has no selector, so it must be the last of {@code columns}. */
+    static String formatSelectors(List<TableColumn> columns) {
+        return columns.stream()
+                .filter(column -> column.kind() != ColumnKind.EXPORT_TIME)
+                .map(RowSelection::formatSelector)
+                .collect(Collectors.joining(", "));
+    }
+
+    /** {@code row} starts with the selectors of {@code columns}, and was read at {@code nowSeconds}. */
+    static List<byte @Nullable []> convertRow(Row row, List<TableColumn> columns, long nowSeconds) {
+        List<byte @Nullable []> values = new ArrayList<>(columns.size());
+        for (int index = 0; index < columns.size(); index++) {
+            values.add(convertValue(row, index, columns.get(index), nowSeconds));
+        }
+        return values;
+    }
+
+    static byte @Nullable [] copyBytes(@Nullable ByteBuffer buffer) {
+        return buffer == null ? null : ByteUtils.getArray(buffer);
+    }
+
+    private static byte @Nullable [] convertValue(Row row, int index, TableColumn column, long nowSeconds) {
+        if (column.kind() == ColumnKind.EXPORT_TIME) {
+            return Values.encodeBigint(nowSeconds);
+        }
+        byte[] value = copyBytes(row.getBytesUnsafe(index));
+        if (value != null && column.kind() == ColumnKind.EXPIRY) {
+            return TimeColumns.encodeExpiries(
+                    TimeColumns.decodeTimes(value, row.getType(index)), column.type(), nowSeconds);
+        }
+        if (value != null && column.kind() == ColumnKind.WRITE_TIME && column.type() instanceof ListType) {
+            return TimeColumns.encodeList(TimeColumns.decodeTimes(value, row.getType(index)));
+        }
+        return value;
+    }
+
+    private static String formatSelector(TableColumn column) {
+        return switch (column.kind()) {
+            case EXPIRY -> "TTL(" + TimeColumns.getSourceName(column).asCql(true) + ")";
+            case WRITE_TIME -> "WRITETIME(" + TimeColumns.getSourceName(column).asCql(true) + ")";
+            default -> column.name().asCql(true);
+        };
+    }
+}
