@@ -113,3 +113,13 @@ The Java driver's timestamps never decrease, so stepping a client's clock back t
 | One slow disk | No error, and no write over 0.6 s |
 | Two slow disks | 3,610 and 1,576 writes timed out; no read was refused |
 | A build on saturated cores | The other view refused two reads with no fault, at proof ages that only a `SERIAL` read rejects |
+
+## Repeat after the redesign of old-disk detection, feeds and blob files
+
+Commit 9076664 with atomic configuration files. An earlier attempt had found that a `rangeview.yaml` which `cluster start` had just written was empty after a power loss.
+
+| Run | Rows, writes/s, seconds | Power losses: one, two racks, all | Acknowledged writes | Checked reads |
+| --- | --- | --- | --- | --- |
+| 14, `full` | 60,000, 2,000, 300 | 1, 1, 4; one of those 9 s into the recovery from another | About 416,000 | 70,623 |
+
+There was no violation, no node set its data aside or logged a warning, and `repair --dry-run` found nothing.
