@@ -1,0 +1,34 @@
+# Runs of the fault tests
+
+[Guarantees](../docs/guarantees.md#how-they-are-checked) has the methods and the counts of the current version. These are the earlier runs.
+
+## Up to release 0.1.0
+
+| Method | Runs and faults | Acknowledged writes | Checked reads | Violations |
+| --- | --- | --- | --- | --- |
+| Simulation, commit 53a5d43 | 100,000 seeds from 1,000,000: 262,712 crashes, 124,577 partitions, 46,558 pauses, 46,230 clock jumps, 39,757 dead nodes, 18,136 empty or old disks, 17,383 injected drifts | 220,793,414 | 141,815,905 | 0 wrong answers or lost writes; [4 runs failed a progress check, since fixed](simulation.md#the-large-runs) |
+| Simulation, commit 2030afe | 6,000 seeds from 2,000,000 | 13,281,610 | 8,527,720 | 0 |
+| Simulation, `--workload ledger`, one commit before and one after 80a9d89 | 500 seeds from 100 and 390 from 1,000. Besides the counts at right: 367,149 logged batches, 423,450 conditional writes, 266,751 writes to expiring rows and 842,526 reads | 2,018,725 | 1,585,863 | 0 |
+| Chaos, commit 2030afe | Seeds 73106 (`projected`) and 73107 (`full`), 40 rounds: each fault twice. 56,311 refused writes | 807,112 | 255,873 | 0 |
+| Chaos, commits 99cd640 to 401e46d | Seeds 73101 to 73105, 140 rounds, both profiles | 3,965,294 | 967,855 | 0 |
+| Chaos, on earlier commits up to 708bf4c | 6 seeds, 171 rounds: all 100 pairs of 20 faults and 5 activities | 2,699,171 | 980,275 | 0 |
+| Separate machines, commit 81479f2 | 3 runs. Power loss on one node 7 times, on a majority 3, on all 6. 3 partitions, 2 slow disks, 6 clock steps | 1,548,733 | 329,774 | 0 |
+| Separate machines, on earlier commits up to 325afff | 10 runs. Power loss on one node 27 times, on a majority 9, on all 14. 7 partitions, 4 slow disks, 18 clock steps | 5,427,502 | 1,012,842 | 0 |
+
+The histories of the first two chaos rows also passed a second checker, which a model wrote from the promises alone and which
+is not in the repository. It requires each returned row to be one whole version, and reported all 9 violations that were
+edited into a history. `RaftSimulationTest` passed 44,000 seeds of Raft alone, half of them with old disks.
+
+On separate machines, two clients with clocks minutes apart wrote one row in turn: all 908 acknowledged writes were visible, and none of the 182 refused ones. An
+earlier run of that client counted one mismatch in 1,814 writes. Its [probable cause](real-machine-faults.md#two-clients-with-different-clocks)
+is a bug in the client, but it logged too little to prove that.
+
+## Commit 9f6a68b
+
+| Method | Runs and faults | Acknowledged writes | Checked reads | Violations |
+| --- | --- | --- | --- | --- |
+| Simulation | 21,384 seeds from 4,000,000: 62,351 crashes, 23,850 partitions, 11,945 pauses, 7,899 clock jumps, 9,938 dead nodes, 5,194 empty or old disks, 2,734 drifts, 50,039 slow CPUs, disks and links | 45,085,348 | 34,457,702 | 0 |
+| Chaos | Seeds 91001, 91002, 770101 and 770303: 68 rounds, both profiles | 816,871 | 379,254 | 0. Seed 770202 failed [a wrong check](chaos.md#damage-on-a-node-that-loses-its-share) |
+| A model-written Python client with its own checker | Four nodes with kills, pauses, schema changes and overload | 166,490 | | 0 |
+
+At a load average of 33, `demo --seed 770404` once failed with "the build ended before the node was killed". The same seed passed later.
