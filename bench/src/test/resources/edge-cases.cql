@@ -217,3 +217,34 @@ SELECT * FROM scalars WHERE k IN (4, 5, 6, 3 + 4)
 SELECT k FROM scalars WHERE ts > currentTimestamp() - 100y AND ts < toTimestamp(now()) ALLOW FILTERING
 SELECT 1 FROM scalars
 SELECT to_date(ts), to_unix_timestamp(da), min_timeuuid(ts), blob_as_text(text_as_blob(tx)), toDate(tu) FROM scalars WHERE k = 1
+
+-- Zero-length values
+CREATE TABLE z (k int, c timestamp, n int, b boolean, i inet, s set<int>, PRIMARY KEY (k, c)) WITH CLUSTERING ORDER BY (c DESC)
+INSERT INTO z (k, c, n, b, i) VALUES (1, '', blobAsInt(0x), blobAsBoolean(0x), '')
+INSERT INTO z (k, c, n, b, s) VALUES (1, -5, -2147483648, false, {1})
+INSERT INTO z JSON '{"k": 1, "c": 5, "n": ""}'
+SELECT intAsBlob(n), booleanAsBlob(b), inetAsBlob(i), n + 1, cast(n AS text), toJson(n) FROM z
+SELECT count(n), sum(n), avg(n), max(n) FROM z
+SELECT c FROM z WHERE k = 1 AND c > ''
+SELECT count(*) FROM z WHERE n < -2147483648 ALLOW FILTERING
+SELECT JSON c, n FROM z
+UPDATE z SET b = true WHERE k = 1 AND c = '' IF n = null
+UPDATE z SET b = true WHERE k = 1 AND c = '' IF n < 0
+
+-- Functions of a list of TTLs that holds nulls
+SELECT collection_max(ttl(s)), collection_sum(ttl(s)), collection_avg(ttl(s)), collection_count(ttl(s)) FROM z WHERE k = 1 AND c = -5
+
+-- Type hints
+UPDATE z SET n = (int) (int) abs(-3) WHERE k = 1 AND c = -5
+SELECT (int) n AS a, (varint) n AS b, (blob) n AS c FROM z WHERE k = 1 AND c = -5
+
+-- View filters
+CREATE TABLE y (k int, c int, d int, PRIMARY KEY (k, c, d))
+CREATE MATERIALIZED VIEW y_slice AS SELECT * FROM y WHERE k IS NOT NULL AND (c, d) > (1, 1 + 1) PRIMARY KEY (k, d, c)
+CREATE MATERIALIZED VIEW y_list AS SELECT * FROM y WHERE k = abs(-1) AND (c, d) IN ((1, 2), (2, 0)) PRIMARY KEY (k, d, c)
+CREATE MATERIALIZED VIEW bad AS SELECT * FROM y WHERE k IS NOT NULL AND (d, c) > (1, 1) PRIMARY KEY (k, d, c)
+INSERT INTO y (k, c, d) VALUES (1, 1, 2)
+INSERT INTO y (k, c, d) VALUES (1, 1, 3)
+INSERT INTO y (k, c, d) VALUES (1, 2, 0)
+SELECT * FROM y_slice
+SELECT * FROM y_list

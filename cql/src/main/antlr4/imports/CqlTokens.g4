@@ -53,8 +53,10 @@ LIST : 'list' ;
 MATERIALIZED : 'materialized' ;
 MODIFY : 'modify' ;
 NAN : 'nan' ;
+NORECURSIVE : 'norecursive' ;
 NOT : 'not' ;
 NULL : 'null' ;
+OF : 'of' ;
 ON : 'on' ;
 ONLY : 'only' ;
 OR : 'or' ;
@@ -104,7 +106,7 @@ FLOAT : INTEGER ('.' DIGIT*)? ('e' [+-]? DIGIT+)? ;
 HEX : '0x' HEX_DIGIT* ;
 UUID : HEX_GROUP HEX_GROUP '-' HEX_GROUP '-' HEX_GROUP '-' HEX_GROUP '-' HEX_GROUP HEX_GROUP HEX_GROUP ;
 DURATION
-    : '-'? (DIGIT+ ('y' | 'mo' | 'w' | 'd' | 'h' | 'm' | 's' | 'ms' | 'us' | 'ns'))+
+    : '-'? (DIGIT+ ('y' | 'mo' | 'w' | 'd' | 'h' | 'm' | 's' | 'ms' | 'us' | MICRO_SIGN 's' | 'ns'))+
     | '-'? 'p' DIGIT DIGIT DIGIT DIGIT '-' DIGIT DIGIT '-' DIGIT DIGIT 't' DIGIT DIGIT ':' DIGIT DIGIT ':' DIGIT DIGIT
     ;
 IDENTIFIER : [a-z] [a-z0-9_]* ;
@@ -117,6 +119,7 @@ BLOCK_COMMENT : '/*' .*? '*/' -> skip ;
 // Lexing ends at the first of these, so that no unterminated string or comment is scanned twice.
 INVALID_INPUT : '/*' | . ;
 
+fragment MICRO_SIGN : '\u001F' ; // See StatementCharStream.
 fragment DIGIT : [0-9] ;
 fragment HEX_DIGIT : [0-9a-f] ;
 fragment HEX_GROUP : HEX_DIGIT HEX_DIGIT HEX_DIGIT HEX_DIGIT ;

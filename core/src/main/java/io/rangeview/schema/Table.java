@@ -1,5 +1,6 @@
 package io.rangeview.schema;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param staticColumns sorted by name; a view has none
  * @param regularColumns sorted by name
  * @param nextColumnId above the id of every column that the table has or had, so that no id is used twice
- * @param droppedColumnTypes the CQL name of the type of each dropped column, by its name
+ * @param droppedColumns by name; an entry stays if the name is used again
  * @param defaultTtlSeconds the TTL of writes without {@code USING TTL}, or 0 for no expiry
  * @param options the options of the {@code WITH} clause, each value as CQL source text, such as {@code 'a comment'}
  * @param view null for a base table
@@ -31,7 +32,7 @@ public record Table(
         List<Column> staticColumns,
         List<Column> regularColumns,
         int nextColumnId,
-        Map<String, String> droppedColumnTypes,
+        @JsonAlias("dropped_column_types") Map<String, DroppedColumn> droppedColumns,
         int defaultTtlSeconds,
         Map<String, String> options,
         @Nullable ViewDefinition view,
@@ -45,7 +46,7 @@ public record Table(
         clusteringKey = List.copyOf(clusteringKey);
         staticColumns = List.copyOf(staticColumns);
         regularColumns = List.copyOf(regularColumns);
-        droppedColumnTypes = Collections.unmodifiableMap(new TreeMap<>(droppedColumnTypes));
+        droppedColumns = Collections.unmodifiableMap(new TreeMap<>(droppedColumns));
         options = Collections.unmodifiableMap(new TreeMap<>(options));
         for (List<Column> columns : List.of(partitionKey, clusteringKey, staticColumns, regularColumns)) {
             for (Column column : columns) {
@@ -176,10 +177,11 @@ public record Table(
         return copyTable(draft -> draft.columns = columns);
     }
 
-    public Table withDroppedColumn(Column column) {
+    public Table withDroppedColumn(Column column, long nowMillis) {
         return copyTable(draft -> {
             draft.columns.remove(column);
-            draft.droppedColumnTypes.put(column.name(), column.type().getCqlName());
+            draft.droppedColumns.put(
+                    column.name(), new DroppedColumn(column.type().getCqlName(), column.kind(), nowMillis));
         });
     }
 
@@ -200,7 +202,7 @@ public record Table(
 
     /** The components that a copy can change. */
     private static final class Draft {
-        private final Map<String, String> droppedColumnTypes;
+        private final Map<String, DroppedColumn> droppedColumns;
         private int id;
         private String keyspace;
         private String name;
@@ -211,7 +213,7 @@ public record Table(
         private @Nullable ViewDefinition view;
 
         Draft(Table table) {
-            droppedColumnTypes = new TreeMap<>(table.droppedColumnTypes);
+            droppedColumns = new TreeMap<>(table.droppedColumns);
             id = table.id;
             keyspace = table.keyspace;
             name = table.name;
@@ -239,7 +241,7 @@ public record Table(
                 draft.listColumns(ColumnKind.STATIC),
                 draft.listColumns(ColumnKind.REGULAR),
                 nextColumnId,
-                draft.droppedColumnTypes,
+                draft.droppedColumns,
                 draft.defaultTtlSeconds,
                 draft.options,
                 draft.view,

@@ -77,4 +77,16 @@ class SchemaTest {
         assertThat(FILTER.matches(Values.encodeInt(3))).isTrue();
         assertThat(FILTER.matches(Values.encodeInt(2))).isFalse();
     }
+
+    @Test
+    void readsDroppedColumnsOfReleasedAndCurrentFormat() {
+        Table table = SCHEMA.tables().getFirst();
+        String releasedJson = Values.decodeText(Json.encode(table))
+                .replace("\"dropped_columns\":{}", "\"dropped_column_types\":{\"fax\":\"text\"}");
+        Table newTable = table.withDroppedColumn(new Column(9, "fax", ScalarType.TEXT, ColumnKind.STATIC, false), 5);
+
+        assertThat(Json.decode(Values.encodeText(releasedJson), Table.class).droppedColumns())
+                .isEqualTo(Map.of("fax", new DroppedColumn("text", null, 0)));
+        assertThat(Json.decode(Json.encode(newTable), Table.class)).isEqualTo(newTable);
+    }
 }

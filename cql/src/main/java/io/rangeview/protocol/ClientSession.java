@@ -179,7 +179,7 @@ final class ClientSession {
                 if (result instanceof QueryResult.SetKeyspace use) {
                     client = client.withKeyspace(use.keyspace());
                 }
-                responses.writeResult(streamId, request, (QueryResult) Objects.requireNonNull(result));
+                responses.writeResult(header, request, (QueryResult) Objects.requireNonNull(result));
             }
         } catch (RuntimeException exception) {
             writeFailure(streamId, request, exception);

@@ -38,7 +38,7 @@ final class RequestDecoder {
     }
 
     /**
-     * Returns the request in {@code body}. A custom payload and the tracing flag are ignored.
+     * Returns the request in {@code body}. A custom payload is ignored.
      *
      * @throws DecodingException if the frame is malformed
      */

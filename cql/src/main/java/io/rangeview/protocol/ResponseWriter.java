@@ -1,12 +1,15 @@
 package io.rangeview.protocol;
 
 import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants.FrameFlag;
 import com.datastax.oss.protocol.internal.response.result.SchemaChange;
 import com.datastax.oss.protocol.internal.response.result.SetKeyspace;
 import io.rangeview.protocol.codec.FrameCompression;
+import io.rangeview.protocol.codec.FrameHeader;
 import io.rangeview.protocol.codec.ResultMetadata;
 import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryResult;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -18,6 +21,9 @@ import java.util.List;
 final class ResponseWriter {
     /** Every connection may have this much unsent, however much the others have. */
     private static final int GUARANTEED_RESPONSE_BYTES = 64 * 1024;
+
+    private static final String TRACING_WARNING =
+            "tracing is not supported; see the node's slow request log and metrics";
 
     private final ResponseEncoder encoder;
     private final StatementDispatcher statements;
@@ -49,7 +55,7 @@ final class ResponseWriter {
         if (message instanceof com.datastax.oss.protocol.internal.response.Error error) {
             errors.countError(error.code);
         }
-        queue.appendBytes(encoder.encodeFrame(streamId, message, List.of()));
+        writeFrame(streamId, message, List.of());
     }
 
     /** Writes {@code message} as the connection's last response. */
@@ -65,14 +71,36 @@ final class ResponseWriter {
         }
     }
 
-    void writeResult(int streamId, Message request, QueryResult result) {
+    void writeResult(FrameHeader header, Message request, QueryResult result) {
+        int streamId = header.streamId();
+        if ((header.flags() & FrameFlag.TRACING) != 0) {
+            writeUntracedResult(streamId, request, result);
+            return;
+        }
         switch (result) {
             case QueryResult.Empty _ -> encoder.writeVoid(streamId, queue);
             case QueryResult.Rows rows -> writeRows(streamId, request, rows);
             case QueryResult.SetKeyspace use -> writeMessage(streamId, new SetKeyspace(use.keyspace()));
             case QueryResult.SchemaChange change ->
-                queue.appendBytes(encoder.encodeFrame(streamId, convertSchemaChange(change), change.warnings()));
+                writeFrame(streamId, convertSchemaChange(change), change.warnings());
         }
+    }
+
+    /** Writes {@code result} with a warning that the requested trace does not exist. */
+    private void writeUntracedResult(int streamId, Message request, QueryResult result) {
+        List<String> warnings = new ArrayList<>(result.warnings());
+        warnings.add(TRACING_WARNING);
+        switch (result) {
+            case QueryResult.Empty _ ->
+                writeFrame(streamId, com.datastax.oss.protocol.internal.response.result.Void.INSTANCE, warnings);
+            case QueryResult.Rows rows -> writeRows(streamId, request, rows.withWarnings(warnings));
+            case QueryResult.SetKeyspace use -> writeFrame(streamId, new SetKeyspace(use.keyspace()), warnings);
+            case QueryResult.SchemaChange change -> writeFrame(streamId, convertSchemaChange(change), warnings);
+        }
+    }
+
+    private void writeFrame(int streamId, Message message, List<String> warnings) {
+        queue.appendBytes(encoder.encodeFrame(streamId, message, warnings));
     }
 
     private void writeRows(int streamId, Message request, QueryResult.Rows rows) {

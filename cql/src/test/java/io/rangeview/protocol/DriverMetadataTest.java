@@ -86,6 +86,30 @@ class DriverMetadataTest {
     }
 
     @Test
+    void reportsDeclaredOptionsAndDroppedColumns() {
+        try (CqlSession session = cluster.createSessionBuilder().build()) {
+            session.execute(
+                    "ALTER KEYSPACE shop WITH replication = {'class': 'SimpleStrategy'} AND durable_writes = false");
+            session.execute("ALTER TABLE shop.items WITH compaction = {'class': 'LeveledCompactionStrategy'}");
+            session.execute("ALTER TABLE shop.items DROP payload");
+
+            assertThat(getShopKeyspace(session).isDurableWrites()).isFalse();
+            assertThat(getShopKeyspace(session).describeWithChildren(false))
+                    .contains("db.compaction.LeveledCompactionStrategy");
+            assertThat(
+                            session.execute(
+                                    "SELECT JSON table_name, column_name, kind, type FROM system_schema.dropped_columns WHERE dropped_time > 0"))
+                    .extracting(row -> row.getString(0))
+                    .containsExactly(
+                            "{\"table_name\": \"items\", \"column_name\": \"payload\", \"kind\": \"regular\", \"type\": \"blob\"}");
+            assertThat(session.execute("SELECT keyspace_name FROM system_virtual_schema.keyspaces"))
+                    .extracting(row -> row.getString(0))
+                    .as("cqlsh needs this keyspace for LIST ROLES")
+                    .contains("system_auth");
+        }
+    }
+
+    @Test
     void learnsOfSchemaChangesByOtherClients() {
         try (CqlSession observer = cluster.createSessionBuilder().build();
                 CqlSession author = cluster.createSessionBuilder().build()) {

@@ -3,6 +3,7 @@ package io.rangeview.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.query.api.PreparedStatement;
+import io.rangeview.query.api.QueryException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,15 @@ class ExpressionTest {
             cast(weight AS int)            | int       | -2
             cast(price AS text)            | text      | "1.50"
             cast(due AS timestamp)         | timestamp | "2032-01-31 00:00:00.000Z"
+            cast(seen AS varint)           | varint    | 0
+            cast((bigint) 86400000 AS date) | date     | "1970-01-02"
+            (int) abs(-2) + (id) - 1       | int       | 8
+            (text) (ascii) 'b'             | text      | "b"
+            (varint) id                    | varint    | 7
+            (blob) id                      | blob      | "0x00000007"
+            (duration) P1D                 | duration  | "1d"
+            (duration) 1ms2µs              | duration  | "1ms2us"
+            map_values(stock)[1]           | int       | 20
             abs(weight)                    | float     | 2.5
             round(price)                   | decimal   | 2
             stock[2]                       | int       | 20
@@ -76,6 +86,28 @@ class ExpressionTest {
     }
 
     @Test
+    void evaluatesLiteralNowAtEachExecution() {
+        PreparedStatement update = fixture.prepareStatement("UPDATE t SET seen = 'NOW' WHERE id = 7");
+        fixture.executePrepared(update);
+
+        assertThat(fixture.selectValues("SELECT toUnixTimestamp(seen) FROM t"))
+                .containsExactly(QueryFixture.NOW.toEpochMilli());
+        fixture.database.isClockSynchronized = false;
+        QueryFixture.assertRefused(
+                () -> fixture.executePrepared(update), QueryException.Kind.UNAVAILABLE, "coordinator");
+    }
+
+    @Test
+    void takesQualifiedUserTypeAsHint() {
+        fixture.executeQuery("CREATE TYPE size (width int)");
+        fixture.executeQuery("ALTER TABLE t ADD size size");
+        fixture.executeQuery(
+                "BEGIN BATCH UPDATE t SET size = (library.size) {width: (int) abs(-3)} WHERE id = (7) APPLY BATCH");
+
+        assertThat(fixture.selectValues("SELECT (size.width) FROM t")).containsExactly(3);
+    }
+
+    @Test
     void computesLiteralsInTypeOfTheirColumn() {
         fixture.executeQuery("UPDATE t SET weight = 1 / 2, seen = '1970-01-02' - 1d + 1ms WHERE id = 7");
 
@@ -105,5 +137,6 @@ class ExpressionTest {
         fixture.assertInvalid("SELECT id" + " + 1".repeat(10_000) + " FROM t", "number of operators");
         fixture.assertInvalid("SELECT " + "- ".repeat(30_000) + "id FROM t", "nesting depth");
         fixture.assertInvalid("SELECT id" + ".a".repeat(30_000) + " FROM t", "nesting depth");
+        fixture.assertInvalid("SELECT " + "(int) ".repeat(10_000) + "id FROM t", "nesting depth");
     }
 }

@@ -133,7 +133,7 @@ class SchemaStatementTest {
             CREATE TABLE by_reader (id int PRIMARY KEY)                        | ALREADY_EXISTS | library.by_reader
             CREATE KEYSPACE library WITH replication = {'class': 'Any'}        | ALREADY_EXISTS | keyspace library
             CREATE KEYSPACE other WITH durable_writes = true                   | CONFIGURATION  | 'class'
-            CREATE KEYSPACE other WITH replication = {'class': 'SimpleStrategy'} | CONFIGURATION | replication_factor
+            CREATE KEYSPACE other WITH replication = {'class': 'SimpleStrategy', 'factor': 3} | CONFIGURATION | replication_factor
             CREATE KEYSPACE "a b" WITH replication = {'class': 'Any'}          | INVALID        | ASCII letters
             CREATE TABLE missing.t (id int PRIMARY KEY)                        | INVALID        | keyspace missing
             CREATE TABLE t (id int)                                            | INVALID        | exactly one PRIMARY KEY

@@ -2,7 +2,7 @@
  * The CQL that Rangeview executes, and enough of the rest to refuse it by name. This file has the writes, expressions
  * and roles; the grammars in imports/ have the rest.
  *
- * Every parser decision needs at most six tokens of lookahead. That keeps parsing linear and ANTLR's shared prediction
+ * Every parser decision needs at most eight tokens of lookahead. That keeps parsing linear and ANTLR's shared prediction
  * cache bounded, whatever clients send. The lexer sees each non-ASCII character as U+007F; see StatementCharStream.
  */
 grammar Cql;
@@ -75,12 +75,15 @@ expression : operand (('+' | '-' | '*' | '/' | '%' | ':') operand)* ;
 operand
     : constant                                                  # constantOperand
     | marker                                                    # markerOperand
-    | '(' (identifier | parameterizedType) ')' (constant | marker | compoundLiteral)  # typeHintOperand
+    | typeHint+ (constant | marker | compoundLiteral | functionCall | columnReference)  # typeHintOperand
     | compoundLiteral                                           # compoundOperand
-    | (keyspace=identifier '.')? (name=identifier | TOKEN)
-      '(' (wildcard='*' | expressions (AS type)?)? ')'          # functionOperand
+    | functionCall                                              # functionOperand
     | columnReference                                           # columnOperand
     | '-' operand                                               # negationOperand
+    ;
+typeHint : '(' (parameterizedType | (keyspace=identifier '.')? name=identifier) ')' ;
+functionCall
+    : (keyspace=identifier '.')? (name=identifier | TOKEN) '(' (wildcard='*' | expressions (AS type)?)? ')' columnSuffix*
     ;
 compoundLiteral : '(' expressions? ')' | '[' expressions? ']' | '{' expressions? '}' ;
 columnReference : identifier columnSuffix* ;
@@ -102,7 +105,7 @@ dropRole : DROP ROLE ifExists? roleName ;
 changeGrant : (GRANT | REVOKE) permission (',' permission)* (ON resource)? (TO | FROM) roleName ;
 permission : (SELECT | MODIFY | CREATE | ALTER | DROP | DESCRIBE | SCHEMA | roleName) PERMISSIONS? ;
 resource : ALL KEYSPACES | (KEYSPACE | SCHEMA) keyspace=identifier | TABLE? tableName ;
-listRoles : LIST ROLES ;
+listRoles : LIST ROLES (OF roleName)? NORECURSIVE? ;
 roleName : identifier | STRING ;
 
 // Names
@@ -113,6 +116,7 @@ identifier
     : IDENTIFIER | QUOTED_IDENTIFIER
     | ADD | AGGREGATE | AGGREGATES | ALL | APPLY | BATCH | CLUSTER | CLUSTERING | COMPACT | CONTAINS | COUNTER
     | CUSTOM | DEFAULT | DISTINCT | EXISTS | FILTERING | FULL | FUNCTION | FUNCTIONS | GROUP | INTERNALS | JSON
-    | KEY | KEYSPACES | LIKE | LIST | ONLY | PARTITION | PER | PERMISSIONS | RENAME | REPLACE | ROLE | ROLES | STATIC
-    | STORAGE | TABLES | TIMESTAMP | TRIGGER | TTL | TYPE | TYPES | UNLOGGED | UNSET | USER | USERS | VALUES
+    | KEY | KEYSPACES | LIKE | LIST | NORECURSIVE | OF | ONLY | PARTITION | PER | PERMISSIONS | RENAME | REPLACE
+    | ROLE | ROLES | STATIC | STORAGE | TABLES | TIMESTAMP | TRIGGER | TTL | TYPE | TYPES | UNLOGGED | UNSET
+    | USER | USERS | VALUES
     ;

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** {@code CREATE KEYSPACE}, {@code ALTER KEYSPACE} and {@code DROP KEYSPACE}. */
@@ -70,7 +71,7 @@ public final class KeyspaceChanges {
         Optional<Property> replication = properties.stream()
                 .filter(property -> property.name().equals(REPLICATION))
                 .findAny();
-        if (replication.isEmpty()) {
+        if (replication.isEmpty() || replication.get().entries().keySet().equals(Set.of(CLASS_KEY))) {
             return List.of();
         }
         long requestedCount = 0;
@@ -117,8 +118,8 @@ public final class KeyspaceChanges {
     /** Drivers parse the factors of these two classes, and lose all schema metadata if one is malformed. */
     private static void checkReplicationFactors(String className, Map<String, String> factors) {
         boolean isSimple = className.endsWith("SimpleStrategy");
-        if (isSimple && !factors.containsKey("replication_factor")) {
-            throw PropertyValues.createError("SimpleStrategy needs a 'replication_factor'");
+        if (isSimple && !factors.isEmpty() && !factors.containsKey("replication_factor")) {
+            throw PropertyValues.createError("SimpleStrategy takes a 'replication_factor', got " + factors.keySet());
         }
         if (isSimple || className.endsWith("NetworkTopologyStrategy")) {
             factors.forEach((name, factor) -> {

@@ -3,6 +3,8 @@ package io.rangeview.query.ddl;
 import io.rangeview.query.parse.Property;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +76,7 @@ public enum RecordedOption {
             case INT -> Values.encodeInt(Integer.parseInt(text));
             case DOUBLE -> Values.encodeDouble(Double.parseDouble(text));
             case MAP ->
-                Values.encodeMap(OptionText.parseStrings(text).stream()
+                Values.encodeMap(qualifyClassName(OptionText.parseStrings(text)).stream()
                         .map(Values::encodeText)
                         .toList());
         };
@@ -89,5 +91,21 @@ public enum RecordedOption {
             case DOUBLE -> String.valueOf(PropertyValues.getDouble(property));
             case MAP -> OptionText.formatMap(PropertyValues.getMap(property));
         };
+    }
+
+    /** Cassandra reports the full name of the class of {@code compaction} and {@code compression}. */
+    private List<String> qualifyClassName(List<String> keysAndValues) {
+        String packagePrefix = switch (this) {
+            case COMPACTION -> "org.apache.cassandra.db.compaction.";
+            case COMPRESSION -> "org.apache.cassandra.io.compress.";
+            default -> "";
+        };
+        List<String> result = new ArrayList<>(keysAndValues);
+        for (int index = 0; index < result.size(); index += 2) {
+            if (result.get(index).equals("class") && result.get(index + 1).matches("\\w+")) {
+                result.set(index + 1, packagePrefix + result.get(index + 1));
+            }
+        }
+        return result;
     }
 }

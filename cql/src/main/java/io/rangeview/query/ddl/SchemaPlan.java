@@ -30,6 +30,7 @@ import io.rangeview.schema.UserType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** A schema statement. It is checked when it executes, against the latest schema rather than this node's copy. */
 public record SchemaPlan(SchemaStatement statement) implements Plan {
@@ -38,9 +39,10 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
     @Override
     public CompletableFuture<QueryResult> executeStatement(Execution execution) {
         int nodeCount = execution.database().getMetadata().members().size();
+        long nowMillis = TimeUnit.MICROSECONDS.toMillis(execution.clock().getWallClockMicros());
         return execution
                 .database()
-                .changeSchema(schema -> checkLimits(applyTo(schema)))
+                .changeSchema(schema -> checkLimits(applyTo(schema, nowMillis)))
                 .thenCompose(isChanged -> isChanged
                         ? CompletableFuture.completedFuture(describeChange(nodeCount))
                         : awaitEarlierAttempt(execution).thenApply(_ -> QueryResult.Empty.INSTANCE));
@@ -56,13 +58,13 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
     }
 
     /** Returns the next version of {@code schema}, or {@code schema} itself if the statement changes nothing. */
-    private Schema applyTo(Schema schema) {
+    private Schema applyTo(Schema schema, long nowMillis) {
         return switch (statement) {
             case CreateKeyspace create -> KeyspaceChanges.createKeyspace(schema, create);
             case AlterKeyspace alter -> KeyspaceChanges.alterKeyspace(schema, alter);
             case DropKeyspace drop -> KeyspaceChanges.dropKeyspace(schema, drop);
             case CreateTable create -> TableChanges.createTable(schema, create);
-            case AlterTable alter -> TableAlteration.alterTable(schema, alter);
+            case AlterTable alter -> TableAlteration.alterTable(schema, alter, nowMillis);
             case CreateView create -> ViewChanges.createView(schema, create);
             case AlterView alter -> ViewChanges.alterView(schema, alter);
             case DropTable drop -> TableChanges.dropTable(schema, drop);

@@ -10,6 +10,7 @@ import io.rangeview.query.plan.SchemaLookup;
 import io.rangeview.query.term.TermCompiler;
 import io.rangeview.query.term.TypeResolver;
 import io.rangeview.schema.Column;
+import io.rangeview.schema.DroppedColumn;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.ViewDefinition;
@@ -24,15 +25,17 @@ final class TableAlteration {
 
     private final TypeResolver types;
     private final List<Table> views;
+    private final long nowMillis;
     private Table table;
 
-    private TableAlteration(Schema schema, Table table) {
+    private TableAlteration(Schema schema, Table table, long nowMillis) {
+        this.nowMillis = nowMillis;
         this.types = TypeResolver.ofKeyspace(SchemaLookup.getKeyspace(schema, table.keyspace()));
         this.views = new ArrayList<>(schema.getViewsOf(table.id()));
         this.table = table;
     }
 
-    static Schema alterTable(Schema schema, SchemaStatement.AlterTable statement) {
+    static Schema alterTable(Schema schema, SchemaStatement.AlterTable statement, long nowMillis) {
         TableName name = statement.table();
         if (statement.isConditional() && schema.findTable(name.keyspace(), name.name()) == null) {
             return schema;
@@ -42,7 +45,7 @@ final class TableAlteration {
             throw createInvalid(name + " is a materialized view; use ALTER MATERIALIZED VIEW");
         }
         return TableChanges.replaceTables(
-                schema, new TableAlteration(schema, table).applyChange(statement.alteration()));
+                schema, new TableAlteration(schema, table, nowMillis).applyChange(statement.alteration()));
     }
 
     /** Returns the new versions of the table and its views. */
@@ -75,9 +78,10 @@ final class TableAlteration {
 
     /** A driver keeps encoding the values of a prepared statement as the type that it first learned. */
     private void checkDroppedType(Column column) {
-        String droppedType = table.droppedColumnTypes().get(column.name());
-        if (droppedType != null && !droppedType.equals(column.type().getCqlName())) {
-            throw createInvalid("column " + column.name() + " was dropped with type " + droppedType
+        DroppedColumn droppedColumn = table.droppedColumns().get(column.name());
+        if (droppedColumn != null
+                && !droppedColumn.typeName().equals(column.type().getCqlName())) {
+            throw createInvalid("column " + column.name() + " was dropped with type " + droppedColumn.typeName()
                     + ", so it cannot be added with type " + column.type().getCqlName() + "; use another name");
         }
     }
@@ -107,7 +111,7 @@ final class TableAlteration {
                 throw createInvalid("cannot drop column " + name + " before view " + view.name() + ", which uses it");
             }
         }
-        table = table.withDroppedColumn(column);
+        table = table.withDroppedColumn(column, nowMillis);
     }
 
     private void renameColumn(SchemaStatement.Renaming renaming, boolean isConditional) {

@@ -93,19 +93,17 @@ final class ExpressionBuilder {
             case CqlParser.MarkerOperandContext operand -> buildMarker(operand.marker());
             case CqlParser.TypeHintOperandContext operand -> buildTypeHint(operand);
             case CqlParser.CompoundOperandContext operand -> buildCompoundLiteral(operand.compoundLiteral());
-            case CqlParser.FunctionOperandContext operand -> buildFunctionCall(operand);
+            case CqlParser.FunctionOperandContext operand ->
+                buildSuffixes(
+                        buildFunctionCall(operand.functionCall()),
+                        operand.functionCall().columnSuffix());
             case CqlParser.ColumnOperandContext operand -> buildColumnReference(operand.columnReference());
             default -> new Expression.Negation(buildOperand(context.getChild(CqlParser.OperandContext.class, 0)));
         };
     }
 
     Expression buildColumnReference(CqlParser.ColumnReferenceContext context) {
-        QueryLimits.checkLimit("the nesting depth", context.getChildCount(), QueryLimits.MAX_NESTING_DEPTH);
-        Expression reference = new Expression.ColumnName(buildIdentifier(context.identifier()));
-        for (int index = 1; index < context.getChildCount(); index++) {
-            reference = buildSuffix(reference, (CqlParser.ColumnSuffixContext) context.getChild(index));
-        }
-        return reference;
+        return buildSuffixes(new Expression.ColumnName(buildIdentifier(context.identifier())), context.columnSuffix());
     }
 
     /** Builds {@code constant} if there is one, otherwise {@code marker}. */
@@ -142,6 +140,15 @@ final class ExpressionBuilder {
         return sum == null ? product : new Expression.Arithmetic(sumOperator, sum, product);
     }
 
+    private Expression buildSuffixes(Expression container, List<CqlParser.ColumnSuffixContext> suffixes) {
+        QueryLimits.checkLimit("the nesting depth", suffixes.size() + 1L, QueryLimits.MAX_NESTING_DEPTH);
+        Expression value = container;
+        for (CqlParser.ColumnSuffixContext suffix : suffixes) {
+            value = buildSuffix(value, suffix);
+        }
+        return value;
+    }
+
     private Expression buildSuffix(Expression value, CqlParser.ColumnSuffixContext context) {
         if (context.identifier() != null) {
             return new Expression.Field(value, buildIdentifier(context.identifier()));
@@ -157,14 +164,17 @@ final class ExpressionBuilder {
     }
 
     private Expression buildTypeHint(CqlParser.TypeHintOperandContext context) {
-        TypeName type = context.identifier() != null
-                ? new TypeName(null, buildIdentifier(context.identifier()), List.of())
-                : NameBuilder.buildParameterizedType(context.parameterizedType());
-        return new Expression.TypeHint(
-                type,
-                context.compoundLiteral() != null
-                        ? buildCompoundLiteral(context.compoundLiteral())
-                        : buildValue(context.constant(), context.marker()));
+        QueryLimits.checkLimit("the nesting depth", context.getChildCount(), QueryLimits.MAX_NESTING_DEPTH);
+        Expression value = switch (context.children.getLast()) {
+            case CqlParser.CompoundLiteralContext literal -> buildCompoundLiteral(literal);
+            case CqlParser.FunctionCallContext call -> buildSuffixes(buildFunctionCall(call), call.columnSuffix());
+            case CqlParser.ColumnReferenceContext reference -> buildColumnReference(reference);
+            default -> buildValue(context.constant(), context.marker());
+        };
+        for (CqlParser.TypeHintContext hint : context.typeHint().reversed()) {
+            value = new Expression.TypeHint(NameBuilder.buildHintedType(hint), value);
+        }
+        return value;
     }
 
     private Expression buildCompoundLiteral(CqlParser.CompoundLiteralContext context) {
@@ -192,7 +202,7 @@ final class ExpressionBuilder {
         return new Expression.MapLiteral(keysAndValues);
     }
 
-    private Expression buildFunctionCall(CqlParser.FunctionOperandContext context) {
+    private Expression buildFunctionCall(CqlParser.FunctionCallContext context) {
         if (context.keyspace != null && !buildIdentifier(context.keyspace).equals("system")) {
             throw createUnsupported(UnsupportedFeatures.USER_FUNCTIONS);
         }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the names of columns and types from a parse tree. */
 final class NameBuilder {
@@ -46,8 +47,18 @@ final class NameBuilder {
         if (context.parameterizedType() != null) {
             return buildParameterizedType(context.parameterizedType());
         }
-        String keyspace = context.keyspace == null ? null : buildIdentifier(context.keyspace);
-        return new TypeName(keyspace, buildIdentifier(context.name), List.of());
+        return buildSimpleType(context.keyspace, context.name);
+    }
+
+    static TypeName buildHintedType(CqlParser.TypeHintContext context) {
+        return context.parameterizedType() != null
+                ? buildParameterizedType(context.parameterizedType())
+                : buildSimpleType(context.keyspace, context.name);
+    }
+
+    private static TypeName buildSimpleType(
+            CqlParser.@Nullable IdentifierContext keyspace, CqlParser.IdentifierContext name) {
+        return new TypeName(keyspace == null ? null : buildIdentifier(keyspace), buildIdentifier(name), List.of());
     }
 
     static TypeName buildParameterizedType(CqlParser.ParameterizedTypeContext context) {

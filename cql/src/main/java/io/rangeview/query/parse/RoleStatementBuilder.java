@@ -27,6 +27,13 @@ final class RoleStatementBuilder {
 
     private RoleStatementBuilder() {}
 
+    static RoleStatement buildListRoles(CqlParser.ListRolesContext context) {
+        if (context.OF() != null) {
+            throw createUnsupported("LIST ROLES OF, because no role is granted to another; use LIST ROLES");
+        }
+        return new RoleStatement.ListRoles();
+    }
+
     static RoleStatement buildCreateRole(CqlParser.CreateRoleContext context) {
         return new RoleStatement.CreateRole(
                 buildRoleName(context.roleName()), context.ifNotExists() != null, buildOptions(context.properties()));

@@ -11,6 +11,9 @@ import org.antlr.v4.runtime.misc.Interval;
 final class StatementCharStream implements CharStream {
     private static final int MAX_ASCII = 0x7F;
 
+    /** Stands for the micro sign, the only other character that is valid outside quotes, in a duration. */
+    private static final int MICRO_SIGN_SUBSTITUTE = 0x1F;
+
     private final String text;
     private int position;
 
@@ -21,7 +24,11 @@ final class StatementCharStream implements CharStream {
     @Override
     public int LA(int offset) {
         int index = offset > 0 ? position + offset - 1 : position + offset;
-        return index < 0 || index >= text.length() ? EOF : Math.min(text.charAt(index), MAX_ASCII);
+        if (index < 0 || index >= text.length()) {
+            return EOF;
+        }
+        char character = text.charAt(index);
+        return character == 'µ' ? MICRO_SIGN_SUBSTITUTE : Math.min(character, MAX_ASCII);
     }
 
     @Override

@@ -62,7 +62,7 @@ public final class StatementParser {
             case CqlParser.AlterRoleContext role -> RoleStatementBuilder.buildAlterRole(role);
             case CqlParser.DropRoleContext role -> RoleStatementBuilder.buildDropRole(role);
             case CqlParser.ChangeGrantContext grant -> RoleStatementBuilder.buildChangeGrants(grant);
-            case CqlParser.ListRolesContext _ -> new RoleStatement.ListRoles();
+            case CqlParser.ListRolesContext list -> RoleStatementBuilder.buildListRoles(list);
             default -> new SchemaStatementBuilder(expressions).buildStatement(tree.getChild(0));
         };
     }

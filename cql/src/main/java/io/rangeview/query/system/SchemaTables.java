@@ -69,6 +69,9 @@ final class SchemaTables {
         tables.add(ColumnsTable.defineTable(KEYSPACE)
                 .enableRefresh(database)
                 .buildTable(() -> ColumnsTable.describeColumns(listTables(database.getMetadata()))));
+        tables.add(DroppedColumnsTable.defineTable(KEYSPACE)
+                .enableRefresh(database)
+                .buildTable(() -> DroppedColumnsTable.describeColumns(listTables(database.getMetadata()))));
         return tables;
     }
 
@@ -79,6 +82,12 @@ final class SchemaTables {
                         .addClustering("text", "table_name", "index_name")
                         .addRegular("text", "kind")
                         .addRegular(TEXT_MAP, "options")
+                        .buildEmptyTable(),
+                defineTable("column_masks")
+                        .addClustering("text", "table_name", "column_name")
+                        .addRegular("frozen<list<boolean>>", "function_argument_nulls")
+                        .addRegular(TEXT_LIST, "function_argument_types", "function_argument_values")
+                        .addRegular("text", "function_keyspace", "function_name")
                         .buildEmptyTable(),
                 defineTable("triggers")
                         .addClustering("text", "table_name", "trigger_name")
@@ -117,11 +126,10 @@ final class SchemaTables {
 
     private List<SystemRow> readKeyspaceRows() {
         return database.getMetadata().schema().keyspaces().stream()
-                .map(Keyspace::name)
-                .sorted()
-                .map(name -> new SystemRow()
-                        .putText("keyspace_name", name)
-                        .putBoolean("durable_writes", true)
+                .sorted(Comparator.comparing(Keyspace::name))
+                .map(keyspace -> new SystemRow()
+                        .putText("keyspace_name", keyspace.name())
+                        .putBoolean("durable_writes", keyspace.hasDurableWrites())
                         .putTextMap("replication", REPLICATION))
                 .toList();
     }

@@ -21,7 +21,7 @@ public final class SystemTables {
         List<VirtualTable> tables = new ArrayList<>(new NodeTables(database, bindAddress).createTables());
         tables.addAll(new SchemaTables(database).createTables());
         tables.addAll(extraTables);
-        tables.addAll(VirtualSchemaTables.createTables(tables));
+        tables.addAll(VirtualSchemaTables.createTables(database, tables));
         return List.copyOf(tables);
     }
 }

@@ -6,11 +6,16 @@ import io.rangeview.schema.CqlType;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Values;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** {@code CAST}: between numbers, between the types that hold a day, and from most scalar types to text. */
 final class Casts {
+    /** A {@code bigint} counts milliseconds since 1970. */
+    private static final Set<ScalarType> INSTANT_TYPES =
+            Set.of(ScalarType.TIMEUUID, ScalarType.TIMESTAMP, ScalarType.DATE, ScalarType.BIGINT);
+
     private Casts() {}
 
     static Term compileCast(Term value, CqlType targetType) {
@@ -30,7 +35,7 @@ final class Casts {
 
     private static @Nullable UnaryOperator<byte[]> findConversion(ScalarType source, ScalarType target) {
         if ((Numbers.isNumeric(source) && Numbers.isNumeric(target))
-                || (source == ScalarType.TIMESTAMP && target == ScalarType.BIGINT)) {
+                || (source == ScalarType.TIMESTAMP && (target == ScalarType.BIGINT || target == ScalarType.VARINT))) {
             return value -> Numbers.encodeNumber(target, Numbers.decodeNumber(source, value));
         }
         if (OperatorCompiler.isText(target)) {
@@ -38,7 +43,7 @@ final class Casts {
                     source != ScalarType.TEXT && source != ScalarType.BLOB && source != ScalarType.DURATION;
             return isConvertible ? value -> Values.encodeText(ValueTexts.formatValue(source, value)) : null;
         }
-        if (source != ScalarType.TIMEUUID && source != ScalarType.TIMESTAMP && source != ScalarType.DATE) {
+        if (!INSTANT_TYPES.contains(source)) {
             return null;
         }
         return switch (target) {

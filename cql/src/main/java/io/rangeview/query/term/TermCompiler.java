@@ -82,6 +82,9 @@ public final class TermCompiler {
     /** Compiles a value of {@code type}. {@code subject} names it in errors, and names a {@code ?} marker. */
     public Term compileTerm(Expression expression, CqlType type, String subject) {
         return switch (expression) {
+            case Expression.Literal literal
+            when type == ScalarType.TIMESTAMP && literal.text().equalsIgnoreCase("now") ->
+                compileTypedTerm(new FunctionCall("currenttimestamp", List.of()), subject);
             case Expression.Literal literal -> new Term.Constant(type, Literals.encodeLiteral(literal, type, subject));
             case Expression.Marker marker -> {
                 String name = marker.name() == null ? subject : marker.name();
@@ -129,10 +132,7 @@ public final class TermCompiler {
                 Term aggregate = rowSource == null ? null : rowSource.compileAggregate(call, subject);
                 yield aggregate != null ? aggregate : new CallCompiler(this, call).compileCall(expectedType, subject);
             }
-            case Expression.TypeHint hint -> {
-                CqlType type = resolveType(hint.type());
-                yield compileTerm(hint.value(), type, subject);
-            }
+            case Expression.TypeHint hint -> compileTypeHint(hint, subject);
             case Expression.Cast cast ->
                 Casts.compileCast(compileOperand(cast.value(), subject), resolveType(cast.type()));
             case Expression.Arithmetic arithmetic ->
@@ -149,6 +149,18 @@ public final class TermCompiler {
             case Expression.Wildcard _ -> throw createInvalid("only count takes the argument *");
             case Expression.Literal _, Expression.Marker _ -> throw createAmbiguityError(expression);
         };
+    }
+
+    /** The result has the hinted type, also if the value has a narrower one, as in {@code (varint) int_column}. */
+    private Term compileTypeHint(Expression.TypeHint hint, String subject) {
+        CqlType type = resolveType(hint.type());
+        boolean isColumnAsBlob = type == ScalarType.BLOB && hint.value() instanceof Expression.ColumnName;
+        Term value =
+                isColumnAsBlob ? compileTypedTerm(hint.value(), subject) : compileTerm(hint.value(), type, subject);
+        if (value.type().equals(type)) {
+            return value;
+        }
+        return Function.createRawCall("a type hint", List.of(value), type, (arguments, _) -> arguments.getFirst());
     }
 
     private CqlType resolveType(TypeName name) {

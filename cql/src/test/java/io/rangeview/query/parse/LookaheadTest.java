@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /** A decision with unbounded lookahead would recurse past the nesting limit and grow ANTLR's shared cache. */
 class LookaheadTest {
-    private static final int MAX_LOOKAHEAD = 6;
+    private static final int MAX_LOOKAHEAD = 8;
 
     /** Each ends where the grammar is, or once was, ambiguous. */
     private static final List<String> PREFIXES = List.of(
@@ -29,6 +29,12 @@ class LookaheadTest {
             "SELECT * FROM t WHERE a CONTAINS key [ [",
             "GRANT a ON",
             "SELECT (a) (",
+            "SELECT (a) (a)",
+            "SELECT (a) a",
+            "SELECT (a . a)",
+            "SELECT {(a) (a . a) : a",
+            "SELECT a ( )",
+            "SELECT * FROM t WHERE a = (a) group",
             "SELECT (a < a",
             "SELECT a [ (a)",
             "SELECT cast (a AS",
