@@ -41,17 +41,18 @@ record RestorePhases(Driver driver) {
                 .thenCompose(manifest -> {
                     RestorePlan plan = new RestorePlan(manifest.schema(), driver.getOptions());
                     return switch (driver.job().phase()) {
-                        case 0 -> verifyRanges(manifest);
+                        case 0 -> verifyRanges(manifest, plan);
                         case 1 -> loadRanges(manifest, plan);
                         default -> publishTables(manifest, plan);
                     };
                 });
     }
 
-    private CompletableFuture<Boolean> verifyRanges(Manifest manifest) {
+    private CompletableFuture<Boolean> verifyRanges(Manifest manifest, RestorePlan plan) {
         return runTasks(
                 manifest,
-                range -> new Task.VerifyRange(getLocation(), manifest.ranges().get(range)));
+                range -> new Task.VerifyRange(
+                        getLocation(), plan.selectTables(manifest.ranges().get(range))));
     }
 
     private CompletableFuture<Boolean> loadRanges(Manifest manifest, RestorePlan plan) {
@@ -59,14 +60,19 @@ record RestorePhases(Driver driver) {
                     plan.checkConflicts(schema);
                     return plan.stageTables(schema, driver.job().id());
                 })
-                .thenCompose(_ -> {
-                    Schema schema = driver.getMetadata().schema();
+                .thenCompose(
+                        _ -> driver.steps().awaitResult(driver.getDatabase().refreshMetadata()))
+                .thenCompose(metadata -> {
+                    Schema schema = metadata.schema();
                     Map<Integer, Integer> tableIds =
                             RestorePlan.findStagedTableIds(schema, driver.job().id());
                     return runTasks(
                             manifest,
                             range -> new Task.LoadRange(
-                                    getLocation(), manifest.ranges().get(range), tableIds, schema.version()));
+                                    getLocation(),
+                                    plan.selectTables(manifest.ranges().get(range)),
+                                    tableIds,
+                                    schema.version()));
                 });
     }
 

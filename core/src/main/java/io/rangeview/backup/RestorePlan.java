@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.rangeview.backup.format.BackupException;
+import io.rangeview.backup.format.RangeImage;
 import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.Keyspace;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * The schema changes of a restore. The first adds {@link StagedTables}, each named after its id in the backup. The second
@@ -47,6 +49,11 @@ public final class RestorePlan {
     /** Returns the schema that the restore would leave. */
     public Schema checkConflicts(Schema schema) {
         return publishTables(stageTables(schema, 0), 0);
+    }
+
+    /** Returns the part of {@code image} that the restore reads. */
+    RangeImage selectTables(RangeImage image) {
+        return image.selectTables(sourceTables.stream().map(Table::id).collect(Collectors.toSet()));
     }
 
     /** Returns {@code schema} if it has the staged tables already. */

@@ -39,16 +39,16 @@ public final class BackupFile {
     static ByteReader openFile(String name, byte[] file) {
         int checkedBytes = file.length - Integer.BYTES;
         ByteReader header = new ByteReader(file);
-        if (checkedBytes < HEADER_BYTES
-                || header.readInt() != MAGIC_NUMBER
-                || new ByteReader(file, checkedBytes, Integer.BYTES).readInt()
-                        != computeChecksum(name, file, checkedBytes)) {
-            throw BackupException.createInvalid("the backup is damaged: " + name + " does not match its checksum");
+        if (checkedBytes < HEADER_BYTES || header.readInt() != MAGIC_NUMBER) {
+            throw createDamageFailure(name);
         }
         int version = header.readInt();
         if (version != FORMAT_VERSION) {
             throw BackupException.createInvalid(
                     name + " has format version " + version + ", and this release reads " + FORMAT_VERSION);
+        }
+        if (new ByteReader(file, checkedBytes, Integer.BYTES).readInt() != computeChecksum(name, file, checkedBytes)) {
+            throw createDamageFailure(name);
         }
         return new ByteReader(file, HEADER_BYTES, checkedBytes - HEADER_BYTES);
     }
@@ -61,6 +61,10 @@ public final class BackupFile {
     public static <T> T decodeJson(String name, byte[] file, Class<T> type) {
         ByteReader content = openFile(name, file);
         return Json.decode(content.readRaw(content.getRemaining()), type);
+    }
+
+    private static BackupException createDamageFailure(String name) {
+        return BackupException.createInvalid("the backup is damaged: " + name + " does not match its checksum");
     }
 
     private static int computeChecksum(String name, byte[] file, int byteCount) {

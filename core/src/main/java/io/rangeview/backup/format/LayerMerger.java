@@ -15,22 +15,29 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the layers of a {@link RangeImage} into whole rows in key order, and checks them against the image's digests. It
- * does no I/O: the caller supplies the files that it asks for. One thread uses it at a time.
+ * does no I/O: the caller supplies the files that it asks for, which are those with rows of the image's tables. One thread
+ * uses it at a time.
  */
 public final class LayerMerger {
     private final RangeImage image;
+    private final NavigableSet<Integer> tableIds;
+    private final @Nullable Set<String> listedFileNames;
     private final Map<Integer, Long> tableDigests = new HashMap<>();
 
     /** Newest layer first. */
     private final List<Cursor> cursors;
 
-    private static final class Cursor {
+    private final class Cursor {
         final Layer layer;
         int nextFileIndex;
+        int lastTableId;
         ByteReader reader = new ByteReader(new byte[0]);
 
         @Nullable
@@ -38,6 +45,14 @@ public final class LayerMerger {
 
         Cursor(Layer layer) {
             this.layer = layer;
+            readRow();
+        }
+
+        String getNextFileName() {
+            String recordFileName = layer.getRecordFileName(nextFileIndex);
+            return listedFileNames != null && listedFileNames.contains(recordFileName)
+                    ? recordFileName
+                    : layer.getFileName(nextFileIndex);
         }
 
         boolean needsFile() {
@@ -45,25 +60,47 @@ public final class LayerMerger {
         }
 
         void readRow() {
-            row = reader.hasRemaining() ? RowMutation.readFrom(reader) : null;
+            while (reader.hasRemaining()) {
+                row = RowMutation.readFrom(reader);
+                lastTableId = RowKeys.getTableId(row.key());
+                if (tableIds.contains(lastTableId)) {
+                    return;
+                }
+            }
+            row = null;
+            Integer nextTableId = tableIds.ceiling(lastTableId);
+            nextFileIndex =
+                    nextTableId == null ? layer.fileCount() : Math.max(nextFileIndex, layer.findFirstFile(nextTableId));
         }
     }
 
-    public LayerMerger(RangeImage image) {
+    private LayerMerger(RangeImage image, @Nullable Set<String> listedFileNames) {
         this.image = image;
+        this.tableIds = new TreeSet<>(image.tableDigests().keySet());
+        this.listedFileNames = listedFileNames;
         this.cursors = image.layers().reversed().stream().map(Cursor::new).toList();
+    }
+
+    public static LayerMerger createForRows(RangeImage image) {
+        return new LayerMerger(image, null);
+    }
+
+    /** Returns a merger whose rows may lack their large cells. It prefers the record files among {@code listedFileNames}. */
+    public static LayerMerger createForRecords(RangeImage image, Set<String> listedFileNames) {
+        return new LayerMerger(image, listedFileNames);
     }
 
     /** Returns the name of the file that {@link #addFile} must get before the merge can continue, or null. */
     public @Nullable String findRequiredFile() {
         Cursor cursor = findEmptyCursor();
-        return cursor == null ? null : cursor.layer.getFileName(cursor.nextFileIndex);
+        return cursor == null ? null : cursor.getNextFileName();
     }
 
     /** @throws BackupException if {@code file} is damaged */
     public void addFile(byte[] file) {
         Cursor cursor = requireNonNull(findEmptyCursor());
-        cursor.reader = BackupFile.openFile(cursor.layer.getFileName(cursor.nextFileIndex++), file);
+        cursor.reader = BackupFile.openFile(cursor.getNextFileName(), file);
+        cursor.nextFileIndex++;
         cursor.readRow();
     }
 
@@ -86,10 +123,10 @@ public final class LayerMerger {
             }
             RowMutation newest = versions.getFirst();
             int tableId = RowKeys.getTableId(newest.key());
-            if (newest.record() != null && image.tableDigests().containsKey(tableId)) {
+            if (newest.record() != null) {
                 tableDigests.merge(tableId, Hashes.hashRow(newest.key(), newest.record()), Long::sum);
                 RestoredRows.checkRow(newest);
-                rows.add(mergeVersions(versions));
+                rows.add(listedFileNames == null ? mergeVersions(versions) : newest);
                 byteCount += rows.getLast().getByteCount();
             }
         }

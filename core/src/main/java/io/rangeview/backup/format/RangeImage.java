@@ -1,7 +1,9 @@
 package io.rangeview.backup.format;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /**
@@ -23,6 +25,13 @@ public record RangeImage(
         List<Layer> layers) {
     public static String getDirectory(UUID clusterId, int range) {
         return "data/" + clusterId + "/" + range;
+    }
+
+    /** Returns the image of only those tables that are in {@code tableIds}. */
+    public RangeImage selectTables(Collection<Integer> tableIds) {
+        Map<Integer, Long> digests = new TreeMap<>(tableDigests);
+        digests.keySet().retainAll(tableIds);
+        return new RangeImage(epoch, index, chain, schemaVersion, digests, pendingDeletes, layers);
     }
 
     /** Returns whether the listing of the range's directory has every file. */

@@ -22,8 +22,6 @@ import java.util.function.Consumer;
  * bounded number of keys, and reads the change log again for the higher ones.
  */
 final class ChangedRows implements RowSource {
-    /** A restore holds one file of each layer in memory. */
-    static final int FILE_BYTES = 1 << 20;
 
     private static final int MAX_KEY_COUNT = 100_000;
 
@@ -55,7 +53,7 @@ final class ChangedRows implements RowSource {
             }
         }
         long byteCount = 0;
-        while (byteCount < FILE_BYTES && !changedRows.isEmpty()) {
+        while (byteCount < INCREMENT_FILE_BYTES && !changedRows.isEmpty()) {
             Map.Entry<byte[], ColumnMask> change = changedRows.pollFirstEntry();
             lastKey = change.getKey();
             byte[] record = scan.getSnapshot().get(Family.ROWS, lastKey);

@@ -15,11 +15,11 @@ final class ImageReader {
     private final String location;
     private final LayerMerger merger;
 
-    ImageReader(TaskEnvironment environment, Steps steps, String location, RangeImage image) {
+    ImageReader(TaskEnvironment environment, Steps steps, String location, LayerMerger merger) {
         this.environment = environment;
         this.steps = steps;
         this.location = location;
-        this.merger = new LayerMerger(image);
+        this.merger = merger;
     }
 
     boolean hasMoreRows() {
@@ -28,12 +28,22 @@ final class ImageReader {
 
     /** Returns the next rows, which may be none although more remain. It fails if the image is damaged. */
     CompletableFuture<List<RowMutation>> readRows() {
+        return mergeRows()
+                .thenCompose(rows -> environment
+                        .paceChunk(
+                                rows.stream()
+                                        .mapToLong(RowMutation::getByteCount)
+                                        .sum(),
+                                rows.size())
+                        .thenApply(_ -> rows));
+    }
+
+    private CompletableFuture<List<RowMutation>> mergeRows() {
         String name = merger.findRequiredFile();
         if (name == null) {
             return steps.runOnWorker(() -> merger.mergeRows(CHUNK_BYTES));
         }
         return steps.awaitResult(environment.storage().readFile(location, name))
-                .thenCompose(file -> environment.paceChunk(file.length, 0).thenApply(_ -> file))
                 .thenCompose(file -> steps.runOnWorker(() -> {
                     merger.addFile(file);
                     return merger.mergeRows(CHUNK_BYTES);

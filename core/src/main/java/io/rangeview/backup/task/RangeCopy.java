@@ -5,27 +5,33 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.BackupFile;
 import io.rangeview.backup.format.Layer;
+import io.rangeview.backup.format.LayerMerger;
 import io.rangeview.backup.format.RangeImage;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.apply.RowRestorer;
 import io.rangeview.table.internal.InternalTables;
-import io.rangeview.table.replica.CheckedRead;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.snapshot.RangeScan;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Brings the image of one range at a location up to a snapshot, by adding a layer to its checkpoint or replacing all. */
 final class RangeCopy {
-    private static final int FULL_LAYER_FILE_BYTES = 4 << 20;
+    private static final Logger LOGGER = LoggerFactory.getLogger(RangeCopy.class);
+
+    /** A file of this size, with its overhead, fits one region of a small heap. */
+    private static final int FULL_LAYER_FILE_BYTES = 3 << 20;
 
     /** Bounds the memory and the time of a restore. */
     private static final int MAX_LAYER_COUNT = 64;
@@ -38,10 +44,6 @@ final class RangeCopy {
     private final RangeState state;
     private final String directory;
     private final String checkpointName;
-    private final List<Layer> layers = new ArrayList<>();
-    private Layer newLayer;
-
-    private record EncodedFile(byte[] content, int rowCount, boolean hasMoreRows) {}
 
     RangeCopy(TaskEnvironment environment, LocalReplicas replicas, Steps steps, String location, RangeScan scan) {
         this.environment = environment;
@@ -54,18 +56,17 @@ final class RangeCopy {
                 environment.database().getMetadata().identity().clusterId(),
                 state.getKeyspace().range());
         this.checkpointName = directory + "/checkpoint";
-        String layerId =
-                HexFormat.of().toHexDigits(environment.runtime().random().nextLong());
-        this.newLayer = new Layer(directory + "/" + layerId, 0, 0, 0);
     }
 
-    /** Copies the rows, and closes the scan. */
-    CompletableFuture<TaskResult> copyRange() {
+    /**
+     * Copies the rows, and closes the scan.
+     *
+     * @param isCut if false, an image that the change log can still bring up to date is left as it is
+     */
+    CompletableFuture<TaskResult> copyRange(boolean isCut) {
         return steps.awaitResult(environment.storage().listFiles(location, directory))
-                .thenCompose(this::readCheckpoint)
-                .thenCompose(checkpoint -> steps.runOnWorker(() -> openSource(checkpoint)))
-                .thenCompose(source -> steps.repeatStep(() -> copyFile(source)))
-                .thenCompose(_ -> writeCheckpoint())
+                .thenCompose(sizesByName -> readCheckpoint(sizesByName)
+                        .thenCompose(checkpoint -> updateImage(checkpoint.orElse(null), sizesByName.keySet(), isCut)))
                 .whenComplete((_, _) -> scan.close());
     }
 
@@ -85,21 +86,48 @@ final class RangeCopy {
                 });
     }
 
-    private RowSource openSource(Optional<RangeImage> checkpoint) {
-        RangeImage image = checkpoint.orElse(null);
-        if (image != null && image.tableDigests().equals(getTableDigests())) {
-            layers.addAll(image.layers());
-            return _ -> false;
+    private CompletableFuture<TaskResult> updateImage(
+            @Nullable RangeImage image, Set<String> fileNames, boolean isCut) {
+        // The first phase replaces an image with many layers, so that the snapshots of the cut are not held that long.
+        if (image == null || image.layers().size() >= (isCut ? 2 : 1) * MAX_LAYER_COUNT) {
+            return replaceImage();
         }
-        if (image != null && image.layers().size() < MAX_LAYER_COUNT && isInChangeLog(image)) {
-            layers.addAll(image.layers());
-            return new ChangedRows(scan, image.index());
+        if (!isInChangeLog(image)) {
+            return extendByComparison(image, fileNames);
         }
-        return rows -> scan.scanChunk(FULL_LAYER_FILE_BYTES, (key, record, row, loader) -> {
-            if (!InternalTables.isInternal(RowKeys.getTableId(key))) {
-                rows.add(RowMutation.createUpdate(key, record, List.of(), row.cells(), loader));
-            }
-        });
+        return isCut
+                ? addLayer(image.layers(), new ChangedRows(scan, image.index()))
+                : completedFuture(TaskResult.EMPTY);
+    }
+
+    private CompletableFuture<TaskResult> replaceImage() {
+        return addLayer(
+                List.of(),
+                rows -> scan.scanChunk(FULL_LAYER_FILE_BYTES, (key, record, row, loader) -> {
+                    if (!InternalTables.isInternal(RowKeys.getTableId(key))) {
+                        rows.add(RowMutation.createUpdate(key, record, List.of(), row.cells(), loader));
+                    }
+                }));
+    }
+
+    /** An image that turns out to be damaged is replaced. */
+    private CompletableFuture<TaskResult> extendByComparison(RangeImage image, Set<String> fileNames) {
+        List<Integer> changedTableIds = getTableDigests().entrySet().stream()
+                .filter(entry -> !entry.getValue().equals(image.tableDigests().get(entry.getKey())))
+                .map(Map.Entry::getKey)
+                .toList();
+        LayerMerger merger = LayerMerger.createForRecords(image.selectTables(changedTableIds), fileNames);
+        var source = new ComparedRows(scan, changedTableIds, new ImageReader(environment, steps, location, merger));
+        return addLayer(image.layers(), source)
+                .whenComplete((_, _) -> source.close())
+                .exceptionallyCompose(failure -> {
+                    BackupException cause = BackupException.fromFailure(failure);
+                    if (cause.getKind() != BackupException.Kind.INVALID) {
+                        throw cause;
+                    }
+                    LOGGER.warn("Copying all of {}/{} again: {}", location, directory, cause.getMessage());
+                    return replaceImage();
+                });
     }
 
     private boolean isInChangeLog(RangeImage image) {
@@ -108,38 +136,15 @@ final class RangeCopy {
                 && Objects.equals(scan.getChangeLog().findChain(image.index()), image.chain());
     }
 
-    private CompletableFuture<Boolean> copyFile(RowSource source) {
-        return steps.runOnWorker(() -> CheckedRead.run(() -> encodeFile(source)))
-                .thenCompose(read -> {
-                    if (read.value() == null) {
-                        String cause = String.valueOf(read.driftCause());
-                        replicas.reportDrift(state.getKeyspace().range(), cause);
-                        throw BackupException.createUnavailable(cause);
-                    }
-                    return writeFile(read.value());
-                });
+    private CompletableFuture<TaskResult> addLayer(List<Layer> oldLayers, RowSource source) {
+        int range = state.getKeyspace().range();
+        return new LayerWriter(environment, steps, location, directory, cause -> replicas.reportDrift(range, cause))
+                .writeLayer(source)
+                .thenCompose(newLayer -> writeCheckpoint(oldLayers, newLayer));
     }
 
-    private EncodedFile encodeFile(RowSource source) {
-        List<RowMutation> rows = new ArrayList<>();
-        boolean hasMoreRows = source.readRows(rows);
-        return new EncodedFile(newLayer.encodeNextFile(rows), rows.size(), hasMoreRows);
-    }
-
-    private CompletableFuture<Boolean> writeFile(EncodedFile file) {
-        if (file.rowCount() == 0) {
-            return completedFuture(file.hasMoreRows());
-        }
-        String name = newLayer.getFileName(newLayer.fileCount());
-        newLayer = newLayer.withNextFile(file.content().length, file.rowCount());
-        return environment
-                .storage()
-                .writeFile(location, name, file.content())
-                .thenCombine(
-                        environment.paceChunk(file.content().length, file.rowCount()), (_, _) -> file.hasMoreRows());
-    }
-
-    private CompletableFuture<TaskResult> writeCheckpoint() {
+    private CompletableFuture<TaskResult> writeCheckpoint(List<Layer> oldLayers, Layer newLayer) {
+        List<Layer> layers = new ArrayList<>(oldLayers);
         if (newLayer.fileCount() > 0) {
             layers.add(newLayer);
         }

@@ -3,6 +3,7 @@ package io.rangeview.backup.task;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.rangeview.backup.format.BackupException;
+import io.rangeview.backup.format.LayerMerger;
 import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.WriteKind;
 import io.rangeview.schema.RangeLayout;
@@ -11,6 +12,7 @@ import io.rangeview.table.apply.RestoredRows;
 import io.rangeview.table.row.RowMutation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -22,8 +24,8 @@ final class RangeLoad {
     private static final int MAX_ENTRY_ROW_COUNT = 512;
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** The rows cost this many times their size, because every replica logs and stores them. */
-    private static final int WRITE_COST_FACTOR = 3;
+    /** Three replicas log and store each row, and the reader has charged for one. */
+    private static final int WRITE_COST_FACTOR = 2;
 
     private final TaskEnvironment environment;
     private final Steps steps;
@@ -41,7 +43,7 @@ final class RangeLoad {
         this.steps = steps;
         this.task = task;
         this.layout = environment.database().getMetadata().getLayout();
-        this.reader = new ImageReader(environment, steps, task.location(), task.image());
+        this.reader = new ImageReader(environment, steps, task.location(), LayerMerger.createForRows(task.image()));
     }
 
     CompletableFuture<TaskResult> loadRange() {
@@ -66,13 +68,11 @@ final class RangeLoad {
         for (int start = 0; start < rows.size(); ) {
             int end = findEntryEnd(rows, start);
             byte[] firstKey = rows.get(start).key();
-            Integer stagedTableId = task.stagedTableIds().get(RowKeys.getTableId(firstKey));
-            if (stagedTableId != null) {
-                var content = new RestoredRows(
-                        stagedTableId, rows.subList(start, end), task.image().pendingDeletes());
-                var write = new EncodedWrite(WriteKind.RESTORE, task.schemaVersion(), content.toBytes());
-                entries.add(new Entry(getRange(firstKey), write, end - start));
-            }
+            int stagedTableId = Objects.requireNonNull(task.stagedTableIds().get(RowKeys.getTableId(firstKey)));
+            var content = new RestoredRows(
+                    stagedTableId, rows.subList(start, end), task.image().pendingDeletes());
+            var write = new EncodedWrite(WriteKind.RESTORE, task.schemaVersion(), content.toBytes());
+            entries.add(new Entry(getRange(firstKey), write, end - start));
             start = end;
         }
         return entries;

@@ -6,7 +6,7 @@ import java.util.Map;
 
 /** What a driver asks of one node. Repeating a task, on the same node or another, does no harm. */
 public sealed interface Task {
-    /** Brings the range's image at {@code location} up to a snapshot: that of the cut, or a new one if {@code cutId} is 0. */
+    /** Brings the range's image at {@code location} up to the cut's snapshot, or near a new one if {@code cutId} is 0. */
     record CopyRange(String location, int range, long cutId) implements Task {}
 
     /** Reads all files of {@code image} and checks them. */

@@ -2,6 +2,7 @@ package io.rangeview.backup.task;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.rangeview.backup.format.LayerMerger;
 import io.rangeview.backup.format.RangeImage;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.job.JobKind;
@@ -27,9 +28,10 @@ public final class TaskExecutor {
         return switch (task) {
             case Task.CopyRange(String location, int range, long cutId) ->
                 openScan(range, cutId)
-                        .thenCompose(scan -> new RangeCopy(environment, replicas, steps, location, scan).copyRange());
+                        .thenCompose(scan ->
+                                new RangeCopy(environment, replicas, steps, location, scan).copyRange(cutId != 0));
             case Task.VerifyRange(String location, RangeImage image) -> {
-                ImageReader reader = new ImageReader(environment, steps, location, image);
+                ImageReader reader = new ImageReader(environment, steps, location, LayerMerger.createForRows(image));
                 yield dropResult(steps.repeatStep(() -> reader.readRows().thenApply(_ -> reader.hasMoreRows())));
             }
             case Task.LoadRange load -> new RangeLoad(environment, steps, load).loadRange();

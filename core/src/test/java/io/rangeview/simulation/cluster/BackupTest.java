@@ -1,19 +1,26 @@
 package io.rangeview.simulation.cluster;
 
-import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
+import static io.rangeview.simulation.cluster.BackupFixtures.WHOLE_BACKUP;
+import static io.rangeview.simulation.cluster.BackupFixtures.awaitJob;
+import static io.rangeview.simulation.cluster.BackupFixtures.createWrite;
+import static io.rangeview.simulation.cluster.BackupFixtures.describeRows;
+import static io.rangeview.simulation.cluster.BackupFixtures.expireChangeLogs;
+import static io.rangeview.simulation.cluster.BackupFixtures.getFiles;
+import static io.rangeview.simulation.cluster.BackupFixtures.getMetadata;
+import static io.rangeview.simulation.cluster.BackupFixtures.listRows;
+import static io.rangeview.simulation.cluster.BackupFixtures.startJob;
+import static io.rangeview.simulation.cluster.BackupFixtures.submitCommand;
 import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.backup.format.Manifest;
+import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
-import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
-import io.rangeview.cluster.role.Grant;
-import io.rangeview.cluster.role.Permission;
-import io.rangeview.cluster.role.Role;
+import io.rangeview.node.NodeOptions;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteTimestamp;
@@ -21,61 +28,29 @@ import io.rangeview.schema.Schema;
 import io.rangeview.schema.StagedTables;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
-import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
+import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
-    private static final BackupOptions WHOLE_BACKUP = new BackupOptions("/backups", "first", null, null, false);
+    private static final Duration CHANGE_LOG_RETENTION = Duration.ofSeconds(3);
     private static final BackupOptions TABLE_COPY =
             new BackupOptions("/backups", "first", "freight.shipments", "freight.copy", false);
-    private static final int PARTS_PER_BATCH = 3;
+
     private static final int ROW_COUNT = 200;
     private static final int MANIFEST_BYTES = 4000;
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
-    void restoresWholeBatchesIntoAnotherShapeWhenDriversAreKilled(long seed) {
-        ShipmentCluster source = new ShipmentCluster(seed, 3);
-        source.createView(DRIVER_VIEW);
-        Role role = new Role("reader", null, List.of(new Grant(Permission.ADMIN, Shipments.KEYSPACE)), true);
-        submitCommand(source, new MetadataCommand.CreateRole(role));
-        BatchWriter writer = new BatchWriter(source);
-        source.runFor(Duration.ofMillis(300));
-        Set<Integer> acknowledgedBatches = Set.copyOf(writer.acknowledgedBatches);
-        long backupId = startJob(source, JobKind.BACKUP, WHOLE_BACKUP);
-        killDriver(source, backupId, (int) seed % 2);
-        assertThat(awaitJob(source, backupId).state()).isEqualTo(JobState.DONE);
-
-        ShipmentCluster target = new ShipmentCluster(seed, 5, seed == 1 ? 2 : 16);
-        changeSchema(target, Schema.EMPTY);
-        getFiles(target).putAll(getFiles(source));
-        long restoreId = startJob(target, JobKind.RESTORE, WHOLE_BACKUP);
-        killDriver(target, restoreId, 1).start();
-        assertThat(awaitJob(target, restoreId).state()).isEqualTo(JobState.DONE);
-
-        List<ModelRow> rows = listRows(target, "shipments");
-        Map<Integer, Long> partCountsByBatch = ShipmentCluster.listValues(rows, Shipments.DRIVER).stream()
-                .collect(Collectors.groupingBy(batch -> batch, Collectors.counting()));
-        assertThat(acknowledgedBatches).isNotEmpty().isSubsetOf(partCountsByBatch.keySet());
-        assertThat(partCountsByBatch.values()).containsOnly((long) PARTS_PER_BATCH);
-        assertThat(describeRows(target, DRIVER_VIEW.name())).isEqualTo(describeRows(target, "shipments"));
-        assertThat(getMetadata(target).findRole("reader")).isEqualTo(role);
-    }
-
-    @Test
-    void copiesOnlyChangesAndRestoresThemUnderNewName() {
+    @ValueSource(booleans = {false, true})
+    void copiesOnlyChangesAndRestoresThemUnderNewName(boolean isChangeLogTrimmed) {
         ShipmentCluster cluster = createBackedUpCluster();
         RowOperation update = new RowOperation.Upsert(
                 List.of(Values.encodeInt(0)),
@@ -85,15 +60,25 @@ class BackupTest {
             RowOperation operation = id % 2 == 0 ? update : new RowOperation.DeleteRow(List.of());
             cluster.waitFor(cluster.startWrite(cluster.getMachine(0), id, List.of(operation)));
         }
+        cluster.waitFor(
+                cluster.startWrite(cluster.getMachine(0), ROW_COUNT, List.of(createUpsert(0, 1, MANIFEST_BYTES))));
+        cluster.waitFor(cluster.startWrite(cluster.getMachine(0), 20, List.of(createUpsert(0, 1, MANIFEST_BYTES + 1))));
         List<String> expectedRows = describeRows(cluster, "shipments");
+        if (isChangeLogTrimmed) {
+            expireChangeLogs(cluster);
+        }
 
         Job backup = awaitJob(cluster, startJob(cluster, JobKind.BACKUP, WHOLE_BACKUP));
+        List<String> readFileNames = takeReadFileNames(cluster);
         cluster.writeRows(cluster.getMachine(0), ROW_COUNT, 3, 10);
         Job restore = awaitJob(cluster, startJob(cluster, JobKind.RESTORE, TABLE_COPY));
 
-        assertThat(backup.getTotals().scannedBytes()).isBetween(1L, (long) MANIFEST_BYTES);
+        assertThat(backup.getTotals().scannedBytes()).isBetween(2L * MANIFEST_BYTES, 3L * MANIFEST_BYTES);
+        assertThat(readFileNames).noneMatch(name -> name.endsWith(".rows"));
+        assertThat(readFileNames.stream().anyMatch(name -> name.endsWith(".records")))
+                .isEqualTo(isChangeLogTrimmed);
         assertThat(restore.state()).isEqualTo(JobState.DONE);
-        assertThat(describeRows(cluster, "copy")).hasSize(ROW_COUNT - 10).isEqualTo(expectedRows);
+        assertThat(describeRows(cluster, "copy")).hasSize(ROW_COUNT - 9).isEqualTo(expectedRows);
     }
 
     @Test
@@ -161,6 +146,57 @@ class BackupTest {
     }
 
     @Test
+    void replacesRangeWhoseEarlierRecordsAreDamaged() {
+        ShipmentCluster cluster = createBackedUpCluster();
+        cluster.writeRows(cluster.getMachine(0), ROW_COUNT, 2, MANIFEST_BYTES);
+        expireChangeLogs(cluster);
+        getFiles(cluster)
+                .replaceAll((name, file) -> name.matches(".*\\.(rows|records)") ? new byte[file.length] : file);
+
+        awaitJob(cluster, startJob(cluster, JobKind.BACKUP, WHOLE_BACKUP));
+        awaitJob(cluster, startJob(cluster, JobKind.RESTORE, TABLE_COPY));
+
+        assertThat(describeRows(cluster, "copy")).hasSize(ROW_COUNT).isEqualTo(describeRows(cluster, "shipments"));
+    }
+
+    @Test
+    void readsOnlyFilesOfRestoredTable() {
+        ShipmentCluster cluster = createBackedUpCluster();
+        awaitJob(cluster, startJob(cluster, JobKind.RESTORE, TABLE_COPY));
+        for (int stop = 0; stop < 10; stop++) {
+            cluster.waitFor(cluster.startWrite(cluster.getMachine(0), 1, List.of(createUpsert(stop, 1, 1 << 20))));
+        }
+        getFiles(cluster).clear();
+        takeReadFileNames(cluster);
+        awaitJob(cluster, startJob(cluster, JobKind.BACKUP, WHOLE_BACKUP));
+
+        awaitJob(
+                cluster,
+                startJob(
+                        cluster,
+                        JobKind.RESTORE,
+                        new BackupOptions("/backups", "first", "freight.copy", "freight.second_copy", false)));
+
+        assertThat(getFiles(cluster).keySet())
+                .filteredOn(name -> name.endsWith(".rows"))
+                .hasSizeGreaterThan(cluster.getRangeCount());
+        assertThat(Set.copyOf(takeReadFileNames(cluster)))
+                .filteredOn(name -> name.endsWith(".rows"))
+                .hasSize(cluster.getRangeCount());
+        assertThat(describeRows(cluster, "second_copy")).hasSize(ROW_COUNT).isEqualTo(describeRows(cluster, "copy"));
+    }
+
+    @Test
+    void refusesBackupOfLaterFormat() {
+        ShipmentCluster cluster = createBackedUpCluster();
+        ByteBuffer.wrap(getFiles(cluster).get(Manifest.getFileName("first"))).putInt(Integer.BYTES, 2);
+
+        Job restore = awaitJob(cluster, startJob(cluster, JobKind.RESTORE, TABLE_COPY));
+
+        assertThat(restore.failure()).contains("has format version 2, and this release reads 1");
+    }
+
+    @Test
     void refusesToOverwriteTable() {
         ShipmentCluster cluster = createBackedUpCluster();
         Schema schema = getMetadata(cluster).schema();
@@ -188,117 +224,19 @@ class BackupTest {
         assertThat(StoredRows.findLeftover(cluster.getCluster())).isNull();
     }
 
-    /** Starts a logged batch of new partitions every 2 ms. Each row has its batch's number as its driver. */
-    private static final class BatchWriter {
-        private static final long INTERVAL_NANOS = 2_000_000;
-
-        final Set<Integer> acknowledgedBatches = new TreeSet<>();
-        private final ShipmentCluster cluster;
-
-        BatchWriter(ShipmentCluster cluster) {
-            this.cluster = cluster;
-            writeBatch(0);
-        }
-
-        private void writeBatch(int batch) {
-            List<PartitionWrite> parts = new ArrayList<>();
-            for (int index = 0; index < PARTS_PER_BATCH; index++) {
-                parts.add(createWrite(
-                        cluster, Shipments.TABLE, batch * PARTS_PER_BATCH + index, batch, WriteTimestamp.NONE));
-            }
-            var _ = cluster.call(
-                            cluster.getMachine(batch % cluster.getMachines().size()),
-                            node -> node.getDatabase().writeBatch(parts))
-                    .thenRun(() -> acknowledgedBatches.add(batch));
-            cluster.getSimulator().schedule(INTERVAL_NANOS, () -> writeBatch(batch + 1));
-        }
-    }
-
-    private static PartitionWrite createWrite(
-            ShipmentCluster cluster, Table table, int id, int driver, WriteTimestamp timestamp) {
-        return new PartitionWrite(
-                table.id(),
-                getMetadata(cluster).schema().version(),
-                List.of(Values.encodeInt(id)),
-                List.of(createUpsert(0, driver, 10)),
-                timestamp,
-                true);
+    private static List<String> takeReadFileNames(ShipmentCluster cluster) {
+        return cluster.getCluster().getBackupStorage().takeReadFileNames();
     }
 
     private static ShipmentCluster createBackedUpCluster() {
-        ShipmentCluster cluster = new ShipmentCluster(1, 3);
+        ShipmentCluster cluster = new ShipmentCluster(
+                1,
+                new ClusterIdentity(new UUID(0, 1), "backup", 4, 1, 3),
+                ShipmentCluster.createOptions(CHANGE_LOG_RETENTION, NodeOptions.DEFAULT.queueBytes()),
+                ShipmentCluster.LARGE_LOG_OPTIONS);
         cluster.writeRows(cluster.getMachine(0), ROW_COUNT, 1, MANIFEST_BYTES);
         Job backup = awaitJob(cluster, startJob(cluster, JobKind.BACKUP, WHOLE_BACKUP));
         assertThat(backup.state()).isEqualTo(JobState.DONE);
         return cluster;
-    }
-
-    /** Kills the metadata leader once it has worked on {@code phase} for a moment. */
-    private static Machine killDriver(ShipmentCluster cluster, long jobId, int phase) {
-        cluster.waitUntil(
-                "phase " + phase + " starts", () -> findJob(cluster, jobId).phase() == phase);
-        cluster.runFor(Duration.ofMillis(50));
-        long leaderId = cluster.waitFor(cluster.call(
-                cluster.getMachine(0),
-                node -> CompletableFuture.completedFuture(
-                        node.getMetadataService().getLeaderId())));
-        Machine leader = cluster.getMachines().stream()
-                .filter(machine -> machine.getDisk().getNodeId() == leaderId)
-                .findFirst()
-                .orElseThrow();
-        leader.crash();
-        assertThat(findJob(cluster, jobId).state()).isEqualTo(JobState.RUNNING);
-        return leader;
-    }
-
-    private static void changeSchema(ShipmentCluster cluster, Schema content) {
-        cluster.waitFor(cluster.call(
-                cluster.getMachine(0),
-                node -> node.getDatabase()
-                        .changeSchema(schema -> schema.withContent(content.keyspaces(), content.tables()))));
-    }
-
-    private static long startJob(ShipmentCluster cluster, JobKind kind, BackupOptions options) {
-        return submitCommand(
-                cluster,
-                new MetadataCommand.StartJob(
-                        JobSpecification.createBackupJob(kind, cluster.getRangeCount(), options, false)));
-    }
-
-    private static long submitCommand(ShipmentCluster cluster, MetadataCommand command) {
-        return cluster.waitFor(cluster.call(
-                        cluster.getMachine(0), node -> node.getMetadataService().submit(command)))
-                .jobId();
-    }
-
-    private static Job awaitJob(ShipmentCluster cluster, long jobId) {
-        cluster.waitUntil(
-                "job " + jobId + " ends", () -> findJob(cluster, jobId).state().isTerminal());
-        return findJob(cluster, jobId);
-    }
-
-    private static Job findJob(ShipmentCluster cluster, long jobId) {
-        return getMetadata(cluster).findJob(jobId);
-    }
-
-    private static ClusterMetadata getMetadata(ShipmentCluster cluster) {
-        return cluster.getCluster().getLatestMetadata();
-    }
-
-    private static Map<String, byte[]> getFiles(ShipmentCluster cluster) {
-        return cluster.getCluster().getBackupStorage().getFiles();
-    }
-
-    private static List<ModelRow> listRows(ShipmentCluster cluster, String tableName) {
-        cluster.waitUntilHealthy();
-        StoredRows.checkReplicasAreEqual(cluster.getCluster());
-        return cluster.listRows(getMetadata(cluster).schema().findTable(Shipments.KEYSPACE, tableName));
-    }
-
-    private static List<String> describeRows(ShipmentCluster cluster, String tableName) {
-        return listRows(cluster, tableName).stream()
-                .map(ModelRow::toString)
-                .sorted()
-                .toList();
     }
 }

@@ -2,6 +2,10 @@ package io.rangeview.simulation.cluster;
 
 import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.BackupStorage;
+import io.rangeview.simulation.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -11,21 +15,45 @@ import java.util.concurrent.CompletableFuture;
 final class MemoryBackupStorage implements BackupStorage {
     private final NavigableMap<String, byte[]> files = new TreeMap<>();
 
+    private final List<String> readFileNames = new ArrayList<>();
+    private final Simulator simulator;
+    private long latencyNanos;
+    private boolean isFailing;
+
+    MemoryBackupStorage(Simulator simulator) {
+        this.simulator = simulator;
+    }
+
+    void setLatency(Duration latency) {
+        latencyNanos = latency.toNanos();
+    }
+
+    void setFailing(boolean isNowFailing) {
+        isFailing = isNowFailing;
+    }
+
+    /** Returns the files that were read since the previous call. */
+    List<String> takeReadFileNames() {
+        List<String> names = List.copyOf(readFileNames);
+        readFileNames.clear();
+        return names;
+    }
+
     NavigableMap<String, byte[]> getFiles() {
         return files;
     }
 
     @Override
     public CompletableFuture<byte[]> readFile(String location, String name) {
+        readFileNames.add(name);
         return files.containsKey(name)
-                ? CompletableFuture.completedFuture(files.get(name))
+                ? startCall().thenApply(_ -> files.get(name))
                 : CompletableFuture.failedFuture(BackupException.createInvalid(name + " is missing"));
     }
 
     @Override
     public CompletableFuture<Void> writeFile(String location, String name, byte[] content) {
-        files.put(name, content);
-        return CompletableFuture.completedFuture(null);
+        return startCall().thenRun(() -> files.put(name, content));
     }
 
     @Override
@@ -36,6 +64,16 @@ final class MemoryBackupStorage implements BackupStorage {
                 sizesByName.put(name, (long) content.length);
             }
         });
-        return CompletableFuture.completedFuture(sizesByName);
+        return startCall().thenApply(_ -> sizesByName);
+    }
+
+    private CompletableFuture<Boolean> startCall() {
+        if (isFailing) {
+            return CompletableFuture.failedFuture(
+                    new BackupException(BackupException.Kind.STORAGE, "injected failure"));
+        }
+        CompletableFuture<Boolean> future = new CompletableFuture<>();
+        simulator.schedule(latencyNanos, () -> future.complete(true));
+        return future;
     }
 }

@@ -97,7 +97,8 @@ final class OutageTracker {
 
     private void checkJob(Job job) {
         long firstSeenNanos = firstSeenNanosByJobId.computeIfAbsent(job.id(), _ -> getNowNanos());
-        if (job.state() != JobState.FAILED) {
+        // A backup or restore also fails because of its location, so its test states the expected outcome.
+        if (job.state() != JobState.FAILED || job.getKind().hasDriver()) {
             return;
         }
         boolean hasCause = lastIrreplaceableNanosByAddress.entrySet().stream()

@@ -58,11 +58,15 @@ final class ShipmentCluster {
     }
 
     ShipmentCluster(long seed, int nodeCount, int rangeCount, long queueBytes, RaftLogOptions logOptions) {
-        this.rangeCount = rangeCount;
-        ClusterIdentity identity = new ClusterIdentity(new UUID(0, seed), "scripted", rangeCount, 1, nodeCount);
-        NodeOptions defaults = NodeOptions.DEFAULT;
-        NodeOptions options = new NodeOptions(
-                defaults.requestTimeout(), defaults.changeLogRetention(), defaults.changeLogMaxBytes(), queueBytes);
+        this(
+                seed,
+                new ClusterIdentity(new UUID(0, seed), "scripted", rangeCount, 1, nodeCount),
+                createOptions(NodeOptions.DEFAULT.changeLogRetention(), queueBytes),
+                logOptions);
+    }
+
+    ShipmentCluster(long seed, ClusterIdentity identity, NodeOptions options, RaftLogOptions logOptions) {
+        this.rangeCount = identity.rangeCount();
         this.simulator = new Simulator(seed);
         this.cluster = SimulatedCluster.createWithoutHistory(
                 simulator,
@@ -84,6 +88,11 @@ final class ShipmentCluster {
 
     ShipmentCluster(long seed, int nodeCount, int rangeCount) {
         this(seed, nodeCount, rangeCount, NodeOptions.DEFAULT.queueBytes(), LARGE_LOG_OPTIONS);
+    }
+
+    static NodeOptions createOptions(Duration changeLogRetention, long queueBytes) {
+        NodeOptions defaults = NodeOptions.DEFAULT;
+        return new NodeOptions(defaults.requestTimeout(), changeLogRetention, defaults.changeLogMaxBytes(), queueBytes);
     }
 
     int getRangeCount() {

@@ -25,7 +25,7 @@ final class SimulatedCluster {
     private static final Logger LOGGER = LoggerFactory.getLogger(SimulatedCluster.class);
 
     private final Simulator simulator;
-    private final MemoryBackupStorage backupStorage = new MemoryBackupStorage();
+    private final MemoryBackupStorage backupStorage;
     private final SimulatedNetwork network;
     private final ClusterShape shape;
     private final RaftLogOptions logOptions;
@@ -54,6 +54,7 @@ final class SimulatedCluster {
 
     private SimulatedCluster(Simulator simulator, ClusterShape shape, RaftLogOptions logOptions) {
         this.simulator = simulator;
+        this.backupStorage = new MemoryBackupStorage(simulator);
         this.network = new SimulatedNetwork(simulator);
         this.shape = shape;
         this.logOptions = logOptions;
