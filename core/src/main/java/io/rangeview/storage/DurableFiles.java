@@ -13,6 +13,9 @@ import java.util.Set;
 
 /** File operations that survive a power loss. What they create is accessible to its owner only. */
 public final class DurableFiles {
+    /** The JDK copies each write into a direct buffer, which the thread then keeps. */
+    private static final int MAX_WRITE_BYTES = 256 << 10;
+
     private DurableFiles() {}
 
     public static void createDirectory(Path directory) throws IOException {
@@ -27,15 +30,19 @@ public final class DurableFiles {
 
     /** Replaces {@code file} atomically. */
     public static void writeFile(Path file, byte[] content) throws IOException {
-        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        writeFile(file, content, file.resolveSibling(file.getFileName() + ".tmp"));
+    }
+
+    /** Replaces {@code file} atomically. Concurrent writers must each have their own {@code temporaryFile}. */
+    public static void writeFile(Path file, byte[] content, Path temporaryFile) throws IOException {
         Files.deleteIfExists(temporaryFile);
         try (FileChannel channel = FileChannel.open(
                 temporaryFile,
                 Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
-            ByteBuffer buffer = ByteBuffer.wrap(content);
-            while (buffer.hasRemaining()) {
-                channel.write(buffer);
+            for (int offset = 0; offset < content.length; ) {
+                offset += channel.write(
+                        ByteBuffer.wrap(content, offset, Math.min(MAX_WRITE_BYTES, content.length - offset)));
             }
             channel.force(true);
         }

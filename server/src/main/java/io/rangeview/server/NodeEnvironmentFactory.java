@@ -54,7 +54,7 @@ final class NodeEnvironmentFactory {
                 stores.getBaseStore(),
                 stores.getViewStore(),
                 new ChecksummedFile(directory.getMetadataFile()),
-                new LocationStorage(),
+                new LocationStorage(System.getenv()),
                 createNodeOptions());
     }
 

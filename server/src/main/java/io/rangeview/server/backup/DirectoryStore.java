@@ -1,19 +1,19 @@
 package io.rangeview.server.backup;
 
 import io.rangeview.storage.Directories;
-import java.io.FileOutputStream;
+import io.rangeview.storage.DurableFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 
 /** Backups in a directory. Only the node's user can read the files, because they hold all data and password hashes. */
 final class DirectoryStore implements FileStore {
@@ -37,17 +37,8 @@ final class DirectoryStore implements FileStore {
         Path path = resolveName(location, name);
         Path directory = Objects.requireNonNull(path.getParent());
         Directories.createDurably(directory, OWNER_ONLY);
-        Path temporaryPath = Files.createTempFile(directory, null, TEMPORARY_SUFFIX);
-        try {
-            try (FileOutputStream output = new FileOutputStream(temporaryPath.toFile())) {
-                output.write(content);
-                output.getFD().sync();
-            }
-            Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
-        } finally {
-            Files.deleteIfExists(temporaryPath);
-        }
-        Directories.sync(directory);
+        // A task that its driver has given up may still write the same checkpoint as its successor.
+        DurableFiles.writeFile(path, content, directory.resolve(UUID.randomUUID() + TEMPORARY_SUFFIX));
     }
 
     @Override

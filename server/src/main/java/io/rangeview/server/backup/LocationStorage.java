@@ -3,6 +3,7 @@ package io.rangeview.server.backup;
 import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.BackupStorage;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -17,10 +18,17 @@ public final class LocationStorage implements BackupStorage {
             Thread.ofPlatform().name("backup-", 0).daemon().factory());
 
     private final FileStore directoryStore = new DirectoryStore();
+    private final Map<String, String> environment;
+    private @Nullable FileStore s3Store;
 
     @FunctionalInterface
     private interface StoreCall<T extends @Nullable Object> {
         T callStore(FileStore store) throws IOException;
+    }
+
+    /** @param environment the variables that configure the S3 client */
+    public LocationStorage(Map<String, String> environment) {
+        this.environment = environment;
     }
 
     @Override
@@ -49,18 +57,30 @@ public final class LocationStorage implements BackupStorage {
         return startCall("list", location, directory, store -> store.listFiles(location, directory));
     }
 
+    /** A node that uses no S3 location loads no class of the client. */
+    private synchronized FileStore getS3Store() {
+        if (s3Store == null) {
+            s3Store = new S3Store(environment);
+        }
+        return s3Store;
+    }
+
+    /** The JDK states the cause of some failures only by the exception's class, such as AccessDeniedException. */
+    private static String describeFailure(IOException failure) {
+        return failure instanceof FileSystemException fileFailure && fileFailure.getReason() == null
+                ? failure.getClass().getSimpleName().replace("Exception", "") + " at " + failure.getMessage()
+                : String.valueOf(failure.getMessage());
+    }
+
     private <T> CompletableFuture<T> startCall(String verb, String location, String name, StoreCall<T> call) {
         return CompletableFuture.supplyAsync(
                 () -> {
-                    if (!location.startsWith("/")) {
-                        throw BackupException.createInvalid("s3:// locations are not supported; use a directory");
-                    }
                     try {
-                        return call.callStore(directoryStore);
+                        return call.callStore(location.startsWith(S3Store.SCHEME) ? getS3Store() : directoryStore);
                     } catch (IOException exception) {
                         throw new BackupException(
                                 BackupException.Kind.STORAGE,
-                                "cannot " + verb + " " + location + "/" + name + ": " + exception);
+                                "cannot " + verb + " " + location + "/" + name + ": " + describeFailure(exception));
                     }
                 },
                 executor);

@@ -208,7 +208,7 @@ final class FakeNode implements AdministeredNode, MetadataService {
 
     @Override
     public BackupStorage getBackupStorage() {
-        return new LocationStorage();
+        return new LocationStorage(Map.of());
     }
 
     @Override
