@@ -46,6 +46,9 @@ public final class ChaosCluster implements AutoCloseable {
     /** Below this, the optimizing compilers of restarted nodes take more CPU time than their code saves. */
     private static final int MIN_CPUS_FOR_OPTIMIZING_COMPILER = 12;
 
+    private final Path directory;
+    private final AddressPrefix addressPrefix;
+    private final LaunchOptions launchOptions;
     private final LocalCluster cluster;
     private final List<LocalNode> nodes;
     private final PrintWriter discardedOutput = new PrintWriter(Writer.nullWriter());
@@ -66,6 +69,9 @@ public final class ChaosCluster implements AutoCloseable {
     public ChaosCluster(
             Path directory, AddressPrefix addressPrefix, ClusterSettings settings, LaunchOptions launchOptions)
             throws IOException {
+        this.directory = directory;
+        this.addressPrefix = addressPrefix;
+        this.launchOptions = launchOptions;
         cluster = LocalCluster.createCluster(directory, addressPrefix, settings, launchOptions);
         nodes = new CopyOnWriteArrayList<>(cluster.listNodes());
         stoppedNodes.addAll(nodes);
@@ -75,6 +81,16 @@ public final class ChaosCluster implements AutoCloseable {
 
     static String formatNodes(List<LocalNode> nodes) {
         return nodes.stream().map(node -> "node" + node.number()).sorted().collect(Collectors.joining(", "));
+    }
+
+    /** Kills the nodes, and writes the files of a new cluster with the same address prefix and launch options. */
+    public ChaosCluster replaceCluster(Path newDirectory, ClusterSettings settings) throws IOException {
+        close();
+        return new ChaosCluster(newDirectory, addressPrefix, settings, launchOptions);
+    }
+
+    public Path getDirectory() {
+        return directory;
     }
 
     public List<LocalNode> getNodes() {
@@ -179,7 +195,7 @@ public final class ChaosCluster implements AutoCloseable {
     }
 
     /** Returns a client that starts at a running node and fails over to the others. */
-    ClusterClient createClient() {
+    public ClusterClient createClient() {
         String address = listStartedNodes().getFirst().address();
         return new ClusterClient(address, NodeConfiguration.DEFAULT_ADMIN_PORT, null, discardedOutput);
     }

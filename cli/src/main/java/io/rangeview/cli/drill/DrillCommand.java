@@ -5,5 +5,10 @@ import picocli.CommandLine.Command;
 @Command(
         name = "drill",
         description = "Measure what clients see of one event, on a new local cluster under checked load.",
-        subcommands = {FailoverDrillCommand.class, ResizeDrillCommand.class, HotPartitionDrillCommand.class})
+        subcommands = {
+            FailoverDrillCommand.class,
+            ResizeDrillCommand.class,
+            HotPartitionDrillCommand.class,
+            BackupDrillCommand.class
+        })
 public final class DrillCommand {}

@@ -1,14 +1,17 @@
 package io.rangeview.cli.drill;
 
+import io.rangeview.bench.checker.RestoreChecker;
+import io.rangeview.bench.history.ShipmentModel;
 import io.rangeview.bench.history.ShipmentView;
 import io.rangeview.bench.history.WorkloadOptions;
+import io.rangeview.bench.history.WriteRecord;
 import io.rangeview.bench.report.Rate;
 import io.rangeview.bench.report.Statistics;
 import io.rangeview.bench.report.StatisticsWindow;
 import io.rangeview.bench.workload.ConnectionOptions;
 import io.rangeview.bench.workload.NiloWorkload;
+import io.rangeview.bench.workload.RestoredTables;
 import io.rangeview.bench.workload.TrafficOptions;
-import io.rangeview.bench.workload.Workload;
 import io.rangeview.cli.chaos.ChaosCluster;
 import io.rangeview.cli.local.LocalNode;
 import java.time.Duration;
@@ -24,7 +27,9 @@ public final class DrillTraffic implements AutoCloseable {
 
     private final ChaosCluster cluster;
     private final DrillReport report;
-    private final Workload workload;
+    private final WorkloadOptions options;
+    private final WriteRecord record;
+    private final NiloWorkload workload;
     private final NodeProbe probe;
     private final StatisticsWindow window;
 
@@ -42,11 +47,9 @@ public final class DrillTraffic implements AutoCloseable {
         this.cluster = cluster;
         this.report = report;
         this.probe = new NodeProbe(cluster.getNodes());
-        this.workload = NiloWorkload.connect(
-                ConnectionOptions.of(cluster.getNodes().stream()
-                        .map(LocalNode::getCqlAddress)
-                        .toList()),
-                options);
+        this.options = options;
+        this.record = new WriteRecord(new ShipmentModel(options));
+        this.workload = NiloWorkload.connect(createConnectionOptions(cluster), options, record, 0);
         this.window = workload.openStatisticsWindow();
     }
 
@@ -87,10 +90,33 @@ public final class DrillTraffic implements AutoCloseable {
                 "the checker found " + workload.getViolations().examples());
     }
 
+    void changeSchema(String cql) {
+        workload.changeSchema(cql);
+    }
+
+    RestoreChecker createRestoreChecker() {
+        return new RestoreChecker(record);
+    }
+
+    /** Compares the table and its views in {@code target}, into which a backup was restored, with the record. */
+    void checkRestoredTables(ChaosCluster target, RestoreChecker checker) {
+        report.printResult(
+                "Restored rows: " + RestoredTables.checkTables(createConnectionOptions(target), options, checker));
+        report.printResult("Wrong restored rows: " + checker.getViolations().totalCount());
+        report.checkCondition(
+                checker.getViolations().totalCount() == 0,
+                "the checker found " + checker.getViolations().examples());
+    }
+
     @Override
     public void close() {
         probe.close();
         workload.close();
+    }
+
+    private static ConnectionOptions createConnectionOptions(ChaosCluster cluster) {
+        return ConnectionOptions.of(
+                cluster.getNodes().stream().map(LocalNode::getCqlAddress).toList());
     }
 
     private double measurePeak(Duration warmUpDuration) throws InterruptedException {

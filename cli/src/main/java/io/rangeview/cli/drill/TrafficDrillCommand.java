@@ -30,6 +30,10 @@ abstract class TrafficDrillCommand extends LocalDrillCommand {
     interface TrafficDrill {
         void runSteps(ChaosCluster cluster, DrillTraffic traffic, DrillReport report)
                 throws IOException, InterruptedException;
+
+        /** Runs when the traffic has ended, its answers are checked and its sessions are closed. */
+        default void runFinalSteps(ChaosCluster cluster, DrillTraffic traffic, DrillReport report)
+                throws IOException, InterruptedException {}
     }
 
     final int runUnderTraffic(int initialNodeCount, int maxNodeCount, TrafficDrill drill)
@@ -39,11 +43,13 @@ abstract class TrafficDrillCommand extends LocalDrillCommand {
         WorkloadOptions options = parseOptions(
                 () -> new WorkloadOptions("nilo", profile, rowCount, WorkloadOptions.generateSeed(), true));
         return runDrill(initialNodeCount, maxNodeCount, (cluster, report) -> {
-            try (var traffic = new DrillTraffic(cluster, options, report)) {
+            var traffic = new DrillTraffic(cluster, options, report);
+            try (traffic) {
                 traffic.startTraffic(rate, Duration.ofSeconds(warmUpSeconds));
                 drill.runSteps(cluster, traffic, report);
                 traffic.checkAnswers();
             }
+            drill.runFinalSteps(cluster, traffic, report);
         });
     }
 }
