@@ -11,6 +11,7 @@ import io.rangeview.cli.command.QualifiedName;
 import io.rangeview.cli.command.RangeInterval;
 import io.rangeview.cli.command.TablePart;
 import io.rangeview.cli.console.FailureMessages;
+import io.rangeview.cli.credentials.CredentialsCommand;
 import io.rangeview.cli.demo.DemoCommand;
 import io.rangeview.cli.drill.DrillCommand;
 import io.rangeview.cli.local.AddressPrefix;
@@ -55,6 +56,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DemoCommand.class,
             ClusterCommand.class,
             InitCommand.class,
+            CredentialsCommand.class,
             NodeCommand.class,
             ArchiveClassesCommand.class,
             StatusCommand.class,

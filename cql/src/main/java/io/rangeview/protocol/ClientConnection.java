@@ -117,10 +117,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         if (cause.getCause() instanceof SSLException failure && !hasTlsFailed) {
             hasTlsFailed = true;
             // The message of NotSslRecordException may hold the received bytes, which can include a password.
-            String reason = failure instanceof NotSslRecordException
-                    ? "the client does not use TLS"
-                    : String.valueOf(failure.getMessage());
-            server.auditLog().logFailedHandshake(session.getClientAddress(), reason);
+            server.auditLog()
+                    .logFailedHandshake(
+                            session.getClientAddress(),
+                            failure instanceof NotSslRecordException
+                                    ? new SSLException("the client does not use TLS")
+                                    : failure);
         }
         closeChannel(cause.getClass().getName());
     }

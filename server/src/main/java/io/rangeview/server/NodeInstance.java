@@ -25,6 +25,7 @@ import io.rangeview.server.directory.ClusterDirectory;
 import io.rangeview.server.directory.DataDirectory;
 import io.rangeview.server.directory.NodeIdentity;
 import io.rangeview.server.directory.OriginalCluster;
+import io.rangeview.server.security.NodeNames;
 import io.rangeview.server.security.NodeSecurity;
 import io.rangeview.transport.netty.InternodeServer;
 import io.rangeview.transport.netty.TransportOptions;
@@ -112,9 +113,7 @@ final class NodeInstance {
                 configuration.address().getHostAddress(),
                 BuildVersion.readVersion());
         NodeStorage storage = addResource(NodeStorage.startOpening(directory, configuration.memory()));
-        NodeSecurity security = configuration.requiresCredentials()
-                ? new ClusterDirectory(configuration.clusterDirectory()).createNodeSecurity(configuration.address())
-                : null;
+        NodeSecurity security = configuration.requiresCredentials() ? createSecurity() : null;
         NettyRuntime runtime = new NettyRuntime(
                 identity.nodeId(), clusterIdentity.shardCount(), SocketProvider.selectFastest(), failStop);
         openResources.push(() -> shutDownRuntime(runtime));
@@ -164,6 +163,14 @@ final class NodeInstance {
                     .exceptionally(_ -> null)
                     .join();
         }
+    }
+
+    private NodeSecurity createSecurity() {
+        List<String> dnsNames = configuration.dnsNames().isEmpty()
+                ? NodeNames.findDefaultDnsNames(configuration.address())
+                : configuration.dnsNames();
+        return new ClusterDirectory(configuration.clusterDirectory())
+                .createNodeSecurity(configuration.address(), dnsNames);
     }
 
     private Set<InetSocketAddress> readOriginalAddresses() {

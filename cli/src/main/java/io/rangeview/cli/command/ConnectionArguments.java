@@ -4,7 +4,9 @@ import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import com.datastax.oss.driver.api.core.connection.ClosedConnectionException;
+import com.datastax.oss.driver.api.core.ssl.ProgrammaticSslEngineFactory;
 import io.netty.handler.ssl.NotSslRecordException;
+import io.rangeview.admin.ClientCredentials;
 import io.rangeview.cli.client.ClusterClient;
 import io.rangeview.cli.client.CqlSessions;
 import io.rangeview.cli.console.FailureMessages;
@@ -62,12 +64,17 @@ public class ConnectionArguments extends LoginArguments {
     /** With {@code isTlsDisabled}, the password of {@code --username} is sent unencrypted. */
     final CqlSession openCqlSession(Duration requestTimeout, boolean isTlsDisabled) throws IOException {
         InetSocketAddress address = resolveCqlAddress();
+        ClientCredentials credentials = isTlsDisabled ? null : readCredentials();
         // For this application name the server sends the cause of a refusal in a form that the driver keeps.
         CqlSessionBuilder builder = CqlSessions.createBuilder(
-                List.of(address),
-                isTlsDisabled ? null : readCredentials(),
-                requestTimeout,
-                CqlServer.SHELL_APPLICATION_NAME);
+                List.of(address), credentials, requestTimeout, CqlServer.SHELL_APPLICATION_NAME);
+        if (credentials != null && shouldVerifyAddress()) {
+            builder = builder.withSslEngineFactory(new ProgrammaticSslEngineFactory(
+                    credentials.sslContext(),
+                    /* cipherSuites= */ null,
+                    /* requireHostnameValidation= */ true,
+                    /* allowDnsReverseLookupSan= */ false));
+        }
         if (isTlsDisabled && userName != null) {
             builder = builder.withAuthCredentials(userName, readPassword());
         }
@@ -82,6 +89,11 @@ public class ConnectionArguments extends LoginArguments {
             throw new CommandException(
                     "cannot connect to " + address.getHostString() + ":" + address.getPort() + ": " + cause, failure);
         }
+    }
+
+    /** A role may log in to Cassandra, whose certificates often name no address. */
+    boolean shouldVerifyAddress() {
+        return userName == null;
     }
 
     /** The driver attaches the socket's own error as a suppressed exception. */
@@ -104,7 +116,8 @@ public class ConnectionArguments extends LoginArguments {
         if (address.isUnresolved()) {
             throw new CommandException("unknown host '" + unresolved.getHostString() + "'");
         }
-        return address;
+        // Without the name, because only the IP address is in every certificate.
+        return new InetSocketAddress(address.getAddress().getHostAddress(), address.getPort());
     }
 
     private InetSocketAddress findAddress(ToIntFunction<LocalNode> readLocalPort, int defaultPort) throws IOException {

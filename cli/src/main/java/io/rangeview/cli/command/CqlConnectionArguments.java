@@ -12,6 +12,16 @@ public final class CqlConnectionArguments extends ConnectionArguments {
             description = "Send the password of --username unencrypted, to a Cassandra cluster without TLS.")
     boolean isTlsDisabled;
 
+    @Option(
+            names = "--verify-address",
+            description = "With --username, require that each node's certificate names its IP address.")
+    boolean isAddressVerificationRequested;
+
+    @Override
+    boolean shouldVerifyAddress() {
+        return isAddressVerificationRequested || super.shouldVerifyAddress();
+    }
+
     public CqlSession openCqlSession(Duration requestTimeout) throws IOException {
         if (isTlsDisabled && (userName == null || trustedCertificateFile != null)) {
             throw createUsageError("--no-tls needs --username, and excludes --trusted-certificate");

@@ -1,12 +1,12 @@
 package io.rangeview.cli.command;
 
 import io.rangeview.admin.ClientCredentials;
-import io.rangeview.cli.client.TrustedCertificates;
 import io.rangeview.cli.console.FailureMessages;
 import io.rangeview.cli.local.LocalCluster;
 import io.rangeview.cli.local.LocalNode;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.server.directory.ClusterDirectory;
+import io.rangeview.server.security.TrustedAuthorities;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,7 +76,8 @@ public class LoginArguments {
             throw createUsageError("--username needs --trusted-certificate, because the password is sent over TLS");
         }
         String password = readPassword();
-        return new ClientCredentials(TrustedCertificates.createContext(trustedCertificateFile), userName, password);
+        return new ClientCredentials(
+                TrustedAuthorities.readFile(trustedCertificateFile).createClientContext(), userName, password);
     }
 
     /** Returns a node of the local cluster that {@code --cluster-directory} names, a running one if possible. */

@@ -4,8 +4,11 @@ import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A salted PBKDF2-HMAC-SHA256 hash. Creating or checking one takes about 100 ms, so never do it on an event
@@ -20,6 +23,8 @@ public record PasswordHash(int iterationCount, String salt, String hash) {
 
     private static final int SALT_BYTES = 16;
     private static final int HASH_BITS = 256;
+    private static final Pattern TEXT_FORM =
+            Pattern.compile("pbkdf2-sha256:([1-9]\\d{0,7}):([\\p{Alnum}+/]{22}==):([\\p{Alnum}+/]{43}=)");
 
     /** Hashes {@code password} with a salt from {@code random}, which should be a {@code SecureRandom}. */
     public static PasswordHash create(String password, RandomGenerator random) {
@@ -29,6 +34,18 @@ public record PasswordHash(int iterationCount, String salt, String hash) {
         Base64.Encoder encoder = Base64.getEncoder();
         return new PasswordHash(
                 DEFAULT_ITERATION_COUNT, encoder.encodeToString(saltBytes), encoder.encodeToString(hashBytes));
+    }
+
+    /** Returns the hash that {@link #formatText} has written, or null if {@code text} has another form. */
+    public static @Nullable PasswordHash parseText(String text) {
+        Matcher matcher = TEXT_FORM.matcher(text);
+        return matcher.matches()
+                ? new PasswordHash(Integer.parseInt(matcher.group(1)), matcher.group(2), matcher.group(3))
+                : null;
+    }
+
+    public String formatText() {
+        return "pbkdf2-sha256:" + iterationCount + ":" + salt + ":" + hash;
     }
 
     public boolean matchesPassword(String password) {

@@ -8,7 +8,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,7 +67,12 @@ public final class AuditLog {
         logRefusal("login_failed", roleName, clientAddress, () -> "");
     }
 
-    public void logFailedHandshake(String clientAddress, String cause) {
+    public void logFailedHandshake(String clientAddress, SSLException failure) {
+        String cause = Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+                .map(Throwable::getMessage)
+                .filter(Objects::nonNull)
+                .distinct()
+                .collect(Collectors.joining(": "));
         logRefusal("tls_failed", null, clientAddress, () -> " cause=" + LogFields.quoteText(cause));
     }
 

@@ -44,7 +44,7 @@ final class HandshakeFailureLog extends Handler {
     public void publish(LogRecord logRecord) {
         String address = clientAddress.get();
         if (address != null && logRecord.getThrown() instanceof SSLException failure) {
-            auditLog.logFailedHandshake(address, String.valueOf(failure.getMessage()));
+            auditLog.logFailedHandshake(address, failure);
         }
     }
 

@@ -15,6 +15,7 @@ import java.util.Map;
  * The validated settings of one node. {@code docs/configuration.md} describes each key.
  *
  * @param clusterDirectory the output of {@code init}: the cluster's identity and credentials
+ * @param dnsNames for the certificate that the node issues itself
  * @param machine nodes with the same value share a failure domain
  * @param slowRequestThreshold zero disables the slow request log
  * @param backgroundRepairInterval zero disables automatic repairs
@@ -24,6 +25,7 @@ public record NodeConfiguration(
         Path clusterDirectory,
         Path dataDirectory,
         InetAddress address,
+        List<String> dnsNames,
         String rack,
         String machine,
         int internodePort,
@@ -69,6 +71,7 @@ public record NodeConfiguration(
                         .resolve(reader.readString("data_directory", "data"))
                         .normalize(),
                 address,
+                reader.readStringList("dns_names"),
                 reader.readString("rack", "rack1"),
                 reader.readString("machine", address.getHostAddress()),
                 internodePort,

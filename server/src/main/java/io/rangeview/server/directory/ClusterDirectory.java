@@ -5,13 +5,16 @@ import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Json;
 import io.rangeview.server.config.ConfigurationException;
+import io.rangeview.server.security.NodeNames;
 import io.rangeview.server.security.NodeSecurity;
 import io.rangeview.storage.DurableFiles;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +62,7 @@ public final class ClusterDirectory {
                 throw new ConfigurationException("data directory " + founderDataDirectory + " already holds a node");
             }
             DurableFiles.createDirectory(path);
-            new CredentialFiles(path).generateFiles(identity.clusterId());
+            new CredentialFiles(path).generateFiles();
             dataDirectory.createIdentity(identity.clusterId(), true);
             DurableFiles.writeFile(
                     path.resolve(IDENTITY_FILE), Json.encode(new IdentityFile(FORMAT_VERSION, identity, null)));
@@ -82,15 +85,28 @@ public final class ClusterDirectory {
     public ClientCredentials readClientCredentials() {
         try {
             return new CredentialFiles(path).readClientCredentials();
+        } catch (IOException exception) {
+            throw createCredentialFailure(exception);
+        }
+    }
+
+    /** Creates the cluster directory of one node, without the authority's key and the superuser's password. */
+    public void issueNodeDirectory(InetAddress address, List<String> dnsNames, Path outputDirectory) {
+        NodeNames names = new NodeNames(readIdentity().clusterId(), address, dnsNames);
+        try {
+            new CredentialFiles(path).issueNodeFiles(names, outputDirectory);
+            DurableFiles.writeFile(
+                    outputDirectory.resolve(IDENTITY_FILE), Files.readAllBytes(path.resolve(IDENTITY_FILE)));
         } catch (IOException | GeneralSecurityException exception) {
             throw createCredentialFailure(exception);
         }
     }
 
-    /** Issues a certificate for the node at {@code address}. */
-    public NodeSecurity createNodeSecurity(InetAddress address) {
+    /** Reads the certificate of the node at {@code address}, or issues one that also has {@code dnsNames}. */
+    public NodeSecurity createNodeSecurity(InetAddress address, List<String> dnsNames) {
         try {
-            return new CredentialFiles(path).createNodeSecurity(address);
+            return new CredentialFiles(path)
+                    .createNodeSecurity(new NodeNames(readIdentity().clusterId(), address, dnsNames));
         } catch (IOException | GeneralSecurityException exception) {
             throw createCredentialFailure(exception);
         }
@@ -100,7 +116,7 @@ public final class ClusterDirectory {
     void initializeClone(ClusterIdentity identity, OriginalCluster original) {
         try {
             DurableFiles.createDirectory(path);
-            new CredentialFiles(path).generateFiles(identity.clusterId());
+            new CredentialFiles(path).generateFiles();
             DurableFiles.writeFile(
                     path.resolve(IDENTITY_FILE), Json.encode(new IdentityFile(FORMAT_VERSION, identity, original)));
         } catch (IOException | GeneralSecurityException exception) {
@@ -131,6 +147,8 @@ public final class ClusterDirectory {
     }
 
     private ConfigurationException createCredentialFailure(Exception cause) {
-        return new ConfigurationException("cannot use the credentials in " + path + ": " + cause, cause);
+        // The message of a FileSystemException is only a path.
+        String detail = cause instanceof FileSystemException ? cause.toString() : cause.getMessage();
+        return new ConfigurationException("cannot use the credentials in " + path + ": " + detail, cause);
     }
 }

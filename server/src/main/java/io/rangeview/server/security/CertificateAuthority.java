@@ -2,25 +2,27 @@ package io.rangeview.server.security;
 
 import java.io.IOException;
 import java.math.BigInteger;
-import java.net.InetAddress;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import java.util.UUID;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
-import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.GeneralNamesBuilder;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
@@ -31,8 +33,7 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /**
- * The certificate authority of one cluster, with ECDSA P-256 keys. Every node holds its key and issues its own
- * certificate at each start, so adding a node or changing an address needs no signing step.
+ * An authority whose key is at hand, so that it can issue node certificates. Generated keys are ECDSA P-256.
  */
 public final class CertificateAuthority {
     private static final Duration VALIDITY = Duration.ofDays(30 * 365);
@@ -45,14 +46,23 @@ public final class CertificateAuthority {
     private final X509Certificate certificate;
     private final PrivateKey privateKey;
 
-    public CertificateAuthority(X509Certificate certificate, PrivateKey privateKey) {
+    private CertificateAuthority(X509Certificate certificate, PrivateKey privateKey) {
         this.certificate = certificate;
         this.privateKey = privateKey;
     }
 
-    public static CertificateAuthority generateAuthority(UUID clusterId) throws GeneralSecurityException, IOException {
+    /** Returns the one of {@code authorities} that {@code privateKey} belongs to. */
+    public static CertificateAuthority selectAuthority(TrustedAuthorities authorities, PrivateKey privateKey)
+            throws GeneralSecurityException {
+        X509Certificate certificate = CertificateChains.findCertificate(privateKey, authorities.certificates())
+                .orElseThrow(() -> new CertificateException("ca.key matches no certificate in ca.crt"));
+        return new CertificateAuthority(certificate, privateKey);
+    }
+
+    /** Each authority has its own name, because some clients select the issuer in a bundle by name alone. */
+    public static CertificateAuthority generateAuthority() throws GeneralSecurityException, IOException {
         KeyPair keyPair = generateKeyPair();
-        X500Principal name = new X500Principal("CN=Rangeview cluster " + clusterId);
+        X500Principal name = new X500Principal("CN=Rangeview authority " + UUID.randomUUID());
         Date start = Date.from(Instant.now().minus(BACKDATING));
         Date expiry = Date.from(Instant.now().plus(VALIDITY));
         X509v3CertificateBuilder builder = createBuilder(name, start, expiry, name, keyPair.getPublic())
@@ -69,29 +79,35 @@ public final class CertificateAuthority {
         return privateKey;
     }
 
-    /** Creates a key and a certificate for {@code address}, valid as a TLS server and client. */
-    public NodeCertificate issueNodeCertificate(InetAddress address) throws GeneralSecurityException, IOException {
+    /** Creates a key and a certificate for {@code names}, valid as a TLS server and client. */
+    public NodeCertificate issueNodeCertificate(NodeNames names, TrustedAuthorities authorities)
+            throws GeneralSecurityException, IOException {
         KeyPair keyPair = generateKeyPair();
-        GeneralNames names = new GeneralNames(new GeneralName(GeneralName.iPAddress, address.getHostAddress()));
+        String address = names.address().getHostAddress();
+        GeneralNamesBuilder alternativeNames =
+                new GeneralNamesBuilder().addName(new GeneralName(GeneralName.iPAddress, address));
+        names.dnsNames().forEach(name -> alternativeNames.addName(new GeneralName(GeneralName.dNSName, name)));
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         X509v3CertificateBuilder builder = createBuilder(
                         certificate.getSubjectX500Principal(),
                         certificate.getNotBefore(),
                         certificate.getNotAfter(),
-                        new X500Principal("CN=" + address.getHostAddress()),
+                        new X500Principal("CN=" + address + ",OU=" + names.clusterId()),
                         keyPair.getPublic())
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-                .addExtension(Extension.subjectAlternativeName, false, names)
-                .addExtension(
-                        Extension.authorityKeyIdentifier,
-                        false,
-                        new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getPublicKey()));
-        X509Certificate nodeCertificate = signCertificate(builder, privateKey);
-        // Fails if the authority's key file and certificate file are from different clusters.
-        nodeCertificate.verify(certificate.getPublicKey());
-        return new NodeCertificate(keyPair.getPrivate(), nodeCertificate, certificate);
+                .addExtension(Extension.subjectAlternativeName, false, alternativeNames.build())
+                .addExtension(Extension.authorityKeyIdentifier, false, new AuthorityKeyIdentifier(getKeyIdentifier()));
+        return new NodeCertificate(
+                keyPair.getPrivate(), List.of(signCertificate(builder, privateKey)), authorities, names);
+    }
+
+    /** Returns the certificate's own key identifier if it has one, whichever way that was computed. */
+    private byte[] getKeyIdentifier() throws GeneralSecurityException {
+        return new JcaX509ExtensionUtils()
+                .createAuthorityKeyIdentifier(certificate)
+                .getKeyIdentifierOctets();
     }
 
     private static X509v3CertificateBuilder createBuilder(
@@ -109,7 +125,9 @@ public final class CertificateAuthority {
             throws GeneralSecurityException {
         try {
             return new JcaX509CertificateConverter()
-                    .getCertificate(builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey)));
+                    .getCertificate(builder.build(
+                            new JcaContentSignerBuilder(CertificateChains.getSignatureAlgorithm(signingKey))
+                                    .build(signingKey)));
         } catch (OperatorCreationException exception) {
             throw new GeneralSecurityException(exception);
         }

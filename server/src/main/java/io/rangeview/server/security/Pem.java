@@ -2,17 +2,27 @@ package io.rangeview.server.security;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.security.spec.InvalidKeySpecException;
-import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.List;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.openssl.PEMEncryptedKeyPair;
+import org.bouncycastle.openssl.PEMKeyPair;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.pkcs.PKCS8EncryptedPrivateKeyInfo;
+import org.bouncycastle.util.encoders.DecoderException;
 
-/** Certificates and PKCS #8 keys in the PEM text format, which drivers and {@code openssl} read. */
+/** Certificates and keys in the PEM text format, which drivers and {@code openssl} read. */
 public final class Pem {
     private static final int LINE_LENGTH = 64;
 
@@ -26,20 +36,44 @@ public final class Pem {
         return encodeBlock("PRIVATE KEY", key.getEncoded());
     }
 
-    public static X509Certificate decodeCertificate(byte[] text) throws GeneralSecurityException {
-        return (X509Certificate)
-                CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(text));
+    /** Returns all certificates in {@code file}, and at least one. */
+    public static List<X509Certificate> readCertificates(Path file) throws IOException {
+        try (InputStream input = Files.newInputStream(file)) {
+            List<X509Certificate> certificates =
+                    CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+                            .map(X509Certificate.class::cast)
+                            .toList();
+            if (certificates.isEmpty()) {
+                throw new CertificateException("it is empty");
+            }
+            return certificates;
+        } catch (CertificateException exception) {
+            throw new IOException(file + " is not a PEM certificate file: " + exception.getMessage(), exception);
+        }
     }
 
-    public static PrivateKey decodePrivateKey(byte[] text) throws GeneralSecurityException {
-        String base64 = new String(text, US_ASCII).replaceAll("-----[A-Z ]+-----", "");
-        try {
-            return KeyFactory.getInstance("EC")
-                    .generatePrivate(
-                            new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(base64)));
-        } catch (IllegalArgumentException exception) {
-            throw new InvalidKeySpecException("the private key is not in PEM format", exception);
+    /** Returns the first private key in {@code file}, in PKCS #8, PKCS #1 (RSA) or SEC 1 (EC) form. */
+    public static PrivateKey readPrivateKey(Path file) throws IOException {
+        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file, StandardCharsets.ISO_8859_1))) {
+            return new JcaPEMKeyConverter().getPrivateKey(findPrivateKey(parser));
+        } catch (IOException | DecoderException exception) {
+            throw new IOException("cannot read the key in " + file + ": " + exception.getMessage(), exception);
         }
+    }
+
+    private static PrivateKeyInfo findPrivateKey(PEMParser parser) throws IOException {
+        for (Object block = parser.readObject(); block != null; block = parser.readObject()) {
+            if (block instanceof PrivateKeyInfo key) {
+                return key;
+            }
+            if (block instanceof PEMKeyPair keyPair) {
+                return keyPair.getPrivateKeyInfo();
+            }
+            if (block instanceof PEMEncryptedKeyPair || block instanceof PKCS8EncryptedPrivateKeyInfo) {
+                throw new IOException("it is encrypted; decrypt it with 'openssl pkey'");
+            }
+        }
+        throw new IOException("there is no private key in PEM format");
     }
 
     private static byte[] encodeBlock(String label, byte[] content) {

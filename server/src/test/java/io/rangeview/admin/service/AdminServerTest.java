@@ -267,7 +267,7 @@ class AdminServerTest {
     private ClientCredentials startSecureServer(Path root) throws IOException {
         ClusterDirectory cluster = new ClusterDirectory(root.resolve("cluster"));
         cluster.initializeCluster(new ClusterSettings("test", 2, 1, 3), root.resolve("data"));
-        startServer(cluster.createNodeSecurity(ADDRESS).admin(), false);
+        startServer(cluster.createNodeSecurity(ADDRESS, List.of()).admin(), false);
         return cluster.readClientCredentials();
     }
 

@@ -4,6 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.cluster.ClusterIdentity;
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.protocol.Credentials;
+import io.rangeview.protocol.LoginVerifier;
+import io.rangeview.protocol.Superuser;
+import io.rangeview.query.log.AuditLog;
+import io.rangeview.runtime.netty.SystemClock;
+import io.rangeview.server.security.Pem;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -56,8 +63,8 @@ class ClusterDirectoryTest {
     @Test
     void keepsThePasswordOutOfStringForms() {
         ClusterDirectory cluster = initializeCluster("cluster");
-        String text =
-                cluster.readClientCredentials() + " " + cluster.createNodeSecurity(InetAddress.getLoopbackAddress());
+        String text = cluster.readClientCredentials() + " "
+                + cluster.createNodeSecurity(InetAddress.getLoopbackAddress(), List.of());
         assertThat(text).doesNotContain(cluster.readClientCredentials().password());
     }
 
@@ -65,7 +72,7 @@ class ClusterDirectoryTest {
     void refusesAKeyThatOtherUsersCanRead() throws IOException {
         ClusterDirectory cluster = initializeCluster("cluster");
         Files.setPosixFilePermissions(root.resolve("cluster/ca.key"), PosixFilePermissions.fromString("rw-r--r--"));
-        assertThatThrownBy(() -> cluster.createNodeSecurity(InetAddress.getLoopbackAddress()))
+        assertThatThrownBy(() -> cluster.createNodeSecurity(InetAddress.getLoopbackAddress(), List.of()))
                 .hasMessageContaining("chmod 600");
     }
 
@@ -74,8 +81,46 @@ class ClusterDirectoryTest {
         ClusterDirectory cluster = initializeCluster("first");
         initializeCluster("second");
         Files.move(root.resolve("second/ca.key"), root.resolve("first/ca.key"), StandardCopyOption.REPLACE_EXISTING);
-        assertThatThrownBy(() -> cluster.createNodeSecurity(InetAddress.getLoopbackAddress()))
+        assertThatThrownBy(() -> cluster.createNodeSecurity(InetAddress.getLoopbackAddress(), List.of()))
                 .hasMessageContaining("cannot use the credentials");
+    }
+
+    @Test
+    void issuesANodeDirectoryWithoutTheAuthorityKeyOrThePassword() throws IOException {
+        ClusterDirectory cluster = initializeCluster("cluster");
+        Path output = root.resolve("node");
+        InetAddress address = InetAddress.getLoopbackAddress();
+        cluster.issueNodeDirectory(address, List.of("db1.example.test"), output);
+
+        assertThat(output.toFile().list())
+                .containsExactlyInAnyOrder("cluster.json", "ca.crt", "node.crt", "node.key", "admin-password-hash");
+        assertThat(Pem.readCertificates(output.resolve("node.crt")).getFirst().toString())
+                .contains("DNSName: db1.example.test");
+        Superuser superuser = new ClusterDirectory(output)
+                .createNodeSecurity(address, List.of())
+                .admin()
+                .superuser();
+        LoginVerifier verifier = new LoginVerifier(superuser, new AuditLog("cql", new SystemClock()), 1);
+        ClusterMetadata metadata = ClusterMetadata.createEmpty(cluster.readIdentity());
+        String password = cluster.readClientCredentials().password();
+        assertThat(verifier.verifyLogin(new Credentials("admin", password), metadata, ""))
+                .isTrue();
+        assertThat(verifier.verifyLogin(new Credentials("admin", password + "x"), metadata, ""))
+                .isFalse();
+        assertThatThrownBy(() -> cluster.issueNodeDirectory(address, List.of(), output))
+                .hasMessageContaining("already exists");
+        assertThatThrownBy(() -> cluster.issueNodeDirectory(address, List.of("a b"), output))
+                .hasMessageContaining("not a DNS name");
+    }
+
+    @Test
+    void refusesAHashOfAnotherPassword() throws IOException {
+        ClusterDirectory cluster = initializeCluster("first");
+        initializeCluster("second")
+                .issueNodeDirectory(InetAddress.getLoopbackAddress(), List.of(), root.resolve("node"));
+        Files.move(root.resolve("node/admin-password-hash"), root.resolve("first/admin-password-hash"));
+        assertThatThrownBy(() -> cluster.createNodeSecurity(InetAddress.getLoopbackAddress(), List.of()))
+                .hasMessageContaining("is not the hash of admin-password");
     }
 
     private ClusterDirectory initializeCluster(String name) {

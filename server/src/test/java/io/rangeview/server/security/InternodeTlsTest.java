@@ -8,17 +8,21 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.rangeview.transport.netty.TransportOptions;
 import java.net.InetAddress;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** TLS handshakes between in-memory channels, with the contexts that the transport uses. */
 class InternodeTlsTest {
     private static final String ACCEPTOR_ADDRESS = "127.0.0.1";
     private static final int MAX_ROUND_TRIPS = 5;
+    private static final UUID CLUSTER_ID = new UUID(1, 2);
 
-    private final CertificateAuthority authority = CertificateAuthority.generateAuthority(new UUID(1, 2));
-    private final CertificateAuthority otherAuthority = CertificateAuthority.generateAuthority(new UUID(3, 4));
+    private final CertificateAuthority authority = CertificateAuthority.generateAuthority();
+    private final CertificateAuthority otherAuthority = CertificateAuthority.generateAuthority();
 
     InternodeTlsTest() throws Exception {}
 
@@ -49,16 +53,60 @@ class InternodeTlsTest {
                 .isFalse();
     }
 
+    @Test
+    void connectsNodesOfTwoAuthoritiesThatTrustBoth() throws Exception {
+        var oldNode = createContexts(CLUSTER_ID, ACCEPTOR_ADDRESS, authority, otherAuthority);
+        var newNode = createContexts(CLUSTER_ID, ACCEPTOR_ADDRESS, otherAuthority, authority);
+        assertThat(completeHandshake(oldNode.clientContext(), newNode.serverContext()))
+                .isTrue();
+        assertThat(completeHandshake(newNode.clientContext(), oldNode.serverContext()))
+                .isTrue();
+    }
+
+    @Test
+    void refusesATrustedCertificateWithoutTheClusterId() throws Exception {
+        var member = createContexts(CLUSTER_ID, ACCEPTOR_ADDRESS, authority);
+        var nonMember = createContexts(new UUID(3, 4), ACCEPTOR_ADDRESS, authority);
+        SslContext trustingInitiator =
+                createTrustingInitiator(issueCertificate(new UUID(3, 4), ACCEPTOR_ADDRESS, authority));
+        assertThat(completeHandshake(member.clientContext(), nonMember.serverContext()))
+                .isFalse();
+        assertThat(completeHandshake(trustingInitiator, member.serverContext())).isFalse();
+        assertThat(completeHandshake(
+                        createTrustingInitiator(issueCertificate(CLUSTER_ID, ACCEPTOR_ADDRESS, authority)),
+                        member.serverContext()))
+                .isTrue();
+    }
+
+    /** Returns a context that does not check the acceptor's cluster id. */
+    private SslContext createTrustingInitiator(NodeCertificate certificate) throws Exception {
+        return SslContextBuilder.forClient()
+                .keyManager(certificate.getPrivateKey(), certificate.getCertificate())
+                .trustManager(authority.getCertificate())
+                .build();
+    }
+
     private static SslContext createClientContext(CertificateAuthority issuer) throws Exception {
-        return issuer.issueNodeCertificate(InetAddress.ofLiteral("127.0.0.2"))
-                .createInternodeContexts()
-                .clientContext();
+        return createContexts(CLUSTER_ID, "127.0.0.2", issuer).clientContext();
     }
 
     private static SslContext createServerContext(CertificateAuthority issuer, String address) throws Exception {
-        return issuer.issueNodeCertificate(InetAddress.ofLiteral(address))
-                .createInternodeContexts()
-                .serverContext();
+        return createContexts(CLUSTER_ID, address, issuer).serverContext();
+    }
+
+    private static TransportOptions.TlsContexts createContexts(
+            UUID clusterId, String address, CertificateAuthority... authorities) throws Exception {
+        return issueCertificate(clusterId, address, authorities).createInternodeContexts();
+    }
+
+    /** The node trusts all {@code authorities}, and the first issues its certificate. */
+    private static NodeCertificate issueCertificate(UUID clusterId, String address, CertificateAuthority... authorities)
+            throws Exception {
+        return authorities[0].issueNodeCertificate(
+                new NodeNames(clusterId, InetAddress.ofLiteral(address), List.of()),
+                new TrustedAuthorities(Stream.of(authorities)
+                        .map(CertificateAuthority::getCertificate)
+                        .toList()));
     }
 
     private static boolean completeHandshake(SslContext clientContext, SslContext serverContext) {
