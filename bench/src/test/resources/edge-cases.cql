@@ -222,7 +222,7 @@ SELECT to_date(ts), to_unix_timestamp(da), min_timeuuid(ts), blob_as_text(text_a
 CREATE TABLE z (k int, c timestamp, n int, b boolean, i inet, s set<int>, PRIMARY KEY (k, c)) WITH CLUSTERING ORDER BY (c DESC)
 INSERT INTO z (k, c, n, b, i) VALUES (1, '', blobAsInt(0x), blobAsBoolean(0x), '')
 INSERT INTO z (k, c, n, b, s) VALUES (1, -5, -2147483648, false, {1})
-INSERT INTO z JSON '{"k": 1, "c": 5, "n": ""}'
+INSERT INTO z JSON '{"k": 1, "c": "5", "n": ""}'
 SELECT intAsBlob(n), booleanAsBlob(b), inetAsBlob(i), n + 1, cast(n AS text), toJson(n) FROM z
 SELECT count(n), sum(n), avg(n), max(n) FROM z
 SELECT c FROM z WHERE k = 1 AND c > ''

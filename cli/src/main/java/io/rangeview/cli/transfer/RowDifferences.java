@@ -65,11 +65,9 @@ final class RowDifferences {
         if (sourceCells.equals(targetCells)) {
             return true;
         }
-        List<Cell> expectedCells = removeEmptyScalars(column, sourceCells);
-        List<Cell> actualCells = removeEmptyScalars(column, targetCells);
-        return expectedCells.size() == actualCells.size()
-                && IntStream.range(0, expectedCells.size())
-                        .allMatch(index -> areEquivalent(column, expectedCells.get(index), actualCells.get(index)));
+        return sourceCells.size() == targetCells.size()
+                && IntStream.range(0, sourceCells.size())
+                        .allMatch(index -> areEquivalent(column, sourceCells.get(index), targetCells.get(index)));
     }
 
     /** A frozen user type has several encodings, with and without its last null fields, so unequal bytes are compared as text. */
@@ -78,13 +76,6 @@ final class RowDifferences {
                 && Math.abs(source.expirySeconds() - target.expirySeconds()) <= EXPIRY_TOLERANCE_SECONDS
                 && (source.value().equals(target.value())
                         || Objects.equals(formatValue(column, source), formatValue(column, target)));
-    }
-
-    /** Drivers and exports read zero bytes as null, except as text or a blob. */
-    private List<Cell> removeEmptyScalars(TableColumn column, List<Cell> cells) {
-        return cells.stream()
-                .filter(cell -> cell.value().hasRemaining() || formatValue(column, cell) != null)
-                .toList();
     }
 
     private @Nullable String formatValue(TableColumn column, Cell cell) {

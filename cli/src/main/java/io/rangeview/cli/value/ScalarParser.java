@@ -61,6 +61,9 @@ final class ScalarParser {
     }
 
     private byte[] encodeValue(String text, DataType type) {
+        if (text.equals(ValueFormatter.ZERO_LENGTH_TEXT)) {
+            return new byte[0];
+        }
         return switch (type.getProtocolCode()) {
             case TINYINT -> encodeInteger(text, Byte.BYTES);
             case SMALLINT -> encodeInteger(text, Short.BYTES);

@@ -53,12 +53,18 @@ import org.jspecify.annotations.Nullable;
  * a map is a JSON object, and a map's key is its text. Thread-safe.
  */
 public final class ValueFormatter {
+    /** The text of a value of zero bytes, which most types have besides null. It is also that of an empty blob. */
+    static final String ZERO_LENGTH_TEXT = "0x";
+
     private final JsonFactory jsonFactory = new JsonFactory();
 
-    /** Returns null for null. Cassandra can store zero bytes in a column of any type, and drivers read them as null. */
+    /** Returns null for null. */
     public @Nullable String formatText(byte @Nullable [] value, DataType type) {
-        if (value == null || isEmptyScalar(value, type)) {
+        if (value == null) {
             return null;
+        }
+        if (isZeroLength(value, type)) {
+            return ZERO_LENGTH_TEXT;
         }
         if (!ValueTypes.isComposite(type)) {
             return formatScalar(value, type);
@@ -73,8 +79,12 @@ public final class ValueFormatter {
     }
 
     public void writeJson(byte @Nullable [] value, DataType type, JsonGenerator generator) throws IOException {
-        if (value == null || isEmptyScalar(value, type)) {
+        if (value == null) {
             generator.writeNull();
+            return;
+        }
+        if (isZeroLength(value, type)) {
+            generator.writeString(ZERO_LENGTH_TEXT);
             return;
         }
         ByteBuffer buffer = ByteBuffer.wrap(value);
@@ -124,8 +134,8 @@ public final class ValueFormatter {
         }
     }
 
-    private static boolean isEmptyScalar(byte[] value, DataType type) {
-        return value.length == 0 && !ValueTypes.isText(type) && !type.equals(DataTypes.BLOB);
+    private static boolean isZeroLength(byte[] value, DataType type) {
+        return value.length == 0 && !ValueTypes.isText(type);
     }
 
     /** A user type's value ends before the fields that were added after it was written. */

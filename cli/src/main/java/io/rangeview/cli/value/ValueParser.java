@@ -90,6 +90,9 @@ public final class ValueParser {
     }
 
     private byte @Nullable [] parseComposite(String text, DataType type) {
+        if (text.equals(ValueFormatter.ZERO_LENGTH_TEXT)) {
+            return new byte[0];
+        }
         try {
             return parseJson(text, type);
         } catch (IllegalArgumentException failure) {

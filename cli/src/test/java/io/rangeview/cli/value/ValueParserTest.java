@@ -14,6 +14,7 @@ import com.datastax.oss.driver.internal.core.type.UserDefinedTypeBuilder;
 import io.rangeview.cli.value.Notation.DateOrder;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,22 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ValueParserTest {
     private final ValueParser parser = new ValueParser(Notation.DEFAULT);
     private final ValueFormatter formatter = new ValueFormatter();
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            timestamp        | 0x         | ``
+            tuple<int, text> | 0x         | ``
+            list<int>        | ["0x"]     | 0000000100000000
+            map<int, text>   | {"0x":""}  | 000000010000000000000000
+            text             | 0x         | 3078
+            """)
+    void keepsZeroLengthValues(String typeName, String text, String expectedHex) {
+        DataType type = parseType(typeName);
+        byte[] value = HexFormat.of().parseHex(expectedHex);
+
+        assertThat(formatter.formatText(value, type)).isEqualTo(text);
+        assertThat(parser.parseText(text, type)).isEqualTo(value);
+    }
 
     /** The driver's codec is the independent decoder. */
     @ParameterizedTest

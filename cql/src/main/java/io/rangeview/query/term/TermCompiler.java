@@ -154,9 +154,11 @@ public final class TermCompiler {
     /** The result has the hinted type, also if the value has a narrower one, as in {@code (varint) int_column}. */
     private Term compileTypeHint(Expression.TypeHint hint, String subject) {
         CqlType type = resolveType(hint.type());
-        boolean isColumnAsBlob = type == ScalarType.BLOB && hint.value() instanceof Expression.ColumnName;
-        Term value =
-                isColumnAsBlob ? compileTypedTerm(hint.value(), subject) : compileTerm(hint.value(), type, subject);
+        Expression operand = hint.value();
+        boolean hasOwnType = operand instanceof Expression.ColumnName || operand instanceof Expression.TypeHint;
+        Term value = type == ScalarType.BLOB && hasOwnType
+                ? compileTypedTerm(operand, subject)
+                : compileTerm(operand, type, subject);
         if (value.type().equals(type)) {
             return value;
         }
