@@ -54,6 +54,8 @@ class RangeviewCommandTest {
             import --host HOST --table k.t --resume -                    | --resume needs a file
             import --host HOST --table k.t --decimal-separator x -       | a point or a comma
             export --host HOST --table k.t --concurrency 0 DIR/t.csv     | --concurrency must be from 1
+            status --host HOST --balanced                                | --balanced needs --wait-healthy
+            help cluster begin                                           | unknown command
             status --host HOST --wait-healthy -1                         | --wait-healthy must be from 0
             status --host HOST --port 0                                  | --port must be from 1
             status --host HOST --password secret                         | --password

@@ -136,9 +136,12 @@ final class NodeInstance {
             NettyRuntime runtime,
             InternodeServer internodeServer,
             @Nullable NodeSecurity security) {
-        NodeStatus.ProcessState process = ProcessInspector.describeProcess(configuration.memory(), security);
-        Supplier<CompletableFuture<NodeStatus>> localStatusSupplier = () ->
-                node.getLocalStatus().thenApply(status -> status.withProcess(process, diskMeter.getLatestFreeBytes()));
+        // Reading the memory limit takes 50 ms, which need not delay the start.
+        CompletableFuture<NodeStatus.ProcessState> processState = CompletableFuture.supplyAsync(
+                () -> ProcessInspector.describeProcess(configuration.memory(), security), Thread::startVirtualThread);
+        Supplier<CompletableFuture<NodeStatus>> localStatusSupplier = () -> node.getLocalStatus()
+                .thenCombine(
+                        processState, (status, process) -> status.withProcess(process, diskMeter.getLatestFreeBytes()));
         StatusExchange statusExchange = new StatusExchange(
                 runtime.getShards().getFirst(), internodeServer.getTransports().getFirst(), localStatusSupplier);
         statusExchange.start();

@@ -11,7 +11,7 @@ import javax.crypto.spec.PBEKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A salted PBKDF2-HMAC-SHA256 hash. Creating or checking one takes about 100 ms, so never do it on an event
+ * A salted PBKDF2-HMAC-SHA256 hash. Creating or checking one takes about 200 ms, so never do it on an event
  * loop.
  *
  * @param salt Base64
