@@ -1,5 +1,6 @@
 package io.rangeview.view.source;
 
+import io.rangeview.view.stream.FeedPosition;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.ByteReader;
@@ -74,7 +75,8 @@ public final class FeedSource implements ReplicaObserver {
     public void handleBatch(BaseReplica replica, AppliedBatch batch) {
         RangeSource source = getOrCreateSource(replica, batch.record().firstIndex() - 1);
         if (!batch.deltas().isEmpty()) {
-            recentDeltas.addBatch(source.getRecentDeltas(), batch);
+            FeedPosition end = FeedPosition.createExact(batch.record().getLastIndex(), batch.record().getLastChain());
+            source.getRecentDeltas().addBatch(new DeltaBatch(end, batch.deltas()), batch.deltaBytes());
         }
         source.checkSchema();
     }
@@ -91,6 +93,7 @@ public final class FeedSource implements ReplicaObserver {
         RangeSource source = sourcesByRange.get(replica.getRange());
         if (source != null) {
             source.listFeeds().forEach(feed -> control.rejectFeed(feed, RejectionCause.UNAVAILABLE));
+            source.getRecentDeltas().close();
             sourcesByRange.remove(replica.getRange());
         }
     }
@@ -98,7 +101,7 @@ public final class FeedSource implements ReplicaObserver {
     private RangeSource getOrCreateSource(BaseReplica replica, long startIndex) {
         RangeSource source = sourcesByRange.get(replica.getRange());
         if (source == null) {
-            source = new RangeSource(replica, startIndex, feedIndex, control);
+            source = new RangeSource(replica, recentDeltas.openRange(startIndex), feedIndex, control);
             sourcesByRange.put(replica.getRange(), source);
         }
         return source;

@@ -29,10 +29,9 @@ final class RangeSource {
     private int liveFeedCount;
     private long confirmedRound;
 
-    /** Creates the source of a replica whose deltas after {@code startIndex} will be added to {@link #getRecentDeltas}. */
-    RangeSource(BaseReplica replica, long startIndex, FeedIndex feedIndex, FeedControl control) {
+    RangeSource(BaseReplica replica, RecentDeltas.RangeDeltas recentDeltas, FeedIndex feedIndex, FeedControl control) {
         this.replica = replica;
-        this.recentDeltas = new RecentDeltas.RangeDeltas(startIndex);
+        this.recentDeltas = recentDeltas;
         this.feedIndex = feedIndex;
         this.control = control;
         this.checkedSchema = replica.getSchema();
@@ -135,7 +134,7 @@ final class RangeSource {
         liveFeedCount++;
         feedIndex.addFeed(feed);
         long cursor = feed.getPosition().cursor();
-        for (RecentDeltas.Batch batch : recentDeltas.listBatchesAfter(cursor)) {
+        for (DeltaBatch batch : recentDeltas.listBatchesAfter(cursor)) {
             boolean hasDeltas = false;
             for (ViewDelta delta : batch.deltas()) {
                 boolean isSubscribed = delta.viewId() == feed.getViewId()
@@ -158,25 +157,26 @@ final class RangeSource {
                     .filter(feed -> feed.getStage() == OutgoingFeed.Stage.LIVE && !canStartLiveFrames(feed))
                     .forEach(feed -> control.rejectFeed(feed, RejectionCause.QUEUE_FULL));
         }
+        recentDeltas.releaseBatches(verifiedIndex, batch -> sendReleasedDeltas(batch, previousIndex));
+    }
+
+    private void sendReleasedDeltas(DeltaBatch batch, long afterIndex) {
         List<OutgoingFeed> dueFeeds = new ArrayList<>();
-        for (RecentDeltas.Batch batch : recentDeltas.listBatchesAfter(previousIndex)) {
-            for (ViewDelta delta : batch.deltas()) {
-                if (delta.index() > previousIndex && delta.index() <= verifiedIndex) {
-                    feedIndex.distributeDelta(replica.getRange(), delta, dueFeeds);
-                }
+        for (ViewDelta delta : batch.deltas()) {
+            if (delta.index() > afterIndex && delta.index() <= released.cursor()) {
+                feedIndex.distributeDelta(replica.getRange(), delta, dueFeeds);
             }
-            for (OutgoingFeed feed : dueFeeds) {
-                if (feed.getSender().isLiveQueueFull()) {
-                    control.rejectFeed(feed, RejectionCause.QUEUE_FULL);
-                } else {
-                    feed.sendLiveFrame(getReleasedEnd(batch));
-                }
+        }
+        for (OutgoingFeed feed : dueFeeds) {
+            if (feed.getSender().isLiveQueueFull()) {
+                control.rejectFeed(feed, RejectionCause.QUEUE_FULL);
+            } else {
+                feed.sendLiveFrame(getReleasedEnd(batch));
             }
-            dueFeeds.clear();
         }
     }
 
-    private FeedPosition getReleasedEnd(RecentDeltas.Batch batch) {
+    private FeedPosition getReleasedEnd(DeltaBatch batch) {
         return batch.end().cursor() < released.cursor() ? batch.end() : released;
     }
 

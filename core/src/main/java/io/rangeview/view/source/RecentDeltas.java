@@ -1,19 +1,21 @@
 package io.rangeview.view.source;
 
 import io.rangeview.runtime.Clock;
-import io.rangeview.table.apply.AppliedBatch;
-import io.rangeview.table.apply.ViewDelta;
-import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.StreamEvent;
 import io.rangeview.view.stream.StreamTiming;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * The view deltas that one shard's base replicas have derived in the last seconds. They wait here for verification, and then
- * let a feed that comes from another source, or from a catch-up, continue with live frames. All ranges share one size limit,
- * and the oldest deltas are dropped first.
+ * move to a {@link DeltaArchive}, from which a feed that comes from another source, or from a catch-up, continues with live
+ * frames. All ranges share one size limit. Archived deltas are dropped first, and then the oldest of the others.
  */
 final class RecentDeltas {
     /** A live frame holds the deltas of one batch, and only a catch-up can divide them. */
@@ -21,20 +23,20 @@ final class RecentDeltas {
 
     private final Clock clock;
     private final long maxBytes;
-    /** One element for each batch of all ranges, in the order in which they were added. */
-    private final ArrayDeque<RangeDeltas> owners = new ArrayDeque<>();
+    private final DeltaArchive archive;
+    private final Set<RangeDeltas> ranges = new LinkedHashSet<>();
+    private long unreleasedBytes;
 
-    private long byteCount;
-
-    /** The deltas of one applied batch, which ends at {@code end}. */
-    record Batch(List<ViewDelta> deltas, FeedPosition end, long byteCount, long addedNanos) {}
+    private record UnreleasedBatch(DeltaBatch batch, int byteCount, long addedNanos) {}
 
     /** The batches of one replica. */
-    static final class RangeDeltas {
-        private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+    final class RangeDeltas {
+        private final ArrayDeque<UnreleasedBatch> unreleasedBatches = new ArrayDeque<>();
+        private final LongConsumer removalListener = this::recordRemovalUpTo;
+        private long lastArchiveAddress = DeltaArchive.NO_ADDRESS;
         private long startIndex;
 
-        RangeDeltas(long startIndex) {
+        private RangeDeltas(long startIndex) {
             this.startIndex = startIndex;
         }
 
@@ -43,51 +45,101 @@ final class RecentDeltas {
             return startIndex <= cursor;
         }
 
-        List<Batch> listBatchesAfter(long cursor) {
-            List<Batch> laterBatches = new ArrayList<>(2);
-            for (Batch batch : batches.reversed()) {
-                if (batch.end().cursor() <= cursor) {
+        /** Adds the replica's next batch, whose keys and values have {@code deltaBytes}. */
+        void addBatch(DeltaBatch batch, long deltaBytes) {
+            long byteCount = deltaBytes + 2L * StreamEvent.OVERHEAD_BYTES * (batch.deltas().size() + 1);
+            if (byteCount > Math.min(maxBytes, MAX_BATCH_BYTES)) {
+                recordRemovalUpTo(batch.end().cursor());
+                return;
+            }
+            unreleasedBatches.addLast(new UnreleasedBatch(batch, (int) byteCount, clock.getMonotonicNanos()));
+            unreleasedBytes += byteCount;
+            enforceLimit();
+        }
+
+        /**
+         * Passes each unreleased batch that has a delta at or below {@code index} to {@code sender}, and archives those that
+         * end there or earlier. So a batch that spans {@code index} is passed again by the next call.
+         */
+        void releaseBatches(long index, Consumer<DeltaBatch> sender) {
+            while (!unreleasedBatches.isEmpty()) {
+                UnreleasedBatch first = unreleasedBatches.getFirst();
+                if (first.batch().deltas().getFirst().index() <= index) {
+                    sender.accept(first.batch());
+                }
+                if (first.batch().end().cursor() > index) {
                     break;
                 }
-                laterBatches.add(batch);
+                removeFirstBatch();
+                lastArchiveAddress = archive.appendBatch(
+                        first.batch(), first.byteCount(), lastArchiveAddress, removalListener, clock.getMonotonicNanos());
             }
-            return laterBatches.reversed();
+            enforceLimit();
+        }
+
+        List<DeltaBatch> listBatchesAfter(long cursor) {
+            List<DeltaBatch> batches = new ArrayList<>(archive.readBatchesAfter(cursor, lastArchiveAddress));
+            for (UnreleasedBatch unreleased : unreleasedBatches) {
+                if (unreleased.batch().end().cursor() > cursor) {
+                    batches.add(unreleased.batch());
+                }
+            }
+            return batches;
+        }
+
+        void close() {
+            while (!unreleasedBatches.isEmpty()) {
+                dropFirstBatch();
+            }
+            ranges.remove(this);
+        }
+
+        private void dropFirstBatch() {
+            recordRemovalUpTo(removeFirstBatch().end().cursor());
+        }
+
+        private DeltaBatch removeFirstBatch() {
+            UnreleasedBatch first = unreleasedBatches.removeFirst();
+            unreleasedBytes -= first.byteCount();
+            return first.batch();
+        }
+
+        private void recordRemovalUpTo(long index) {
+            startIndex = Math.max(startIndex, index);
         }
     }
 
     RecentDeltas(Clock clock, long maxBytes) {
         this.clock = clock;
         this.maxBytes = maxBytes;
+        this.archive = new DeltaArchive(maxBytes);
     }
 
-    void addBatch(RangeDeltas range, AppliedBatch batch) {
-        long lastIndex = batch.record().getLastIndex();
-        long batchBytes = batch.deltaBytes()
-                + 2L * StreamEvent.OVERHEAD_BYTES * (batch.deltas().size() + 1);
-        if (batchBytes > Math.min(maxBytes, MAX_BATCH_BYTES)) {
-            range.startIndex = lastIndex;
-            return;
-        }
-        FeedPosition end = FeedPosition.createExact(lastIndex, batch.record().getLastChain());
-        range.batches.addLast(new Batch(batch.deltas(), end, batchBytes, clock.getMonotonicNanos()));
-        owners.addLast(range);
-        byteCount += batchBytes;
-        while (byteCount > maxBytes) {
-            removeOldestBatch();
-        }
+    /** Returns the deltas of a replica whose batches after {@code startIndex} will be added. */
+    RangeDeltas openRange(long startIndex) {
+        RangeDeltas range = new RangeDeltas(startIndex);
+        ranges.add(range);
+        return range;
     }
 
     void removeExpiredBatches() {
-        long oldestNanos = clock.getMonotonicNanos() - StreamTiming.DELTA_RETENTION_NANOS;
-        while (!owners.isEmpty() && owners.getFirst().batches.getFirst().addedNanos() - oldestNanos < 0) {
-            removeOldestBatch();
+        archive.removeChunksBefore(clock.getMonotonicNanos() - StreamTiming.DELTA_RETENTION_NANOS);
+    }
+
+    private void enforceLimit() {
+        while (archive.getByteCount() > 0 && archive.getByteCount() + unreleasedBytes > maxBytes) {
+            archive.removeOldestChunk();
+        }
+        while (unreleasedBytes > maxBytes) {
+            findLongestWaitingRange().dropFirstBatch();
         }
     }
 
-    private void removeOldestBatch() {
-        RangeDeltas range = owners.removeFirst();
-        Batch batch = range.batches.removeFirst();
-        range.startIndex = Math.max(range.startIndex, batch.end().cursor());
-        byteCount -= batch.byteCount();
+    private RangeDeltas findLongestWaitingRange() {
+        long nowNanos = clock.getMonotonicNanos();
+        return ranges.stream()
+                .filter(range -> !range.unreleasedBatches.isEmpty())
+                .max(Comparator.comparingLong(range -> nowNanos - range.unreleasedBatches.getFirst().addedNanos()))
+                .orElseThrow();
     }
 }
