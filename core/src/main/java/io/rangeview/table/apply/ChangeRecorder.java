@@ -1,5 +1,6 @@
 package io.rangeview.table.apply;
 
+import io.rangeview.table.row.ViewInput;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.changelog.ColumnMask;
@@ -82,10 +83,12 @@ final class ChangeRecorder {
         List<SegmentChange> segmentChanges = new ArrayList<>(views.size() + 1);
         BitSet changedColumnIds = views.isEmpty() ? new BitSet(0) : newRow.findChangedColumns(oldRow);
         boolean hasExpiry = oldRow.expiry() != null || newRow.expiry() != null;
+        ViewInput oldInput = new ViewInput(editor.getKey(), oldRow, editor);
+        ViewInput newInput = new ViewInput(editor.getKey(), newRow, editor);
         for (ViewFunction view : views) {
             if (hasExpiry || view.dependsOnColumns(changedColumnIds)) {
-                ViewRow oldViewRow = view.deriveRow(editor.getKey(), oldRow, editor);
-                ViewRow newViewRow = view.deriveNextRow(oldViewRow, changedColumnIds, editor.getKey(), newRow, editor);
+                ViewRow oldViewRow = view.deriveRow(oldInput);
+                ViewRow newViewRow = view.deriveNextRow(oldViewRow, changedColumnIds, newInput);
                 recordViewChange(view.getView().id(), oldViewRow, newViewRow, editor, segmentChanges);
             }
         }

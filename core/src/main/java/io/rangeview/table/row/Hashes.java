@@ -16,7 +16,11 @@ public final class Hashes {
 
     /** Returns a row's term in a digest, or 0 for no row. The record includes the hashes of its large cells. */
     public static long hashRow(byte[] key, byte @Nullable [] record) {
-        return record == null ? 0 : combine(hashBytes(key), hashBytes(record));
+        return record == null ? 0 : hashRow(key, hashBytes(record));
+    }
+
+    static long hashRow(byte[] key, long recordHash) {
+        return combine(hashBytes(key), recordHash);
     }
 
     public static long combine(long first, long second) {

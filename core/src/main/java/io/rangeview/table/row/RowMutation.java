@@ -21,6 +21,12 @@ public record RowMutation(
         byte[] key, byte @Nullable [] record, List<LargeValue> largeValues, List<Integer> removedLargeColumnIds)
         implements Encodable {
 
+    /** Nearly all mutations have two empty lists. Sharing one saves two cache misses on each thread that handles them. */
+    public RowMutation {
+        largeValues = largeValues.isEmpty() ? List.of() : largeValues;
+        removedLargeColumnIds = removedLargeColumnIds.isEmpty() ? List.of() : removedLargeColumnIds;
+    }
+
     /** The value of one large cell. */
     public record LargeValue(int columnId, byte[] value) implements Encodable {
         @Override

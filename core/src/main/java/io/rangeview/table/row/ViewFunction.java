@@ -77,6 +77,14 @@ public final class ViewFunction {
 
     /** Returns the view row of the base row at {@code baseKey}, or null if it has none. */
     public @Nullable ViewRow deriveRow(byte[] baseKey, BaseRow row, ValueLoader loader) {
+        return deriveRow(new ViewInput(baseKey, row, loader));
+    }
+
+    /** Returns the view row of {@code input}, or null if it has none. */
+    public @Nullable ViewRow deriveRow(ViewInput input) {
+        byte[] baseKey = input.baseKey;
+        BaseRow row = input.row;
+        ValueLoader loader = input.loader;
         List<byte[]> partitionKey = loadKeyValues(view.partitionKey(), row, loader);
         List<byte[]> clustering = partitionKey == null ? null : loadKeyValues(view.clusteringKey(), row, loader);
         if (partitionKey == null || clustering == null || !filter.matchesRow(row, loader)) {
@@ -93,20 +101,20 @@ public final class ViewFunction {
                     .writeRaw(RowKeys.getPartitionPrefix(baseKey))
                     .toByteArray();
         }
-        return createRow(toStoredKey(key, baseKey), baseKey, row, loader);
+        return createRow(toStoredKey(key, baseKey), input);
     }
 
     /**
-     * Returns what {@link #deriveRow} would, from the view row of an earlier version of {@code row}.
+     * Returns what {@link #deriveRow} would, from the view row of an earlier version of {@code input}.
      *
      * @param changedColumnIds includes each column whose value differs between the versions
      */
     public @Nullable ViewRow deriveNextRow(
-            @Nullable ViewRow oldViewRow, BitSet changedColumnIds, byte[] baseKey, BaseRow row, ValueLoader loader) {
-        if (filter.dependsOnColumns(changedColumnIds) || filter.dependsOnExpiry() || hasOversizedKey(row)) {
-            return deriveRow(baseKey, row, loader);
+            @Nullable ViewRow oldViewRow, BitSet changedColumnIds, ViewInput input) {
+        if (filter.dependsOnColumns(changedColumnIds) || filter.dependsOnExpiry() || hasOversizedKey(input.row)) {
+            return deriveRow(input);
         }
-        return oldViewRow == null ? null : createRow(oldViewRow.key(), baseKey, row, loader);
+        return oldViewRow == null ? null : createRow(oldViewRow.key(), input);
     }
 
     /** Returns whether the value of any of {@code columnIds} can change a view row. */
@@ -151,7 +159,8 @@ public final class ViewFunction {
                 RowKeys.getToken(baseKey));
     }
 
-    private ViewRow createRow(byte[] key, byte[] baseKey, BaseRow row, ValueLoader loader) {
+    private ViewRow createRow(byte[] key, ViewInput input) {
+        BaseRow row = input.row;
         List<Cell> cells = new ArrayList<>(row.cells().size());
         for (int index = 0; index < row.cells().size(); index++) {
             Cell cell = row.cells().get(index);
@@ -159,8 +168,7 @@ public final class ViewFunction {
                 cells.add(cell);
             }
         }
-        return ViewRow.create(
-                key, cells, filter.deriveExpiry(row, this::isSelectedColumn, loader), RowKeys.getToken(baseKey));
+        return input.createRow(key, cells, filter.deriveExpiry(row, this::isSelectedColumn, input.loader));
     }
 
     /** Every written value was validated, so stored ones are validated again only to explain a failure. */

@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * A view row. It has no timestamps and no tombstones. The record is a {@link CellSection} and the high four bytes of
  * the base row's token, which name the row's segment.
  */
-public record ViewRow(byte[] key, byte[] record, List<Cell> cells) {
+public record ViewRow(byte[] key, byte[] record, long recordHash, List<Cell> cells) {
+    private ViewRow(byte[] key, byte[] record, List<Cell> cells) {
+        this(key, record, Hashes.hashBytes(record), cells);
+    }
+
     public static ViewRow create(byte[] key, List<Cell> cells, @Nullable RowExpiry expiry, long baseToken) {
         return create(key, new CellSection(false, expiry, cells), baseToken);
     }
@@ -73,6 +77,10 @@ public record ViewRow(byte[] key, byte[] record, List<Cell> cells) {
     }
 
     public long computeHash() {
-        return Hashes.hashRow(key, record);
+        return Hashes.hashRow(key, recordHash);
+    }
+
+    ViewRow withKey(byte[] otherKey) {
+        return new ViewRow(otherKey, record, recordHash, cells);
     }
 }
