@@ -1,6 +1,5 @@
 package io.rangeview.table.apply;
 
-import io.rangeview.table.row.ViewInput;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.changelog.ColumnMask;
@@ -13,6 +12,7 @@ import io.rangeview.table.row.LargeCells;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.ValueLoader;
 import io.rangeview.table.row.ViewFunction;
+import io.rangeview.table.row.ViewInput;
 import io.rangeview.table.row.ViewRow;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -109,8 +109,7 @@ public final class ViewFunction {
      *
      * @param changedColumnIds includes each column whose value differs between the versions
      */
-    public @Nullable ViewRow deriveNextRow(
-            @Nullable ViewRow oldViewRow, BitSet changedColumnIds, ViewInput input) {
+    public @Nullable ViewRow deriveNextRow(@Nullable ViewRow oldViewRow, BitSet changedColumnIds, ViewInput input) {
         if (filter.dependsOnColumns(changedColumnIds) || filter.dependsOnExpiry() || hasOversizedKey(input.row)) {
             return deriveRow(input);
         }

@@ -25,6 +25,7 @@ record DeltaBatch(FeedPosition end, List<ViewDelta> deltas) implements Encodable
     }
 
     private static ViewDelta readDelta(ByteReader reader) {
-        return new ViewDelta(reader.readVarLong(), reader.readVarInt(), reader.readVarInt(), RowMutation.readFrom(reader));
+        return new ViewDelta(
+                reader.readVarLong(), reader.readVarInt(), reader.readVarInt(), RowMutation.readFrom(reader));
     }
 }

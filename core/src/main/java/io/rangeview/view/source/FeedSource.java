@@ -1,6 +1,5 @@
 package io.rangeview.view.source;
 
-import io.rangeview.view.stream.FeedPosition;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.ByteReader;
@@ -10,6 +9,7 @@ import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.ReplicaObserver;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
+import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.RejectionCause;
 import io.rangeview.view.stream.SegmentState;
 import io.rangeview.view.stream.SourceMessage;
@@ -75,7 +75,8 @@ public final class FeedSource implements ReplicaObserver {
     public void handleBatch(BaseReplica replica, AppliedBatch batch) {
         RangeSource source = getOrCreateSource(replica, batch.record().firstIndex() - 1);
         if (!batch.deltas().isEmpty()) {
-            FeedPosition end = FeedPosition.createExact(batch.record().getLastIndex(), batch.record().getLastChain());
+            FeedPosition end = FeedPosition.createExact(
+                    batch.record().getLastIndex(), batch.record().getLastChain());
             source.getRecentDeltas().addBatch(new DeltaBatch(end, batch.deltas()), batch.deltaBytes());
         }
         source.checkSchema();

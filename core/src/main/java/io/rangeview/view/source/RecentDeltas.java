@@ -47,7 +47,8 @@ final class RecentDeltas {
 
         /** Adds the replica's next batch, whose keys and values have {@code deltaBytes}. */
         void addBatch(DeltaBatch batch, long deltaBytes) {
-            long byteCount = deltaBytes + 2L * StreamEvent.OVERHEAD_BYTES * (batch.deltas().size() + 1);
+            long byteCount = deltaBytes
+                    + 2L * StreamEvent.OVERHEAD_BYTES * (batch.deltas().size() + 1);
             if (byteCount > Math.min(maxBytes, MAX_BATCH_BYTES)) {
                 recordRemovalUpTo(batch.end().cursor());
                 return;
@@ -72,7 +73,11 @@ final class RecentDeltas {
                 }
                 removeFirstBatch();
                 lastArchiveAddress = archive.appendBatch(
-                        first.batch(), first.byteCount(), lastArchiveAddress, removalListener, clock.getMonotonicNanos());
+                        first.batch(),
+                        first.byteCount(),
+                        lastArchiveAddress,
+                        removalListener,
+                        clock.getMonotonicNanos());
             }
             enforceLimit();
         }
@@ -139,7 +144,8 @@ final class RecentDeltas {
         long nowNanos = clock.getMonotonicNanos();
         return ranges.stream()
                 .filter(range -> !range.unreleasedBatches.isEmpty())
-                .max(Comparator.comparingLong(range -> nowNanos - range.unreleasedBatches.getFirst().addedNanos()))
+                .max(Comparator.comparingLong(
+                        range -> nowNanos - range.unreleasedBatches.getFirst().addedNanos()))
                 .orElseThrow();
     }
 }
