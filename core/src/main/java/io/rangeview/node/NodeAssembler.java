@@ -116,7 +116,11 @@ final class NodeAssembler implements ViewReplicaControl {
         ClusterDatabase database = new ClusterDatabase(
                 metadataService, shards.stream().map(Shard::getCoordinator).toList());
         var backupEnvironment = new TaskEnvironment(
-                firstShard.getRuntime(), environment.backupStorage(), firstShard.getMaintenanceBudget(), database);
+                firstShard.getRuntime(),
+                environment.backupStorage(),
+                firstShard.getMaintenanceBudget(),
+                environment.baseStore(),
+                database);
         var backupTasks = new TaskExecutor(
                 backupEnvironment,
                 new LocalReplicas(firstShard.getRuntime(), createCalls(firstShard, Shard::getReplicas)));

@@ -104,7 +104,7 @@ final class RangeLoad {
         byteCount += entryBytes;
         rowCount += entry.rowCount();
         return environment
-                .paceChunk((long) WRITE_COST_FACTOR * entryBytes, (long) WRITE_COST_FACTOR * entry.rowCount())
+                .paceWrite((long) WRITE_COST_FACTOR * entryBytes, (long) WRITE_COST_FACTOR * entry.rowCount())
                 .thenCompose(_ -> steps.repeatStep(() -> attemptWrite(entry)));
     }
 

@@ -5,15 +5,27 @@ import io.rangeview.coordinator.ClusterDatabase;
 import io.rangeview.flow.MaintenanceBudget;
 import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.storage.Store;
 import java.util.concurrent.CompletableFuture;
 
 /** What backup and restore use of their node. They run on shard 0. */
 public record TaskEnvironment(
-        ShardRuntime runtime, BackupStorage storage, MaintenanceBudget budget, ClusterDatabase database) {
+        ShardRuntime runtime,
+        BackupStorage storage,
+        MaintenanceBudget budget,
+        Store baseStore,
+        ClusterDatabase database) {
     /** Charges a chunk to the node's budget, and completes when the next may start. */
     CompletableFuture<Boolean> paceChunk(long byteCount, long rowCount) {
         CompletableFuture<Boolean> future = new CompletableFuture<>();
         budget.paceRead(MaintenancePriority.REBUILD, byteCount, rowCount, () -> future.complete(true));
+        return future;
+    }
+
+    /** As {@link #paceChunk}, for rows to store. All nodes receive equal shares, so this node's store stands for theirs. */
+    CompletableFuture<Boolean> paceWrite(long byteCount, long rowCount) {
+        CompletableFuture<Boolean> future = new CompletableFuture<>();
+        budget.paceWrite(MaintenancePriority.REBUILD, baseStore, byteCount, rowCount, () -> future.complete(true));
         return future;
     }
 }

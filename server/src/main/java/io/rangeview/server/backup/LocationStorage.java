@@ -2,6 +2,7 @@ package io.rangeview.server.backup;
 
 import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.BackupStorage;
+import io.rangeview.runtime.ThreadPriority;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
@@ -14,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Calls the store of each location on threads of its own, so that a location that hangs delays no flush or scan. */
 public final class LocationStorage implements BackupStorage {
     /** Idle threads end, so the pool needs no shutdown. Tasks bound the number of calls. */
-    private final Executor executor = Executors.newCachedThreadPool(
-            Thread.ofPlatform().name("backup-", 0).daemon().factory());
+    private final Executor executor = Executors.newCachedThreadPool(LocationStorage::createThread);
 
     private final FileStore directoryStore = new DirectoryStore();
     private final Map<String, String> environment;
@@ -55,6 +55,13 @@ public final class LocationStorage implements BackupStorage {
     @Override
     public CompletableFuture<Map<String, Long>> listFiles(String location, String directory) {
         return startCall("list", location, directory, store -> store.listFiles(location, directory));
+    }
+
+    private static Thread createThread(Runnable task) {
+        return Thread.ofPlatform().name("backup").daemon().unstarted(() -> {
+            ThreadPriority.BACKGROUND.applyToCurrentThread();
+            task.run();
+        });
     }
 
     /** A node that uses no S3 location loads no class of the client. */
