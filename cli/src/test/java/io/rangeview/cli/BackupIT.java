@@ -1,5 +1,6 @@
 package io.rangeview.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,9 +17,14 @@ import io.rangeview.cli.fixture.ProcessCluster;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.ClusterDirectory;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -97,6 +103,7 @@ class BackupIT {
     void undoesDeleteFromEarlierBackupAndRefusesDamagedOne() throws Exception {
         Path location = directory.resolve("weekly");
         List<String> expectedRows = readRows(session, "stops");
+        double previousEndSeconds = readLastBackupEndSeconds();
         String firstName = runCommand("backup", "--to", location, "--json")
                 .assertSuccess()
                 .parseJson()
@@ -105,7 +112,8 @@ class BackupIT {
         session.execute("DELETE FROM freight.stops WHERE id = 1 AND stop = 1");
         var secondBackup =
                 runCommand("backup", "--to", location, "--json").assertSuccess().parseJson();
-        assertThat(secondBackup.get("rebuilt_rows").asInt()).isOne();
+        assertThat(secondBackup.get("copied_rows").asInt()).isOne();
+        assertThat(readLastBackupEndSeconds()).isGreaterThan(previousEndSeconds);
 
         runCommand("restore", "--from", location, "--backup", firstName, "--table=freight.stops", "--as=freight.old")
                 .assertSuccess();
@@ -132,6 +140,25 @@ class BackupIT {
         String login = "--cluster-directory=" + cluster.getClusterDirectory();
         return cluster.runCommand(
                 Stream.concat(Stream.of(arguments), Stream.of(login)).toArray());
+    }
+
+    private static double readLastBackupEndSeconds() throws IOException, InterruptedException {
+        String prefix = "rangeview_last_backup_end_timestamp_seconds ";
+        String login = adminCredentials.userName() + ":" + adminCredentials.password();
+        URI uri = URI.create(
+                "https://%s:%d/metrics".formatted(cluster.getNode(1).address(), NodeConfiguration.DEFAULT_ADMIN_PORT));
+        HttpRequest request = HttpRequest.newBuilder(uri)
+                .header("Authorization", "Basic " + Base64.getEncoder().encodeToString(login.getBytes(UTF_8)))
+                .build();
+        try (HttpClient client = HttpClient.newBuilder()
+                .sslContext(adminCredentials.sslContext())
+                .build()) {
+            return client.send(request, HttpResponse.BodyHandlers.ofLines())
+                    .body()
+                    .filter(line -> line.startsWith(prefix))
+                    .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
+                    .sum();
+        }
     }
 
     private static CqlSession openSession(ClientCredentials credentials) throws IOException {

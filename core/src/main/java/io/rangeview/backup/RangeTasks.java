@@ -72,7 +72,7 @@ final class RangeTasks {
             future.complete(resultsByRange);
         }
         long capacity =
-                (long) MAX_TASKS_PER_NODE * driver.getMetadata().members().size();
+                (long) MAX_TASKS_PER_NODE * driver.listReachableMembers().size();
         for (int range = waitingRanges.nextSetBit(0);
                 range >= 0 && !future.isDone() && countStartedTasks() < capacity;
                 range = waitingRanges.nextSetBit(range + 1)) {

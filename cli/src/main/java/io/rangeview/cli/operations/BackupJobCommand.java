@@ -10,6 +10,7 @@ import io.rangeview.cli.console.Poller;
 import io.rangeview.cli.console.Quantities;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,6 +23,16 @@ abstract class BackupJobCommand extends BaseCommand {
     @Mixin
     ConnectionArguments connection;
 
+    /** The output of {@code --json}. */
+    record Result(
+            long jobId,
+            String state,
+            @Nullable String location,
+            @Nullable String backup,
+            long copiedRows,
+            long copiedBytes,
+            @Nullable String failure) {}
+
     @Override
     public final Integer call() throws IOException, InterruptedException {
         checkOptions();
@@ -30,7 +41,14 @@ abstract class BackupJobCommand extends BaseCommand {
         getErrorOutput().println("Started job " + jobId + "; it continues if this command is interrupted.");
         JobStatus job = client.waitUntilJobEnds(jobId, Poller.NO_TIMEOUT);
         if (isJson) {
-            printJson(job);
+            printJson(new Result(
+                    job.id(),
+                    job.state(),
+                    job.location(),
+                    job.backup(),
+                    job.rebuiltRows(),
+                    job.scannedBytes(),
+                    job.failure()));
         }
         JobStartingCommand.checkJobDone(job);
         if (!isJson) {

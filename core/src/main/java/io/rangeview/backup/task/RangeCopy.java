@@ -92,12 +92,14 @@ final class RangeCopy {
         if (image == null || image.layers().size() >= (isCut ? 2 : 1) * MAX_LAYER_COUNT) {
             return replaceImage();
         }
-        if (!isInChangeLog(image)) {
-            return extendByComparison(image, fileNames);
-        }
-        return isCut
-                ? addLayer(image.layers(), new ChangedRows(scan, image.index()))
-                : completedFuture(TaskResult.EMPTY);
+        return steps.runOnWorker(() -> isInChangeLog(image)).thenCompose(isInChangeLog -> {
+            if (!isInChangeLog) {
+                return extendByComparison(image, fileNames);
+            }
+            return isCut
+                    ? addLayer(image.layers(), new ChangedRows(scan, image.index()))
+                    : completedFuture(TaskResult.EMPTY);
+        });
     }
 
     private CompletableFuture<TaskResult> replaceImage() {

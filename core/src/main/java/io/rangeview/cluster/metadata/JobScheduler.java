@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The life cycle of jobs: admission from the queue, phases, and the bounded history. */
@@ -86,8 +87,11 @@ record JobScheduler(MetadataDraft draft) {
                         && other.id() != job.id())
                 .toList();
         if (history.size() >= HISTORY_LENGTH) {
-            List<Job> evictable =
-                    history.stream().filter(other -> !isLatestFullRepair(other)).toList();
+            List<Job> evictable = history.stream()
+                    .filter(other ->
+                            !isLatestDone(other, specification -> specification.isFullRepair(draft.ranges.size())))
+                    .filter(other -> !isLatestDone(other, specification -> specification.kind() == JobKind.BACKUP))
+                    .toList();
             draft.jobs = MetadataDraft.remove(
                     draft.jobs, Collections.min(evictable, Comparator.comparingLong(Job::endedAtMillis)));
         }
@@ -106,11 +110,10 @@ record JobScheduler(MetadataDraft draft) {
         }
     }
 
-    /** That job stays in the history, because monitoring reports its age. */
-    private boolean isLatestFullRepair(Job job) {
+    /** The latest full repair and the latest backup stay in the history, because monitoring reports their age. */
+    private boolean isLatestDone(Job job, Predicate<JobSpecification> filter) {
         return draft.jobs.stream()
-                .filter(other ->
-                        other.state() == JobState.DONE && other.specification().isFullRepair(draft.ranges.size()))
+                .filter(other -> other.state() == JobState.DONE && filter.test(other.specification()))
                 .max(Comparator.comparingLong(Job::endedAtMillis).thenComparingLong(Job::id))
                 .filter(latest -> latest.id() == job.id())
                 .isPresent();

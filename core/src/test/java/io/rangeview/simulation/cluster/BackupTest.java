@@ -197,6 +197,35 @@ class BackupTest {
     }
 
     @Test
+    void backsUpAndRestoresWhileNodeStaysDown() {
+        ShipmentCluster cluster = createBackedUpCluster();
+        getFiles(cluster).clear();
+        long jobId = startJob(cluster, JobKind.BACKUP, WHOLE_BACKUP);
+        cluster.getMachine(2).crash();
+
+        awaitJob(cluster, jobId);
+        awaitJob(cluster, startJob(cluster, JobKind.RESTORE, TABLE_COPY));
+
+        cluster.getMachine(2).start();
+        assertThat(describeRows(cluster, "copy")).hasSize(ROW_COUNT).isEqualTo(describeRows(cluster, "shipments"));
+    }
+
+    @Test
+    void failsWhenLocationKeepsFailingAndKeepsLatestBackupInHistory() {
+        ShipmentCluster cluster = createBackedUpCluster();
+        Job completedBackup = getMetadata(cluster).jobs().getLast();
+        cluster.getCluster().getBackupStorage().setFailing(true);
+
+        for (int count = 0; count < 34; count++) {
+            assertThat(awaitJob(cluster, startJob(cluster, JobKind.BACKUP, WHOLE_BACKUP))
+                            .failure())
+                    .contains("injected failure");
+        }
+
+        assertThat(getMetadata(cluster).jobs()).hasSizeLessThan(34).contains(completedBackup);
+    }
+
+    @Test
     void refusesToOverwriteTable() {
         ShipmentCluster cluster = createBackedUpCluster();
         Schema schema = getMetadata(cluster).schema();

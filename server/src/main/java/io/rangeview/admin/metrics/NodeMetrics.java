@@ -203,6 +203,19 @@ public record NodeMetrics(
             }
         }
         addLastRepairMetrics(metrics);
+        addLastBackupMetric(metrics);
+    }
+
+    private void addLastBackupMetric(MetricSet metrics) {
+        long endTimeMillis = jobs.stream()
+                .filter(job -> job.kind().equals("BACKUP") && job.state().equals("DONE"))
+                .mapToLong(JobStatus::endTimeMillis)
+                .max()
+                .orElse(0);
+        metrics.addGauge(
+                "last_backup_end_timestamp_seconds",
+                "Unix time at which the latest backup completed, or 0.",
+                endTimeMillis / MILLIS_PER_SECOND);
     }
 
     /** The series exist before the first repair too, so that an alert on its age fires if none ever completes. */

@@ -23,6 +23,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks requests for a backup or restore against the location and the schema, and starts their jobs. Every method blocks. */
@@ -49,7 +50,16 @@ final class BackupOperations {
         if (!request.equals(BackupRequest.ofLocation(request.location()))) {
             throw new AdminException(HTTP_BAD_REQUEST, "a backup takes only the field location");
         }
-        String name = Manifest.createBackupName(listBackupNames(location), Instant.now());
+        // A backup that is still running has a name, and no manifest yet.
+        Stream<String> startedNames = metadataAccess.readLatest().jobs().stream()
+                .filter(job -> !job.state().isTerminal())
+                .flatMap(job -> Stream.ofNullable(job.specification().backup()))
+                .filter(options -> options.location().equals(location))
+                .map(BackupOptions::backupName);
+        List<String> names = Stream.concat(startedNames, listBackupNames(location).stream())
+                .sorted()
+                .toList();
+        String name = Manifest.createBackupName(names, Instant.now());
         return startJob(JobKind.BACKUP, new BackupOptions(location, name, null, null, false), false);
     }
 
