@@ -16,7 +16,7 @@ superuser's password, and certificates named only an IP address.
 | Bouncy Castle's `PEMParser` | It was a dependency already, and reads PKCS #1 and SEC 1 | The JDK's `KeyFactory`, which reads only PKCS #8 |
 | `init` writes no password hash, and a node refuses a hash that differs from a password beside it | A forgotten hash would bring back an old password | |
 | The Spark connector's default ciphers stay refused, and the node logs why | They have no forward secrecy, and need an RSA key and a change to the JDK's security properties | |
-| The CQL commands verify the address for `admin`, and for a role on request | Without that, any certificate of a shared authority could receive the password. A role may also log in to Cassandra, where the check could break working commands | |
+| The CQL commands verify the address, unless `--no-verify-address` is given | Without that, any certificate of a shared authority could receive the password | At first a role had to ask for the check, so that commands against a Cassandra with nameless certificates kept working. That left the leak as the default |
 
 ## The silent handshake failure
 

@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.rangeview.cli.fixture.CommandResult;
 import io.rangeview.cli.fixture.Launcher;
 import io.rangeview.cli.fixture.ProcessCluster;
+import io.rangeview.cli.fixture.TcpProxy;
 import io.rangeview.cli.local.AddressPrefix;
+import io.rangeview.server.config.NodeConfiguration;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -77,6 +79,24 @@ class CommandLineIT {
         }
     }
 
+    /** Reaches the node at an address that its certificate does not name. */
+    private static void checkAddressVerification(String nodeAddress, Path clusterDirectory) throws Exception {
+        String proxyAddress = nodeAddress + "0";
+        try (var _ = new TcpProxy(proxyAddress, nodeAddress, NodeConfiguration.DEFAULT_CQL_PORT)) {
+            ProcessBuilder shell = Launcher.buildCommand(
+                    "shell",
+                    "--host=" + proxyAddress,
+                    "--trusted-certificate=" + clusterDirectory.resolve("ca.crt"),
+                    "--username=admin",
+                    "--password-file=" + clusterDirectory.resolve("admin-password"),
+                    "-e",
+                    "SELECT key FROM system.local");
+            Launcher.runProcess(shell).assertFailure(1, "No subject alternative names matching IP address");
+            shell.command().add("--no-verify-address");
+            Launcher.runProcess(shell).assertSuccess();
+        }
+    }
+
     @Test
     void foregroundNodeRequiresCredentialsFromInitAndStopsOnSigterm() throws Exception {
         String address = AddressPrefix.findFreePrefix(1).getAddress(1);
@@ -109,6 +129,7 @@ class CommandLineIT {
             String createRole = "CREATE ROLE dispatcher WITH PASSWORD = '" + rolePassword + "' AND LOGIN = true";
             shell.command().set(shell.command().indexOf(CREATE_KEYSPACE), createRole);
             Launcher.runProcess(shell).assertSuccess();
+            checkAddressVerification(address, clusterDirectory);
             String adminPassword =
                     Files.readString(clusterDirectory.resolve("admin-password")).strip();
             for (ProcessHandle process : Stream.concat(Stream.of(node.toHandle()), node.descendants())

@@ -1,9 +1,9 @@
 package io.rangeview.bench.workload;
 
+import com.datastax.oss.driver.api.core.ssl.SslEngineFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,14 +11,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param excludedNodes nodes that get no requests, so that a run measures what the other coordinators see
  * @param credentials the login, or null for none
- * @param sslContext enables TLS, or null for plain text
+ * @param sslEngineFactory enables TLS, or null for plain text
  * @param sessionCount driver sessions, each with one generator thread and its own share of the rows
  */
 public record ConnectionOptions(
         List<InetSocketAddress> contactPoints,
         List<InetSocketAddress> excludedNodes,
         @Nullable Credentials credentials,
-        @Nullable SSLContext sslContext,
+        @Nullable SslEngineFactory sslEngineFactory,
         Duration requestTimeout,
         int sessionCount) {
     public static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(10);

@@ -29,8 +29,8 @@ public final class DriverSessions {
         if (credentials != null) {
             builder.withAuthCredentials(credentials.username(), credentials.password());
         }
-        if (options.sslContext() != null) {
-            builder.withSslContext(options.sslContext());
+        if (options.sslEngineFactory() != null) {
+            builder.withSslEngineFactory(options.sslEngineFactory());
         }
         try {
             return builder.build();

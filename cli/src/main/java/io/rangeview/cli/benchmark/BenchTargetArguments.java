@@ -2,7 +2,9 @@ package io.rangeview.cli.benchmark;
 
 import io.rangeview.admin.ClientCredentials;
 import io.rangeview.bench.workload.ConnectionOptions;
+import io.rangeview.cli.client.CqlSessions;
 import io.rangeview.cli.command.CommandException;
+import io.rangeview.cli.command.CqlConnectionArguments;
 import io.rangeview.cli.command.LoginArguments;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -59,6 +61,9 @@ final class BenchTargetArguments {
     @Mixin
     LoginArguments login;
 
+    @Option(names = "--no-verify-address", description = CqlConnectionArguments.NO_VERIFY_ADDRESS_DESCRIPTION)
+    boolean isAddressUnverified;
+
     List<Long> getServerPids() {
         return serverPids == null ? List.of() : serverPids;
     }
@@ -76,7 +81,7 @@ final class BenchTargetArguments {
                 credentials == null
                         ? null
                         : new ConnectionOptions.Credentials(credentials.userName(), credentials.password()),
-                credentials == null ? null : credentials.sslContext(),
+                credentials == null ? null : CqlSessions.createSslEngineFactory(credentials, !isAddressUnverified),
                 Duration.ofMillis(requestTimeoutMillis),
                 sessionCount == null
                         ? Math.clamp(coreCount / CORES_PER_SESSION, 1, MAX_DEFAULT_SESSION_COUNT)
@@ -93,6 +98,7 @@ final class BenchTargetArguments {
         if (address.isUnresolved()) {
             throw new CommandException("unknown host '" + matcher.group(1) + "'");
         }
-        return address;
+        // Without the name, because only the IP address is in every certificate.
+        return new InetSocketAddress(address.getAddress().getHostAddress(), port);
     }
 }

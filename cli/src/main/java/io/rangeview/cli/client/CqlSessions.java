@@ -5,6 +5,7 @@ import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
 import com.datastax.oss.driver.api.core.ssl.ProgrammaticSslEngineFactory;
+import com.datastax.oss.driver.api.core.ssl.SslEngineFactory;
 import io.rangeview.admin.ClientCredentials;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -55,9 +56,18 @@ public final class CqlSessions {
                 .withApplicationName(applicationName)
                 .addContactPoints(contactPoints);
         if (credentials != null) {
-            builder = builder.withSslEngineFactory(new ProgrammaticSslEngineFactory(credentials.sslContext()))
+            builder = builder.withSslEngineFactory(createSslEngineFactory(credentials, /* verifiesAddress= */ true))
                     .withAuthCredentials(credentials.userName(), credentials.password());
         }
         return builder;
+    }
+
+    /** Without {@code verifiesAddress}, the holder of any certificate of a trusted authority can receive the password. */
+    public static SslEngineFactory createSslEngineFactory(ClientCredentials credentials, boolean verifiesAddress) {
+        return new ProgrammaticSslEngineFactory(
+                credentials.sslContext(),
+                /* cipherSuites= */ null,
+                verifiesAddress,
+                /* allowDnsReverseLookupSan= */ false);
     }
 }

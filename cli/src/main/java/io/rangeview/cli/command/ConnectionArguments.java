@@ -4,7 +4,6 @@ import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import com.datastax.oss.driver.api.core.connection.ClosedConnectionException;
-import com.datastax.oss.driver.api.core.ssl.ProgrammaticSslEngineFactory;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.rangeview.admin.ClientCredentials;
 import io.rangeview.cli.client.ClusterClient;
@@ -62,18 +61,16 @@ public class ConnectionArguments extends LoginArguments {
     }
 
     /** With {@code isTlsDisabled}, the password of {@code --username} is sent unencrypted. */
-    final CqlSession openCqlSession(Duration requestTimeout, boolean isTlsDisabled) throws IOException {
+    final CqlSession openCqlSession(Duration requestTimeout, boolean isTlsDisabled, boolean isAddressUnverified)
+            throws IOException {
         InetSocketAddress address = resolveCqlAddress();
         ClientCredentials credentials = isTlsDisabled ? null : readCredentials();
         // For this application name the server sends the cause of a refusal in a form that the driver keeps.
         CqlSessionBuilder builder = CqlSessions.createBuilder(
                 List.of(address), credentials, requestTimeout, CqlServer.SHELL_APPLICATION_NAME);
-        if (credentials != null && shouldVerifyAddress()) {
-            builder = builder.withSslEngineFactory(new ProgrammaticSslEngineFactory(
-                    credentials.sslContext(),
-                    /* cipherSuites= */ null,
-                    /* requireHostnameValidation= */ true,
-                    /* allowDnsReverseLookupSan= */ false));
+        if (credentials != null && isAddressUnverified) {
+            builder = builder.withSslEngineFactory(
+                    CqlSessions.createSslEngineFactory(credentials, /* verifiesAddress= */ false));
         }
         if (isTlsDisabled && userName != null) {
             builder = builder.withAuthCredentials(userName, readPassword());
@@ -89,11 +86,6 @@ public class ConnectionArguments extends LoginArguments {
             throw new CommandException(
                     "cannot connect to " + address.getHostString() + ":" + address.getPort() + ": " + cause, failure);
         }
-    }
-
-    /** A role may log in to Cassandra, whose certificates often name no address. */
-    boolean shouldVerifyAddress() {
-        return userName == null;
     }
 
     /** The driver attaches the socket's own error as a suppressed exception. */

@@ -7,20 +7,16 @@ import picocli.CommandLine.Option;
 
 /** The connection options of the commands that use only CQL, and so also work against Cassandra. */
 public final class CqlConnectionArguments extends ConnectionArguments {
+    public static final String NO_VERIFY_ADDRESS_DESCRIPTION =
+            "Accept any certificate of the trusted authority, for a Cassandra whose certificates name no IP address.";
+
     @Option(
             names = "--no-tls",
             description = "Send the password of --username unencrypted, to a Cassandra cluster without TLS.")
     boolean isTlsDisabled;
 
-    @Option(
-            names = "--verify-address",
-            description = "With --username, require that each node's certificate names its IP address.")
-    boolean isAddressVerificationRequested;
-
-    @Override
-    boolean shouldVerifyAddress() {
-        return isAddressVerificationRequested || super.shouldVerifyAddress();
-    }
+    @Option(names = "--no-verify-address", description = NO_VERIFY_ADDRESS_DESCRIPTION)
+    boolean isAddressUnverified;
 
     public CqlSession openCqlSession(Duration requestTimeout) throws IOException {
         if (isTlsDisabled && (userName == null || trustedCertificateFile != null)) {
@@ -30,6 +26,6 @@ public final class CqlConnectionArguments extends ConnectionArguments {
             throw createUsageError(
                     "--username needs --trusted-certificate, or --no-tls to send the password unencrypted");
         }
-        return openCqlSession(requestTimeout, isTlsDisabled);
+        return openCqlSession(requestTimeout, isTlsDisabled, isAddressUnverified);
     }
 }

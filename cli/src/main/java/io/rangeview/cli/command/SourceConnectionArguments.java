@@ -44,6 +44,9 @@ public final class SourceConnectionArguments {
     @Option(names = "--source-no-tls", description = "Send the password to the source cluster unencrypted.")
     boolean isTlsDisabled;
 
+    @Option(names = "--source-no-verify-address", description = CqlConnectionArguments.NO_VERIFY_ADDRESS_DESCRIPTION)
+    boolean isAddressUnverified;
+
     public CqlSession openCqlSession(Duration requestTimeout) throws IOException {
         boolean hasCertificate = trustedCertificateFile != null;
         boolean hasLoginOption = userName != null || passwordFile != null || hasCertificate || isTlsDisabled;
@@ -60,6 +63,6 @@ public final class SourceConnectionArguments {
         connection.userName = userName;
         connection.passwordFile = passwordFile;
         connection.trustedCertificateFile = trustedCertificateFile;
-        return connection.openCqlSession(requestTimeout, isTlsDisabled);
+        return connection.openCqlSession(requestTimeout, isTlsDisabled, isAddressUnverified);
     }
 }
