@@ -195,7 +195,8 @@ public final class Benchmark {
                 writesPerSecond,
                 options.getMaxInFlight(earlierMeasurements.size(), defaultInFlight),
                 probesPerSecond,
-                options.isSerialReadEnabled());
+                options.isSerialReadEnabled(),
+                options.getManifestPagePercent(earlierMeasurements.size()));
     }
 
     private Measurement measureTraffic(TrafficOptions traffic, Duration warmUp, Duration duration) {
@@ -220,6 +221,7 @@ public final class Benchmark {
         return new Measurement(
                 traffic.isClosedLoop() ? null : traffic.writesPerSecond(),
                 traffic.maxInFlight(),
+                traffic.manifestPagePercent(),
                 statistics,
                 serverCpu,
                 clientCpu,

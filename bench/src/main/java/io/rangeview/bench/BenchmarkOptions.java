@@ -1,5 +1,6 @@
 package io.rangeview.bench;
 
+import io.rangeview.bench.history.Profile;
 import io.rangeview.bench.history.WorkloadOptions;
 import io.rangeview.bench.report.Rate;
 import io.rangeview.bench.workload.ConnectionOptions;
@@ -14,6 +15,7 @@ import java.util.List;
  * @param warmUp unmeasured traffic before the first measurement
  * @param durations one for each rate; the last also applies to further rates
  * @param inFlightLimits as {@code durations}; empty selects the default of the open or closed loop
+ * @param manifestPagePercents as {@code durations}, the share of the pages that also select the manifest
  * @param lagSampleCount the number of lag probes to aim for in each measurement
  * @param serverPids the local processes whose CPU time is measured; may be empty
  */
@@ -26,6 +28,7 @@ public record BenchmarkOptions(
         List<Duration> durations,
         Duration progressInterval,
         List<Integer> inFlightLimits,
+        List<Integer> manifestPagePercents,
         int lagSampleCount,
         boolean isSerialReadEnabled,
         List<Long> serverPids) {
@@ -34,6 +37,7 @@ public record BenchmarkOptions(
         rates = List.copyOf(rates);
         durations = List.copyOf(durations);
         inFlightLimits = List.copyOf(inFlightLimits);
+        manifestPagePercents = List.copyOf(manifestPagePercents);
         serverPids = serverPids.stream().distinct().toList();
         if (rates.isEmpty() || rates.getFirst() instanceof Rate.Relative) {
             throw new IllegalArgumentException("the first rate must be max or a number of writes a second");
@@ -46,6 +50,19 @@ public record BenchmarkOptions(
         requireAtLeast("progressInterval in seconds", progressInterval.toSeconds(), 1);
         requireAtLeast("lagSampleCount", lagSampleCount, 0);
         inFlightLimits.forEach(limit -> requireAtLeast("maxInFlight", limit, 1));
+        requireAtLeast("the number of manifestPagePercents", manifestPagePercents.size(), 1);
+        for (int percent : manifestPagePercents) {
+            if (percent < 0 || percent > 100) {
+                throw new IllegalArgumentException("manifestPagePercent must be in 0..100, got " + percent);
+            }
+            if (percent > 0 && workload.profile() != Profile.FULL) {
+                throw new IllegalArgumentException("pages can select the manifest only with the profile full");
+            }
+        }
+    }
+
+    int getManifestPagePercent(int rateIndex) {
+        return manifestPagePercents.get(Math.min(rateIndex, manifestPagePercents.size() - 1));
     }
 
     Duration getDuration(int rateIndex) {

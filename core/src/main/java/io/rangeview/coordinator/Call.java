@@ -39,6 +39,11 @@ final class Call {
             return false;
         }
 
+        /** Returns the node for the first attempt, or 0 for any replica. */
+        default long getPreferredNodeId() {
+            return ShardRuntime.NO_NODE;
+        }
+
         /** Returns what the call counts against the coordinator's queue limit. */
         int getWeightBytes();
 

@@ -21,6 +21,7 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.ViewBuckets;
+import io.rangeview.schema.ViewDefinition;
 import io.rangeview.table.replica.PartSender;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -240,8 +241,21 @@ public final class ClusterDatabase implements Database {
     /** Reads stored keys that lie within one range. */
     private CompletableFuture<@Nullable ReadResult> readRange(Table table, ReadRequest request) {
         int range = layout.getRange(RowKeys.getToken(request.keys().start()));
-        return startRead(
-                range, table.isView() ? new RangeRequest.ViewRead(request, false) : new RangeRequest.BaseRead(request));
+        ViewDefinition view = table.view();
+        if (view == null) {
+            return startRead(range, new RangeRequest.BaseRead(request));
+        }
+        RangeRequest viewRead = new RangeRequest.ViewRead(request, false);
+        if (!view.referencesLargeCells()) {
+            return startRead(range, viewRead);
+        }
+        Table baseTable = getMetadata().schema().findTable(view.baseTableId());
+        if (baseTable == null) {
+            return CompletableFuture.failedFuture(RequestException.createStaleSchema(table.id()));
+        }
+        return startRead(range, viewRead)
+                .thenCompose(result -> ReferenceResolver.resolveResult(
+                        getCoordinator(range), this::startRead, baseTable, request, requireNonNull(result)));
     }
 
     private static ReadResult addLaterRanges(ReadResult result, KeyRange readKeys, KeyRange requestedKeys) {

@@ -7,6 +7,8 @@ import io.rangeview.codec.Encodable;
 import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.table.changelog.WriteId;
+import io.rangeview.table.read.ReferencedCell;
+import java.util.List;
 
 /** What a coordinator asks of one replica of a range. */
 sealed interface RangeRequest extends Encodable {
@@ -15,6 +17,8 @@ sealed interface RangeRequest extends Encodable {
     int VIEW_READ_TAG = 2;
     int SCHEMA_BARRIER_TAG = 3;
     int LARGE_COLUMNS_TAG = 9;
+    int CELL_READ_TAG = 10;
+    int CURRENT_ROW_READ_TAG = 11;
 
     /**
      * A write for the leader.
@@ -62,6 +66,32 @@ sealed interface RangeRequest extends Encodable {
         }
     }
 
+    /** A read of the base table on behalf of a view read whose result has base references. */
+    sealed interface ReferenceRead extends RangeRequest {
+        int baseTableId();
+
+        ReadRequest viewRead();
+    }
+
+    /** Returns the result of {@link ReferencedCell#readValues}. The cells are in ranges that {@code nodeId} holds. */
+    record CellRead(int baseTableId, ReadRequest viewRead, long nodeId, List<ReferencedCell> cells)
+            implements ReferenceRead {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            viewRead.writeTo(writer.writeByte(CELL_READ_TAG).writeVarLong(baseTableId));
+            writer.writeLong(nodeId).writeList(cells, ReferencedCell::writeTo);
+        }
+    }
+
+    /** Returns the view row that a base row yields after every acknowledged write. */
+    record CurrentRowRead(int baseTableId, ReadRequest viewRead, byte[] baseKey) implements ReferenceRead {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            viewRead.writeTo(writer.writeByte(CURRENT_ROW_READ_TAG).writeVarLong(baseTableId));
+            writer.writeBytes(baseKey);
+        }
+    }
+
     static RangeRequest readFrom(ByteReader reader) {
         int tag = reader.readByte();
         return switch (tag) {
@@ -70,6 +100,14 @@ sealed interface RangeRequest extends Encodable {
             case VIEW_READ_TAG -> new ViewRead(ReadRequest.readFrom(reader), reader.readBoolean());
             case SCHEMA_BARRIER_TAG -> new SchemaBarrier(reader.readVarLong());
             case LARGE_COLUMNS_TAG -> new LargeColumnsRead(reader.readVarInt());
+            case CELL_READ_TAG ->
+                new CellRead(
+                        reader.readVarInt(),
+                        ReadRequest.readFrom(reader),
+                        reader.readLong(),
+                        reader.readList(ReferencedCell::readFrom));
+            case CURRENT_ROW_READ_TAG ->
+                new CurrentRowRead(reader.readVarInt(), ReadRequest.readFrom(reader), reader.readBytes());
             default -> throw new DecodingException("unknown range request tag " + tag);
         };
     }

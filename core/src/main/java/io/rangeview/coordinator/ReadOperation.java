@@ -3,6 +3,7 @@ package io.rangeview.coordinator;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
+import io.rangeview.runtime.ShardRuntime;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,15 @@ record ReadOperation(RangeRequest request, CompletableFuture<@Nullable ReadResul
     }
 
     @Override
+    public long getPreferredNodeId() {
+        return request instanceof RangeRequest.CellRead cellRead ? cellRead.nodeId() : ShardRuntime.NO_NODE;
+    }
+
+    @Override
     public int getTableId() {
+        if (request instanceof RangeRequest.ReferenceRead referenceRead) {
+            return referenceRead.baseTableId();
+        }
         ReadRequest read = findRead();
         return read == null ? 0 : read.tableId();
     }
@@ -58,6 +67,7 @@ record ReadOperation(RangeRequest request, CompletableFuture<@Nullable ReadResul
         return switch (request) {
             case RangeRequest.BaseRead baseRead -> baseRead.read();
             case RangeRequest.ViewRead viewRead -> viewRead.read();
+            case RangeRequest.ReferenceRead referenceRead -> referenceRead.viewRead();
             default -> null;
         };
     }

@@ -4,6 +4,7 @@ import io.rangeview.cluster.RangePlacement;
 import io.rangeview.flow.ServiceLimits;
 import io.rangeview.runtime.ShardRuntime;
 import java.util.List;
+import java.util.Set;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -21,11 +22,26 @@ final class ReplicaSelector {
         this.environment = environment;
     }
 
-    int chooseFirstSlot(int range) {
+    /** Returns the node to ask for cells of {@code range}: this one, or else one of {@code chosenNodeIds}, if it is healthy. */
+    long chooseNode(int range, Set<Long> chosenNodeIds) {
+        long defaultNodeId = findReachableReplica(range, chooseFirstSlot(range, ShardRuntime.NO_NODE));
+        if (defaultNodeId != environment.runtime().nodeId()) {
+            for (long nodeId : getReplicaIds(range)) {
+                if (chosenNodeIds.contains(nodeId) && !shouldAvoid(nodeId)) {
+                    return nodeId;
+                }
+            }
+        }
+        return defaultNodeId;
+    }
+
+    /** @param preferredNodeId takes precedence over this node, unless it is 0 */
+    int chooseFirstSlot(int range, long preferredNodeId) {
         ShardRuntime runtime = environment.runtime();
         List<Long> replicaIds = getReplicaIds(range);
-        int localSlot = replicaIds.indexOf(runtime.nodeId());
-        int slot = localSlot >= 0 ? localSlot : runtime.random().nextInt(RangePlacement.REPLICA_COUNT);
+        int preferredSlot =
+                replicaIds.indexOf(preferredNodeId == ShardRuntime.NO_NODE ? runtime.nodeId() : preferredNodeId);
+        int slot = preferredSlot >= 0 ? preferredSlot : runtime.random().nextInt(RangePlacement.REPLICA_COUNT);
         for (int offset = 0; offset < replicaIds.size(); offset++) {
             if (!shouldAvoid(replicaIds.get((slot + offset) % replicaIds.size()))) {
                 return slot + offset;

@@ -9,6 +9,7 @@ import io.rangeview.schema.Values;
 import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.ReplicaHost;
+import io.rangeview.table.row.DriftException;
 import io.rangeview.view.gate.ViewReader;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,6 +23,7 @@ final class RequestHandler {
     private final ReadThrottle readThrottle;
     private final ReplicaHost replicas;
     private final ViewReader viewReader;
+    private final ReferenceHandler referenceHandler;
     private final RequestSampler sampler;
     private final Long2ObjectHashMap<WriteStream> writeStreamsBySenderId = new Long2ObjectHashMap<>();
     private int pendingReadCount;
@@ -41,6 +43,7 @@ final class RequestHandler {
         this.readThrottle = readThrottle;
         this.replicas = replicas;
         this.viewReader = viewReader;
+        this.referenceHandler = new ReferenceHandler(readThrottle);
         this.sampler = new RequestSampler(environment.statistics());
     }
 
@@ -70,6 +73,13 @@ final class RequestHandler {
                                 isRecentProofRequired,
                                 deadlineNanos,
                                 reply -> done.accept(checkViewPlan(read, reply))));
+            case RangeRequest.ReferenceRead read ->
+                admitRead(
+                        callback,
+                        done -> withReplica(
+                                range,
+                                done,
+                                replica -> referenceHandler.handleRead(replica, read, deadlineNanos, done)));
             case RangeRequest.LargeColumnsRead(int tableId) ->
                 withReplica(range, callback, replica -> readLargeColumns(replica, tableId, callback));
             case RangeRequest.SchemaBarrier(long version) ->
@@ -136,6 +146,13 @@ final class RequestHandler {
         });
     }
 
+    private static ReadResult checkBaseResult(ReadResult result) {
+        if (result.hasBaseReferences()) {
+            throw new DriftException("a base row has a base reference, which only view rows can have");
+        }
+        return result;
+    }
+
     private void readBase(BaseReplica replica, ReadRequest read, long deadlineNanos, Consumer<Reply> callback) {
         replica.confirmFreshness(isConfirmed -> {
             if (!isConfirmed) {
@@ -144,7 +161,9 @@ final class RequestHandler {
             }
             ReadThrottle.Read throttledRead = readThrottle.createRead(read, deadlineNanos, callback);
             replica.readSnapshot(
-                    throttledRead, snapshot -> throttledRead.readRows(snapshot, read, List.of()), result -> {
+                    throttledRead,
+                    snapshot -> checkBaseResult(throttledRead.readRows(snapshot, read, List.of())),
+                    result -> {
                         if (result == null) {
                             callback.accept(Reply.createUnavailable("its replica stopped serving during the read"));
                         } else if (replica.isPlanStale(read.tableId(), read.schemaVersion())) {

@@ -31,6 +31,8 @@ final class RequestValidator {
             case RangeRequest.Write write -> validateWrite(write, range, layout, schema);
             case RangeRequest.BaseRead(ReadRequest read) -> validateRead(read, range, layout);
             case RangeRequest.ViewRead viewRead -> validateRead(viewRead.read(), range, layout);
+            case RangeRequest.CellRead read -> read.cells().forEach(cell -> validateBaseKey(read, cell.baseKey()));
+            case RangeRequest.CurrentRowRead read -> validateCurrentRowRead(read, range, layout, schema);
             case RangeRequest.SchemaBarrier _, RangeRequest.LargeColumnsRead _ -> {}
         }
     }
@@ -45,6 +47,22 @@ final class RequestValidator {
         for (ReadRequest.Selector selector : read.selectors()) {
             require(selector.columnId() <= MAX_COLUMN_ID, "it selects a column that does not exist");
         }
+    }
+
+    private static void validateBaseKey(RangeRequest.ReferenceRead read, byte[] key) {
+        require(
+                key.length > RowKeys.TOKEN_PREFIX_BYTES && RowKeys.getTableId(key) == read.baseTableId(),
+                "its key is outside its table");
+    }
+
+    private static void validateCurrentRowRead(
+            RangeRequest.CurrentRowRead read, int range, RangeLayout layout, Schema schema) {
+        validateBaseKey(read, read.baseKey());
+        require(layout.getRange(RowKeys.getToken(read.baseKey())) == range, "its row is in another range");
+        Table view = schema.findTable(read.viewRead().tableId());
+        require(
+                view == null || schema.getViewsOf(read.baseTableId()).contains(view),
+                "its view belongs to another table");
     }
 
     private static void validateWrite(RangeRequest.Write request, int range, RangeLayout layout, Schema schema) {

@@ -116,6 +116,10 @@ public final class ShardCoordinator {
         return environment;
     }
 
+    ReplicaSelector getSelector() {
+        return selector;
+    }
+
     /** Reads have their own limit, so that neither excess writes nor those that wait for an election displace them. */
     ConcurrencyLimiter getLimiter(boolean isWrite) {
         return isWrite ? writeLimiter : readLimiter;
@@ -158,7 +162,8 @@ public final class ShardCoordinator {
 
     private void startCall(int range, Call.Operation operation, Call.Admission admission) {
         long deadlineNanos = runtime.getNowNanos() + requestTimeoutNanos;
-        Call call = new Call(nextCallId++, range, operation, admission, deadlineNanos, selector.chooseFirstSlot(range));
+        int firstSlot = selector.chooseFirstSlot(range, operation.getPreferredNodeId());
+        Call call = new Call(nextCallId++, range, operation, admission, deadlineNanos, firstSlot);
         boolean hasRoom = calls.hasRoomFor(operation);
         calls.addCall(call);
         retryBudget.recordRequest();

@@ -1,10 +1,12 @@
 package io.rangeview.schema;
 
+import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -101,9 +103,13 @@ public final class Values {
         return encodeCollection(keysAndValues.size() / 2, keysAndValues);
     }
 
-    /** Encodes a value of a tuple or user type. */
+    /** Encodes a value of a tuple or user type, or the values of result rows. */
     public static byte[] encodeFields(List<byte @Nullable []> fields) {
-        ByteWriter writer = new ByteWriter();
+        int byteCount = 0;
+        for (byte[] field : fields) {
+            byteCount += Integer.BYTES + (field == null ? 0 : field.length);
+        }
+        ByteWriter writer = new ByteWriter(byteCount);
         for (byte[] field : fields) {
             if (field == null) {
                 writer.writeInt(-1);
@@ -111,7 +117,18 @@ public final class Values {
                 writer.writeInt(field.length).writeRaw(field);
             }
         }
-        return writer.toByteArray();
+        return writer.finishArray();
+    }
+
+    /** Returns all values that {@link #encodeFields} has encoded. */
+    public static List<byte @Nullable []> decodeFields(byte[] encodedFields) {
+        ByteReader reader = new ByteReader(encodedFields);
+        List<byte @Nullable []> fields = new ArrayList<>();
+        while (reader.hasRemaining()) {
+            int length = reader.readInt();
+            fields.add(length < 0 ? null : reader.readRaw(length));
+        }
+        return fields;
     }
 
     private static byte[] encodeCollection(int entryCount, List<byte[]> elements) {

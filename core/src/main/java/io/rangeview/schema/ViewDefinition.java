@@ -10,6 +10,8 @@ import java.util.List;
  * @param includesAllColumns whether the view was created with {@code SELECT *}
  * @param maxStalenessMillis how far a read that is not serial may lag behind the base table
  * @param bucketCount the number of ranges that each partition of the view is spread over, at least 1
+ * @param referencesLargeCells whether large cells stay in the base table, where reads fetch them. That
+ *     saves their copies, and costs the reads that select them. See journal/view-references.md
  */
 public record ViewDefinition(
         int baseTableId,
@@ -17,34 +19,53 @@ public record ViewDefinition(
         String whereClause,
         boolean includesAllColumns,
         long maxStalenessMillis,
-        int bucketCount) {
+        int bucketCount,
+        boolean referencesLargeCells) {
 
     public ViewDefinition {
         filters = List.copyOf(filters);
     }
 
-    /** Defines a view with one bucket. */
+    /** Defines a view with one bucket that copies large cells. */
     public ViewDefinition(
             int baseTableId,
             List<ColumnFilter> filters,
             String whereClause,
             boolean includesAllColumns,
             long maxStalenessMillis) {
-        this(baseTableId, filters, whereClause, includesAllColumns, maxStalenessMillis, 1);
+        this(baseTableId, filters, whereClause, includesAllColumns, maxStalenessMillis, 1, false);
     }
 
     public ViewDefinition withBaseTableId(int newBaseTableId) {
         return new ViewDefinition(
-                newBaseTableId, filters, whereClause, includesAllColumns, maxStalenessMillis, bucketCount);
+                newBaseTableId,
+                filters,
+                whereClause,
+                includesAllColumns,
+                maxStalenessMillis,
+                bucketCount,
+                referencesLargeCells);
     }
 
     public ViewDefinition withMaxStalenessMillis(long newMaxStalenessMillis) {
         return new ViewDefinition(
-                baseTableId, filters, whereClause, includesAllColumns, newMaxStalenessMillis, bucketCount);
+                baseTableId,
+                filters,
+                whereClause,
+                includesAllColumns,
+                newMaxStalenessMillis,
+                bucketCount,
+                referencesLargeCells);
     }
 
     public ViewDefinition withFilters(List<ColumnFilter> newFilters, String newWhereClause) {
         return new ViewDefinition(
-                baseTableId, newFilters, newWhereClause, includesAllColumns, maxStalenessMillis, bucketCount);
+                baseTableId,
+                newFilters,
+                newWhereClause,
+                includesAllColumns,
+                maxStalenessMillis,
+                bucketCount,
+                referencesLargeCells);
     }
 }

@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -32,6 +33,7 @@ public final class SimulatedNetwork {
     private final Simulator simulator;
     private final Map<InetSocketAddress, SimulatedProcess> processes = new LinkedHashMap<>();
     private final Set<Link> blockedLinks = new HashSet<>();
+    private final Set<Channel> blockedChannels = EnumSet.noneOf(Channel.class);
     private final Map<InetSocketAddress, SlowLink> slowLinks = new HashMap<>();
     private MessageFilter filter = (_, _, _, _) -> false;
     private double lossProbability;
@@ -101,6 +103,15 @@ public final class SimulatedNetwork {
 
     public void clearSlowLink(InetSocketAddress address) {
         slowLinks.remove(address);
+    }
+
+    /** Drops all further messages of {@code channel}, even those that a node sends to itself, which no filter sees. */
+    public void blockChannel(Channel channel) {
+        blockedChannels.add(channel);
+    }
+
+    boolean isBlocked(Channel channel) {
+        return blockedChannels.contains(channel);
     }
 
     public void setFilter(MessageFilter filter) {

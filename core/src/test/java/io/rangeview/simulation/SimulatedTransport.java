@@ -88,11 +88,14 @@ public final class SimulatedTransport implements Transport {
         }
         simulator.addToTrace(Arrays.hashCode(bytes));
         if (nodeId == shard.nodeId()) {
-            process.schedule(0, () -> dispatch(nodeId, new Message(channel, bytes)));
+            if (!network.isBlocked(channel)) {
+                process.schedule(0, () -> dispatch(nodeId, new Message(channel, bytes)));
+            }
             return;
         }
         Endpoint endpoint = endpoints.get(nodeId);
         if (endpoint == null
+                || network.isBlocked(channel)
                 || endpoint.queuedBytes >= MAX_QUEUED_BYTES
                 || network.drawLoss(shard.nodeId(), nodeId, channel, bytes)) {
             return;

@@ -145,6 +145,7 @@ class SchemaStatementTest {
             CREATE TABLE t (id int PRIMARY KEY) WITH gc_grace_seconds = 'x'    | CONFIGURATION  | an integer
             CREATE TABLE t (id int PRIMARY KEY) WITH default_time_to_live = -1 | CONFIGURATION  | from 0 to 630720000
             ALTER MATERIALIZED VIEW by_reader WITH max_staleness = 0           | CONFIGURATION  | from 1s
+            ALTER MATERIALIZED VIEW by_reader WITH large_cells = 'link'        | CONFIGURATION  | or 'reference'
             ALTER MATERIALIZED VIEW loans WITH comment = ''                    | INVALID        | base table
             DROP TABLE loans                                                   | INVALID        | [by_reader]
             DROP TABLE by_reader                                               | INVALID        | use DROP MATERIALIZED VIEW

@@ -48,6 +48,7 @@ class ViewEqualityTest {
     private static final int THREAD_COUNT = 12;
     private static final int WRITE_COUNT = 100;
     private static final int WRITES_PER_CHECK = 10;
+    private static final int NOTE_COUNT = 8;
     private static final Duration SETTLING_TIMEOUT = Duration.ofSeconds(60);
 
     private EmbeddedCluster cluster;
@@ -109,6 +110,50 @@ class ViewEqualityTest {
         assertThat(checkView(copy, "equal")).isEqualTo(1);
         executeStatement("UPDATE parcels SET number = 2 WHERE id = 1");
         assertThatThrownBy(() -> checkView(copy, "extra")).isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void viewWithReferencesReturnsWholeRowsDuringWritesAndAnswersEveryKindOfRead() {
+        executeStatement("CREATE TABLE notes (id int PRIMARY KEY, depot int, version int, note text)");
+        String definition = "CREATE MATERIALIZED VIEW notes_by_depot AS SELECT * FROM notes WHERE depot IS NOT NULL"
+                + " AND version IS NOT NULL AND note > '' PRIMARY KEY (depot, version, id) WITH large_cells = 'reference'";
+        RandomView view = createView(new RandomView(
+                "notes_by_depot", "notes", definition, List.of("id", "version", "note"), 1, "note > ''"));
+        IntStream.range(0, NOTE_COUNT).forEach(this::writeNote);
+
+        CompletableFuture<Void> writes = CompletableFuture.runAsync(
+                () -> IntStream.range(NOTE_COUNT, 50 * NOTE_COUNT).forEach(this::writeNote));
+        while (!writes.isDone()) {
+            assertThat(selectRows(view, view.name() + " WHERE depot = 1"))
+                    .hasSize(NOTE_COUNT)
+                    .allMatch(row -> formatNote(row.getInt("version")).equals(row.getString("note")));
+        }
+        writes.join();
+        executeStatement("UPDATE notes SET note = '' WHERE id = 0");
+
+        assertThat(checkView(view, "after the writes")).isEqualTo(NOTE_COUNT - 1);
+        String filter = " WHERE note = '" + formatNote(50 * NOTE_COUNT - 1) + "' ALLOW FILTERING";
+        assertThat(selectRows(view, view.name() + filter)).hasSize(1);
+        assertThat(selectRows(view, view.name() + " LIMIT 3")).hasSize(3);
+        String aggregate = "SELECT count(note), max(note), count(ttl(note)) FROM ";
+        assertThat(Server.formatRow(
+                        server.getSession().execute(aggregate + view.name()).one()))
+                .isEqualTo(Server.formatRow(server.getSession()
+                        .execute(aggregate + "notes WHERE id > 0 ALLOW FILTERING")
+                        .one()));
+    }
+
+    private void writeNote(int version) {
+        server.getSession()
+                .execute(
+                        "INSERT INTO notes (id, depot, version, note) VALUES (?, 1, ?, ?) USING TTL 10000",
+                        version % NOTE_COUNT,
+                        version,
+                        formatNote(version));
+    }
+
+    private static String formatNote(int version) {
+        return version + "long".repeat(300);
     }
 
     /** Returns the number of view rows that were compared. */

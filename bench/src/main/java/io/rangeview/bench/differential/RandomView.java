@@ -40,7 +40,8 @@ public record RandomView(
                 + " FROM " + table.getName() + " WHERE " + restrictions + (filter.isEmpty() ? "" : " AND " + filter)
                 + " "
                 + RandomTable.formatPrimaryKey(key.subList(0, partitionKeySize), clustering)
-                + " WITH buckets = " + choices.pickText("1", "1", "3") + RandomTable.generateOrder(clustering, choices);
+                + " WITH buckets = " + choices.pickText("1", "1", "3") + " AND large_cells = "
+                + choices.pickText("'copy'", "'reference'") + RandomTable.generateOrder(clustering, choices);
         return new RandomView(
                 name,
                 table.getName(),

@@ -1,6 +1,7 @@
 package io.rangeview.bench.history;
 
 import java.security.SecureRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The data set.
@@ -8,8 +9,15 @@ import java.security.SecureRandom;
  * @param rowCount the number of rows to load, which also sets the number of drivers and depots
  * @param seed determines every value and each row's sequence of operations
  * @param isRowCountConstant selects 3% inserts and 3% deletes instead of 5% and 1%
+ * @param largeCells null to create the views without that option, which Cassandra lacks
  */
-public record WorkloadOptions(String keyspace, Profile profile, int rowCount, long seed, boolean isRowCountConstant) {
+public record WorkloadOptions(
+        String keyspace,
+        Profile profile,
+        int rowCount,
+        long seed,
+        boolean isRowCountConstant,
+        @Nullable LargeCellMode largeCells) {
     public static final String DEFAULT_KEYSPACE = "rangeview_bench";
     public static final int MIN_ROW_COUNT = 1_000;
     public static final int MAX_ROW_COUNT = 1_000_000_000;
@@ -19,6 +27,11 @@ public record WorkloadOptions(String keyspace, Profile profile, int rowCount, lo
             throw new IllegalArgumentException(
                     "rowCount must be in " + MIN_ROW_COUNT + ".." + MAX_ROW_COUNT + ", got " + rowCount);
         }
+    }
+
+    /** Leaves the views' {@code large_cells} option to the server. */
+    public WorkloadOptions(String keyspace, Profile profile, int rowCount, long seed, boolean isRowCountConstant) {
+        this(keyspace, profile, rowCount, seed, isRowCountConstant, null);
     }
 
     /** Returns options with a new random seed and the standard write mix. */

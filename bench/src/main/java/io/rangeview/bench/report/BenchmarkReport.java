@@ -32,6 +32,7 @@ public record BenchmarkReport(
     public record Measurement(
             @Nullable Integer targetWritesPerSecond,
             int maxInFlight,
+            int manifestPagePercent,
             Statistics statistics,
             @Nullable CpuUsage serverCpu,
             @Nullable CpuUsage clientCpu,
@@ -47,6 +48,7 @@ public record BenchmarkReport(
             return new Measurement(
                     targetWritesPerSecond,
                     maxInFlight,
+                    manifestPagePercent,
                     statistics,
                     serverCpu,
                     clientCpu,

@@ -77,8 +77,11 @@ public final class ReportFormatter {
     public static String formatWorkload(WorkloadOptions workload) {
         return String.format(
                 Locale.ROOT,
-                "nilo, profile %s, %,d rows, %s, seed %d",
+                "nilo, profile %s%s, %,d rows, %s, seed %d",
                 workload.profile().name().toLowerCase(Locale.ROOT),
+                workload.largeCells() == null
+                        ? ""
+                        : " with " + workload.largeCells().formatOption(),
                 workload.rowCount(),
                 workload.isRowCountConstant() ? "3% inserts and 3% deletes" : "5% inserts and 1% deletes",
                 workload.seed());
@@ -99,6 +102,9 @@ public final class ReportFormatter {
         String load = target == null
                 ? String.format(Locale.ROOT, "closed loop, %,d in flight", measurement.maxInFlight())
                 : String.format(Locale.ROOT, "open loop at %,d", target);
+        if (measurement.manifestPagePercent() > 0) {
+            load += ", " + measurement.manifestPagePercent() + "% of the pages with manifests";
+        }
         text.append('\n');
         appendLine(
                 "writes/s",

@@ -68,6 +68,7 @@ public final class ReportMerger {
         return new Measurement(
                 leftTarget == null || rightTarget == null ? null : leftTarget + rightTarget,
                 left.maxInFlight() + right.maxInFlight(),
+                left.manifestPagePercent(),
                 statistics,
                 addCpuUsages(left.serverCpu(), right.serverCpu(), statistics),
                 addCpuUsages(left.clientCpu(), right.clientCpu(), statistics),

@@ -38,7 +38,7 @@ public final class NiloWorkload implements Workload {
     private NiloWorkload(WorkloadOptions options, WriteRecord record, int runNumber) {
         workloadOptions = options;
         share = record.getShare();
-        schema = new ShipmentSchema(options.keyspace(), options.profile());
+        schema = new ShipmentSchema(options.keyspace(), options.profile(), options.largeCells());
         state = new RunState(record);
         // A client must not repeat the draws of another client, or its own of an earlier run.
         random = new SplittableRandom(options.seed() + share.clientIndex() + ((long) runNumber << Integer.SIZE));

@@ -25,6 +25,7 @@ final class ShipmentClient {
     private final ShipmentModel model;
     private final Map<Operation, PreparedStatement> writes = new ConcurrentHashMap<>();
     private final Map<ShipmentView, PreparedStatement> pageReads = new ConcurrentHashMap<>();
+    private final Map<ShipmentView, PreparedStatement> wholeRowPageReads = new ConcurrentHashMap<>();
     private final Map<ShipmentView, PreparedStatement> viewRowReads = new ConcurrentHashMap<>();
     private volatile @Nullable PreparedStatement baseRowRead;
     private volatile boolean isViewReadRouted = true;
@@ -53,7 +54,8 @@ final class ShipmentClient {
     }
 
     void prepareViewStatements(ShipmentView view) {
-        pageReads.put(view, prepareStatement(schema.formatPageRead(view), true));
+        pageReads.put(view, prepareStatement(schema.formatPageRead(view, ShipmentColumn.SMALL), true));
+        wholeRowPageReads.put(view, prepareStatement(schema.formatPageRead(view, schema.getColumns(view)), true));
         viewRowReads.put(view, prepareStatement(schema.formatViewRowRead(view), true));
     }
 
@@ -81,8 +83,9 @@ final class ShipmentClient {
     }
 
     BoundStatement bindViewRead(PageQuery query, ConsistencyLevel consistency) {
+        Map<ShipmentView, PreparedStatement> pageStatements = query.selectsManifest() ? wholeRowPageReads : pageReads;
         BoundStatementBuilder builder =
-                createBuilder((query.isSingleRow() ? viewRowReads : pageReads).get(query.view()));
+                createBuilder((query.isSingleRow() ? viewRowReads : pageStatements).get(query.view()));
         if (!isViewReadRouted) {
             builder = builder.setRoutingKeyspace("unrouted"); // The driver knows no replicas of an unknown keyspace.
         }

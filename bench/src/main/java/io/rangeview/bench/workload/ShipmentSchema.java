@@ -1,5 +1,6 @@
 package io.rangeview.bench.workload;
 
+import io.rangeview.bench.history.LargeCellMode;
 import io.rangeview.bench.history.Operation;
 import io.rangeview.bench.history.Profile;
 import io.rangeview.bench.history.ShipmentColumn;
@@ -8,8 +9,9 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The workload's CQL text, which Rangeview and Cassandra both accept. A null view means the base table. */
-public record ShipmentSchema(String keyspace, Profile profile) {
+/** The workload's CQL text, which Rangeview and Cassandra both accept without {@code largeCells}. A null view means the base table. */
+public record ShipmentSchema(
+        String keyspace, Profile profile, @Nullable LargeCellMode largeCells) {
     String formatCreateTable() {
         String definitions = ShipmentColumn.ALL.stream()
                 .map(column -> column.getCqlName() + " " + column.getCqlType())
@@ -28,7 +30,8 @@ public record ShipmentSchema(String keyspace, Profile profile) {
         return "CREATE MATERIALIZED VIEW IF NOT EXISTS " + getQualifiedName(view)
                 + " AS SELECT " + selection + " FROM " + getQualifiedName(null)
                 + " WHERE " + keyName + " IS NOT NULL AND shipment_id IS NOT NULL"
-                + " PRIMARY KEY (" + keyName + ", shipment_id)";
+                + " PRIMARY KEY (" + keyName + ", shipment_id)"
+                + (largeCells == null ? "" : " WITH " + largeCells.formatOption());
     }
 
     /** The bind markers are the operation's columns, then the shipment id. */
@@ -52,8 +55,8 @@ public record ShipmentSchema(String keyspace, Profile profile) {
         return formatSelect(view, ShipmentColumn.SMALL) + getPartitionKeyName(view) + " = ? AND shipment_id = ?";
     }
 
-    String formatPageRead(ShipmentView view) {
-        return formatSelect(view, ShipmentColumn.SMALL) + getPartitionKeyName(view) + " = ? AND shipment_id >= ? LIMIT "
+    String formatPageRead(ShipmentView view, List<ShipmentColumn> columns) {
+        return formatSelect(view, columns) + getPartitionKeyName(view) + " = ? AND shipment_id >= ? LIMIT "
                 + view.getPageRowLimit();
     }
 

@@ -204,7 +204,8 @@ final class TrafficGenerator {
         int partitionSize =
                 record.getPartition(view, key).getSize() * record.getShare().clientCount();
         double maxStartFraction = Math.max(0, 1 - (double) view.getPageRowLimit() / Math.max(1, partitionSize));
-        return PageQuery.ofPage(
+        PageQuery query = PageQuery.ofPage(
                 view, key, (int) (random.nextDouble() * maxStartFraction * ShipmentIds.MAX_SHIPMENT_ID));
+        return random.nextInt(100) < options.manifestPagePercent() ? query.withManifest() : query;
     }
 }

@@ -8,9 +8,14 @@ package io.rangeview.bench.workload;
  *     schedule, and the delay counts as latency
  * @param lagProbesPerSecond how many view key changes a second are followed until they are visible
  * @param isSerialReadEnabled also samples view reads at SERIAL, which Cassandra does not offer
+ * @param manifestPagePercent the share of the pages that also select the manifest
  */
 public record TrafficOptions(
-        int writesPerSecond, int maxInFlight, int lagProbesPerSecond, boolean isSerialReadEnabled) {
+        int writesPerSecond,
+        int maxInFlight,
+        int lagProbesPerSecond,
+        boolean isSerialReadEnabled,
+        int manifestPagePercent) {
     public static final int CLOSED_LOOP = 0;
     public static final int DEFAULT_CLOSED_LOOP_IN_FLIGHT = 1_024;
     public static final int DEFAULT_OPEN_LOOP_IN_FLIGHT = 8_192;
@@ -25,6 +30,11 @@ public record TrafficOptions(
         if (lagProbesPerSecond < 0) {
             throw new IllegalArgumentException("lagProbesPerSecond must not be negative, got " + lagProbesPerSecond);
         }
+    }
+
+    /** Creates traffic whose pages select only the small columns. */
+    public TrafficOptions(int writesPerSecond, int maxInFlight, int lagProbesPerSecond, boolean isSerialReadEnabled) {
+        this(writesPerSecond, maxInFlight, lagProbesPerSecond, isSerialReadEnabled, 0);
     }
 
     /** Returns an open loop with 100 lag probes a second and SERIAL view reads. */

@@ -27,7 +27,7 @@ final class ReportMergerTest {
 
     private static BenchmarkReport createReport(Integer staleReplicaCount) {
         Statistics statistics = new StatisticsCollector().openWindow().takeStatistics();
-        var measurement = new Measurement(100, 1, statistics, null, null, staleReplicaCount, List.of());
+        var measurement = new Measurement(100, 1, 0, statistics, null, null, staleReplicaCount, List.of());
         var workload = new WorkloadOptions("freight", Profile.PROJECTED, 1_000, 1, false);
         return new BenchmarkReport(
                 workload, 1, 1, 0, List.of(measurement), null, new Violations(0, new TreeMap<>(), List.of()));

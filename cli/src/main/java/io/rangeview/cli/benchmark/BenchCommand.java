@@ -3,6 +3,7 @@ package io.rangeview.cli.benchmark;
 import io.rangeview.bench.Benchmark;
 import io.rangeview.bench.BenchmarkOptions;
 import io.rangeview.bench.history.ClientShare;
+import io.rangeview.bench.history.LargeCellMode;
 import io.rangeview.bench.history.Profile;
 import io.rangeview.bench.history.WorkloadOptions;
 import io.rangeview.bench.report.BenchmarkReport;
@@ -49,6 +50,21 @@ public final class BenchCommand implements Callable<Integer> {
             defaultValue = "projected",
             description = "Whether the views select the manifest.")
     Profile profile;
+
+    @Option(
+            names = "--large-cells",
+            paramLabel = "copy|reference",
+            description = "The views' option of that name, which Cassandra lacks (default: not set).")
+    @Nullable
+    LargeCellMode largeCells;
+
+    @Option(
+            names = "--manifest-pages",
+            split = ",",
+            paramLabel = "P",
+            defaultValue = "0",
+            description = "Percentage of the pages that select the manifest, or a list with one for each rate.")
+    List<Integer> manifestPagePercents;
 
     @Option(names = "--rows", paramLabel = "N", defaultValue = "100000", description = "Rows to load.")
     int rowCount;
@@ -178,7 +194,8 @@ public final class BenchCommand implements Callable<Integer> {
         long runSeed = seed == null ? WorkloadOptions.generateSeed() : seed;
         return new BenchmarkOptions(
                 target.createConnectionOptions(),
-                new WorkloadOptions(WorkloadOptions.DEFAULT_KEYSPACE, profile, rowCount, runSeed, isRowCountConstant),
+                new WorkloadOptions(
+                        WorkloadOptions.DEFAULT_KEYSPACE, profile, rowCount, runSeed, isRowCountConstant, largeCells),
                 new RunOptions(
                         new ClientShare(clientIndex, clientCount),
                         recordFile,
@@ -191,6 +208,7 @@ public final class BenchCommand implements Callable<Integer> {
                 measuredSeconds.stream().map(Duration::ofSeconds).toList(),
                 Duration.ofSeconds(progressSeconds),
                 inFlightLimits,
+                manifestPagePercents,
                 lagSampleCount,
                 isSerialReadEnabled,
                 target.getServerPids());

@@ -52,7 +52,7 @@ public final class ReadThrottle {
 
     private record WaitingRead(Read read, Runnable starter) {}
 
-    /** One read. It takes one task, which calls {@link #readRows} at most once. */
+    /** One read. It takes one task, which calls {@link #readRows} or {@link #countResult} at most once. */
     public final class Read implements WorkerPool {
         private final ReadQueue queue;
         private final long deadlineNanos;
@@ -79,6 +79,11 @@ public final class ReadThrottle {
             if (buffer.getArray().length <= MAX_SPARE_BUFFER_BYTES) {
                 spareBuffers.offer(buffer);
             }
+            return countResult(result);
+        }
+
+        /** Counts {@code result} until the task's callback runs, and returns it. */
+        public ReadResult countResult(ReadResult result) {
             resultBytes = result.rows().length;
             queue.undeliveredBytes.addAndGet(resultBytes);
             return result;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the selected values of stored records into native protocol rows. It decodes a whole row only for timestamps,
- * TTLs, static cells and rows with expired values.
+ * TTLs, static cells and rows with expired values. It writes null for a base reference, and counts the referenced bytes.
  */
 public final class RowProjector {
     private static final int NULL_LENGTH = -1;
@@ -34,6 +34,7 @@ public final class RowProjector {
     private final boolean selectsOnlyOwnValues;
     private byte @Nullable [] staticRowKey;
     private @Nullable VisibleRow staticRow;
+    private long referencedBytes;
 
     public RowProjector(StoreReader store, ReadRequest request) {
         this.store = store;
@@ -84,6 +85,11 @@ public final class RowProjector {
         return true;
     }
 
+    /** Returns the total length of the selected values that the appended rows hold only base references to. */
+    long getReferencedBytes() {
+        return referencedBytes;
+    }
+
     /** Appends a native protocol {@code [bytes]}. */
     public static void appendValue(byte @Nullable [] value, ByteWriter output) {
         if (value == null) {
@@ -108,13 +114,22 @@ public final class RowProjector {
     private void appendValue(StoreIterator iterator, byte[] record, int columnId, ByteWriter output) {
         int offset = payloadOffsets[columnId];
         int length = CellSection.getPayloadLength(cellHeaders[columnId]);
-        if (CellSection.getKind(cellHeaders[columnId]) == Cell.Kind.INLINE) {
+        Cell.Kind kind = CellSection.getKind(cellHeaders[columnId]);
+        if (kind == Cell.Kind.INLINE) {
             output.writeInt(length).writeRaw(record, offset, length);
             return;
         }
-        Cell cell =
-                new Cell(columnId, Cell.Kind.LARGE, Arrays.copyOfRange(record, offset, offset + length), Stamp.NONE);
-        appendValue(LargeCells.loadValue(store, iterator.getKey(), cell), output);
+        Cell cell = new Cell(columnId, kind, Arrays.copyOfRange(record, offset, offset + length), Stamp.NONE);
+        if (cell.isBaseReference()) {
+            appendBaseReference(cell, output);
+        } else {
+            appendValue(LargeCells.loadValue(store, iterator.getKey(), cell), output);
+        }
+    }
+
+    private void appendBaseReference(Cell cell, ByteWriter output) {
+        referencedBytes += cell.getValueLength();
+        output.writeInt(NULL_LENGTH);
     }
 
     private boolean appendDecodedRow(byte[] key, byte[] record, ByteWriter output) {
@@ -123,12 +138,22 @@ public final class RowProjector {
             return false;
         }
         for (ReadRequest.Selector selector : request.selectors()) {
-            appendValue(evaluateSelector(selector, selector.isStatic() ? getStaticRow(key) : row), output);
+            Cell cell = findSelectedCell(selector, row);
+            if (cell != null && cell.isBaseReference()) {
+                appendBaseReference(cell, output);
+            } else {
+                appendValue(evaluateSelector(selector, selector.isStatic() ? getStaticRow(key) : row), output);
+            }
         }
         return true;
     }
 
-    private static byte @Nullable [] evaluateSelector(ReadRequest.Selector selector, VisibleRow row) {
+    /** Returns the cell whose value {@code selector} needs, or null. */
+    static @Nullable Cell findSelectedCell(ReadRequest.Selector selector, VisibleRow row) {
+        return selector.kind() == ReadRequest.Selector.Kind.VALUE ? row.findLiveCell(selector.columnId()) : null;
+    }
+
+    static byte @Nullable [] evaluateSelector(ReadRequest.Selector selector, VisibleRow row) {
         return switch (selector.kind()) {
             case VALUE -> row.getValue(selector.columnId());
             case TTL -> row.getTtl(selector.columnId());

@@ -27,6 +27,16 @@ public final class RowReader {
 
     /** Builds the rows in {@code output}, whose content it replaces. The result does not refer to it. */
     static ReadResult readRows(StoreReader snapshot, ReadRequest request, List<String> warnings, ByteWriter output) {
+        return scanRows(snapshot, request, warnings, output, false);
+    }
+
+    /** Returns values until a selected one is a base reference, and then starts again with {@code returnsRecords}. */
+    private static ReadResult scanRows(
+            StoreReader snapshot,
+            ReadRequest request,
+            List<String> warnings,
+            ByteWriter output,
+            boolean returnsRecords) {
         output.truncate(0);
         KeyRange keys = request.keys();
         RowProjector projector = new RowProjector(snapshot, request);
@@ -36,26 +46,36 @@ public final class RowReader {
         try (StoreIterator iterator =
                 snapshot.openIterator(Family.ROWS, keys.start(), keys.end(), request.isReversed(), false)) {
             while (iterator.next()) {
+                int rowOffset = output.getLength();
                 if (projector.appendRow(iterator, output)) {
                     rowCount++;
-                    if (request.bucketCount() > 1) {
+                    if (returnsRecords) {
+                        output.truncate(rowOffset);
+                        ReferencingRow.appendRecord(iterator.getKey(), iterator.getValue(), output);
+                    } else if (projector.getReferencedBytes() != 0) {
+                        return scanRows(snapshot, request, warnings, output, true);
+                    } else if (request.bucketCount() > 1) {
                         byte[] key = iterator.getKey();
                         output.writeInt(key.length).writeRaw(key);
                     }
                 }
                 examinedCount++;
                 if (rowCount == request.rowLimit()
-                        || output.getLength() >= maxResultBytes
+                        || output.getLength() + projector.getReferencedBytes() >= maxResultBytes
                         || examinedCount == MAX_EXAMINED_RECORDS) {
                     byte[] lastKey = iterator.getKey();
                     KeyRange remainingKeys = request.isReversed()
                             ? keys.withEnd(lastKey)
                             : keys.withStart(KeyRange.getSuccessor(lastKey));
                     return new ReadResult(
-                            rowCount, output.toByteArray(), remainingKeys.isEmpty() ? null : remainingKeys, warnings);
+                            rowCount,
+                            output.toByteArray(),
+                            remainingKeys.isEmpty() ? null : remainingKeys,
+                            warnings,
+                            returnsRecords);
                 }
             }
         }
-        return new ReadResult(rowCount, output.toByteArray(), null, warnings);
+        return new ReadResult(rowCount, output.toByteArray(), null, warnings, returnsRecords);
     }
 }

@@ -1,12 +1,14 @@
 package io.rangeview.table.row;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One column of a row. All live elements of a multi-cell column form one cell, whose value is their CQL encoding.
  *
- * @param payload the value; for {@link Kind#LARGE} its hash and length; for {@link Kind#TOMBSTONE} empty
+ * @param payload the value; for {@link Kind#LARGE} its hash and length; for {@link Kind#BASE_REFERENCE} those and a zero
+ *     byte; for {@link Kind#TOMBSTONE} empty
  * @param elementStamps the encoded {@link ElementStamps} of a base row's multi-cell column, otherwise null
  */
 public record Cell(int columnId, Kind kind, byte[] payload, Stamp stamp, byte @Nullable [] elementStamps) {
@@ -19,6 +21,8 @@ public record Cell(int columnId, Kind kind, byte[] payload, Stamp stamp, byte @N
         INLINE,
         /** The value has its own record; see {@link LargeCells}. */
         LARGE,
+        /** In a view row, a large cell whose value only the base row stores. */
+        BASE_REFERENCE,
         TOMBSTONE
     }
 
@@ -48,6 +52,23 @@ public record Cell(int columnId, Kind kind, byte[] payload, Stamp stamp, byte @N
         return kind == Kind.LARGE;
     }
 
+    public boolean isBaseReference() {
+        return kind == Kind.BASE_REFERENCE;
+    }
+
+    /** Returns the reference to this large cell of a base row. */
+    public Cell toBaseReference() {
+        return new Cell(
+                columnId, Kind.BASE_REFERENCE, Arrays.copyOf(payload, LargeCells.BASE_REFERENCE_BYTES), Stamp.NONE);
+    }
+
+    /** Returns the large cell that this base reference stands for, or this cell if it is of another kind. */
+    public Cell toBaseCell() {
+        return isBaseReference()
+                ? new Cell(columnId, Kind.LARGE, Arrays.copyOf(payload, LargeCells.REFERENCE_BYTES), Stamp.NONE)
+                : this;
+    }
+
     public boolean isTombstone() {
         return kind == Kind.TOMBSTONE;
     }
@@ -58,7 +79,7 @@ public record Cell(int columnId, Kind kind, byte[] payload, Stamp stamp, byte @N
     }
 
     public int getValueLength() {
-        return isLarge() ? LargeCells.getValueLength(payload) : payload.length;
+        return isLarge() || isBaseReference() ? LargeCells.getValueLength(payload) : payload.length;
     }
 
     /** Returns the cell of {@code columnId} in {@code cells}, or null. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * header (varint): cell count * 4 + (2 for a partition's static cells) + (1 if anything expires)
  * if anything expires: the first Unix second at which anything is hidden (varint), and the {@link RowExpiry} (length and bytes)
  * for each live cell, key columns included, by ascending column id:
- *     column id (varint), payload length * 2 + (1 if large) (varint), payload
+ *     column id (varint), payload length * 2 + (1 if large or a base reference) (varint), payload
  * </pre>
  *
  * The header is 0 for a deleted row, a partition header and a record of an internal table. {@link BaseRow}, {@link
@@ -46,7 +46,7 @@ public record CellSection(boolean isStatic, @Nullable RowExpiry expiry, List<Cel
             Cell cell = cells.get(index);
             if (!cell.isTombstone()) {
                 writer.writeVarLong(cell.columnId());
-                writer.writeVarLong(cell.payload().length * 2L + (cell.isLarge() ? 1 : 0));
+                writer.writeVarLong(cell.payload().length * 2L + (cell.isLarge() || cell.isBaseReference() ? 1 : 0));
                 writer.writeRaw(cell.payload());
             }
         }
@@ -107,7 +107,12 @@ public record CellSection(boolean isStatic, @Nullable RowExpiry expiry, List<Cel
     }
 
     public static Cell.Kind getKind(int cellHeader) {
-        return (cellHeader & 1) == 0 ? Cell.Kind.INLINE : Cell.Kind.LARGE;
+        if ((cellHeader & 1) == 0) {
+            return Cell.Kind.INLINE;
+        }
+        return getPayloadLength(cellHeader) == LargeCells.BASE_REFERENCE_BYTES
+                ? Cell.Kind.BASE_REFERENCE
+                : Cell.Kind.LARGE;
     }
 
     /** Returns the encoded size: exact unless something expires. */

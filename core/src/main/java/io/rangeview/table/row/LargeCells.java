@@ -15,11 +15,13 @@ import java.util.List;
  * <pre>
  * key in LARGE_CELLS       row key, column id (4 bytes)
  * reference in the row     XXH3 of the value (8 bytes), length of the value (4 bytes)
+ * base reference           the same and a zero byte, in a view row that does not store the value
  * </pre>
  */
 public final class LargeCells {
     static final int MIN_VALUE_BYTES = 1024;
     static final int REFERENCE_BYTES = Long.BYTES + Integer.BYTES;
+    static final int BASE_REFERENCE_BYTES = REFERENCE_BYTES + 1;
 
     private LargeCells() {}
 

@@ -75,6 +75,11 @@ public final class ViewFunction {
         return keyColumnIds.get(columnId);
     }
 
+    /** Returns whether the view stores the value of a large cell of the column. */
+    public boolean copiesLargeCell(int columnId) {
+        return !definition.referencesLargeCells() && isSelectedColumn(columnId);
+    }
+
     /** Returns the view row of the base row at {@code baseKey}, or null if it has none. */
     public @Nullable ViewRow deriveRow(byte[] baseKey, BaseRow row, ValueLoader loader) {
         return deriveRow(new ViewInput(baseKey, row, loader));
@@ -164,7 +169,7 @@ public final class ViewFunction {
         for (int index = 0; index < row.cells().size(); index++) {
             Cell cell = row.cells().get(index);
             if (!cell.isTombstone() && isSelectedColumn(cell.columnId())) {
-                cells.add(cell);
+                cells.add(cell.isLarge() && !copiesLargeCell(cell.columnId()) ? cell.toBaseReference() : cell);
             }
         }
         return input.createRow(key, cells, filter.deriveExpiry(row, this::isSelectedColumn, input.loader));

@@ -81,7 +81,8 @@ public final class VisibleRow {
         return isMaximum ? Values.encodeBigint(maxMicros) : encodeList(timestamps);
     }
 
-    private @Nullable Cell findLiveCell(int columnId) {
+    /** Returns the cell of the column, unless it is absent or has expired. */
+    public @Nullable Cell findLiveCell(int columnId) {
         CellExpiry expiry = findExpiry(columnId);
         return expiry != null && RowExpiry.isDue(expiry.expiresAtSeconds(), nowSeconds)
                 ? null

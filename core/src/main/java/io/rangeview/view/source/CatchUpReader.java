@@ -89,7 +89,7 @@ final class CatchUpReader {
             return NoChunk.SCANNING;
         }
         List<Integer> largeColumnIds =
-                baseLargeColumnIds.stream().filter(view::isSelectedColumn).toList();
+                baseLargeColumnIds.stream().filter(view::copiesLargeCell).toList();
         List<RowMutation> mutations = readRows(snapshot, largeColumnIds);
         position = new FeedPosition(
                 SegmentState.COMPLETE,

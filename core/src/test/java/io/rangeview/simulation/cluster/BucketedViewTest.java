@@ -7,17 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.cluster.job.JobKind;
-import io.rangeview.request.ReadRequest;
-import io.rangeview.request.ReadResult;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
-import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,13 +33,13 @@ final class BucketedViewTest {
         Table view = createViews(bucketCount, 10);
         for (int rowLimit : List.of(7, 100, Integer.MAX_VALUE)) {
             for (boolean isReversed : List.of(false, true)) {
-                assertThat(readPages(view, getPartitionKeys(view), isReversed, rowLimit))
+                assertThat(cluster.readPages(view, getPartitionKeys(view), isReversed, rowLimit))
                         .hasSize(ROW_COUNT / 2)
-                        .isEqualTo(readPages(DRIVER_VIEW, getPartitionKeys(DRIVER_VIEW), isReversed, rowLimit));
+                        .isEqualTo(cluster.readPages(DRIVER_VIEW, getPartitionKeys(DRIVER_VIEW), isReversed, rowLimit));
             }
-            assertThat(readPages(view, getAllKeys(view), false, rowLimit))
+            assertThat(cluster.readPages(view, getAllKeys(view), false, rowLimit))
                     .hasSize(ROW_COUNT)
-                    .isEqualTo(readPages(DRIVER_VIEW, getAllKeys(DRIVER_VIEW), false, rowLimit));
+                    .isEqualTo(cluster.readPages(DRIVER_VIEW, getAllKeys(DRIVER_VIEW), false, rowLimit));
         }
     }
 
@@ -53,7 +49,7 @@ final class BucketedViewTest {
         for (int firstByte = 0x10; firstByte < 0x100; firstByte += 0x10) {
             for (int endLength : List.of(6, 12, 20)) {
                 byte[] start = {0, 0, 0, (byte) view.id(), (byte) firstByte};
-                assertThat(readPages(view, new KeyRange(start, Arrays.copyOf(start, endLength)), false, 10))
+                assertThat(cluster.readPages(view, new KeyRange(start, Arrays.copyOf(start, endLength)), false, 10))
                         .isEmpty();
             }
         }
@@ -63,12 +59,12 @@ final class BucketedViewTest {
     void limitsTheBytesOfAllBucketsTogether() {
         Table view = createViews(8, 20_000);
 
-        assertThat(readPage(view, getPartitionKeys(view), false, Integer.MAX_VALUE)
+        assertThat(cluster.readPage(view, getPartitionKeys(view), false, Integer.MAX_VALUE)
                         .rows()
                         .length)
                 .isLessThan(5 << 18);
-        assertThat(readPages(view, getPartitionKeys(view), true, Integer.MAX_VALUE))
-                .isEqualTo(readPages(DRIVER_VIEW, getPartitionKeys(DRIVER_VIEW), true, Integer.MAX_VALUE));
+        assertThat(cluster.readPages(view, getPartitionKeys(view), true, Integer.MAX_VALUE))
+                .isEqualTo(cluster.readPages(DRIVER_VIEW, getPartitionKeys(DRIVER_VIEW), true, Integer.MAX_VALUE));
     }
 
     @Test
@@ -94,7 +90,7 @@ final class BucketedViewTest {
                         channel == Channel.FEED_SUBSCRIBER && staleIds.contains(receiverId));
         cluster.runFor(Duration.ofSeconds(10));
 
-        assertThatThrownBy(() -> readPage(view, getPartitionKeys(view), false, 1))
+        assertThatThrownBy(() -> cluster.readPage(view, getPartitionKeys(view), false, 1))
                 .hasMessageContaining("is not available");
     }
 
@@ -112,23 +108,6 @@ final class BucketedViewTest {
         }
         cluster.runFor(Duration.ofSeconds(1));
         return view;
-    }
-
-    private List<ModelRow> readPages(Table view, KeyRange keys, boolean isReversed, int rowLimit) {
-        List<ModelRow> rows = new ArrayList<>();
-        for (KeyRange remainingKeys = keys; remainingKeys != null; ) {
-            ReadResult result = readPage(view, remainingKeys, isReversed, rowLimit);
-            assertThat(result.rowCount()).isLessThanOrEqualTo(rowLimit);
-            rows.addAll(ModelRow.decodeRows(view, result));
-            remainingKeys = result.remainingKeys();
-        }
-        return rows;
-    }
-
-    private ReadResult readPage(Table view, KeyRange keys, boolean isReversed, int rowLimit) {
-        ReadRequest request = ModelRow.createRequest(view, 0, keys, isReversed, rowLimit, false);
-        return cluster.waitFor(
-                cluster.call(cluster.getMachine(0), node -> node.getDatabase().read(request)));
     }
 
     private static KeyRange getPartitionKeys(Table view) {

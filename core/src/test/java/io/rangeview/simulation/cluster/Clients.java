@@ -9,7 +9,6 @@ import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
-import io.rangeview.schema.ViewBuckets;
 import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.simulation.Simulator;
 import io.rangeview.simulation.model.History;
@@ -207,20 +206,21 @@ final class Clients {
                                         simulator.getNowNanos(),
                                         machine.toString()));
                     }
-                    readNextPageOfBuckets(table, request, result);
+                    readNextPage(table, request, result);
                 },
                 failure -> isCausedByDrop(failure, table));
     }
 
-    /** A merge of buckets computes its own remaining keys, so the next page, through any node, checks them. */
-    private void readNextPageOfBuckets(Table table, ReadRequest request, ReadResult result) {
-        if (ViewBuckets.findBuckets(table) != null
+    /** The coordinator computes the remaining keys of a view with buckets or references, so the next page checks them. */
+    private void readNextPage(Table table, ReadRequest request, ReadResult result) {
+        if (table.isView()
+                && (table.view().bucketCount() > 1 || table.view().referencesLargeCells())
                 && result.remainingKeys() != null
                 && !isStopped
                 && pendingRequests.size() < MAX_PENDING_REQUESTS) {
             Machine machine = cluster.drawMachine();
             if (machine.isRunning() && machine.getMetadata().schema().findTable(table.id()) != null) {
-                cluster.countEvent("next_page_of_buckets");
+                cluster.countEvent("next_page");
                 sendRead(machine, table, request.withKeys(result.remainingKeys()));
             }
         }

@@ -44,8 +44,10 @@ final class Operator {
     }
 
     void createPermanentViews() {
-        List<Table> tables =
-                List.of(Shipments.TABLE, Shipments.createDriverView(2), addBuckets(Shipments.createDepotView(3)));
+        List<Table> tables = List.of(
+                Shipments.TABLE,
+                addReferences(Shipments.createDriverView(2)),
+                addBuckets(Shipments.createDepotView(3)));
         changeSchema(schema -> schema.withTables(tables));
     }
 
@@ -60,8 +62,8 @@ final class Operator {
                         .toList());
             }
             int id = schema.nextTableId();
-            return schema.withTable(
-                    addBuckets(isVersionView ? Shipments.createVersionView(id) : Shipments.createDriverView(id)));
+            Table view = isVersionView ? Shipments.createVersionView(id) : Shipments.createDriverView(id);
+            return schema.withTable(addReferences(addBuckets(view)));
         });
     }
 
@@ -74,7 +76,7 @@ final class Operator {
             tables.addAll(Ledger.listTables(schema));
             if (!isDropPreferred || tables.size() == schema.tables().size()) {
                 Table table = Shipments.createTable(schema.nextTableId());
-                Table view = Shipments.createDriverView(table.id() + 1);
+                Table view = addReferences(Shipments.createDriverView(table.id() + 1));
                 tables.add(table);
                 tables.add(view.withView(view.view().withBaseTableId(table.id())));
             }
@@ -153,6 +155,12 @@ final class Operator {
     private Table addBuckets(Table view) {
         long number = cluster.getShape().identity().clusterId().getLeastSignificantBits() + view.id();
         return Shipments.withBuckets(view, BUCKET_COUNTS.get(Math.floorMod(number, BUCKET_COUNTS.size())));
+    }
+
+    /** Gives three of five views references. That period has no common factor with that of the buckets. */
+    private Table addReferences(Table view) {
+        long number = cluster.getShape().identity().clusterId().getLeastSignificantBits() + view.id();
+        return Math.floorMod(number, 5) < 3 ? Shipments.withReferences(view) : view;
     }
 
     void changeSchema(UnaryOperator<Schema> change) {

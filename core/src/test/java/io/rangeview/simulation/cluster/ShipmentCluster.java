@@ -161,6 +161,23 @@ final class ShipmentCluster {
         return call(machine, node -> node.getDatabase().read(request));
     }
 
+    /** Reads all of {@code keys} through the first machine, {@code rowLimit} rows at a time. */
+    List<ModelRow> readPages(Table view, KeyRange keys, boolean isReversed, int rowLimit) {
+        List<ModelRow> rows = new ArrayList<>();
+        for (KeyRange remainingKeys = keys; remainingKeys != null; ) {
+            ReadResult result = readPage(view, remainingKeys, isReversed, rowLimit);
+            assertThat(result.rowCount()).isLessThanOrEqualTo(rowLimit);
+            rows.addAll(ModelRow.decodeRows(view, result));
+            remainingKeys = result.remainingKeys();
+        }
+        return rows;
+    }
+
+    ReadResult readPage(Table view, KeyRange keys, boolean isReversed, int rowLimit) {
+        ReadRequest request = ModelRow.createRequest(view, 0, keys, isReversed, rowLimit, false);
+        return waitFor(call(getMachine(0), node -> node.getDatabase().read(request)));
+    }
+
     /** Runs a job on all ranges and views until it is done. */
     Job runJob(JobKind kind, int viewId) {
         var command = new MetadataCommand.StartJob(new JobSpecification(kind, viewId, 0, rangeCount - 1, false));

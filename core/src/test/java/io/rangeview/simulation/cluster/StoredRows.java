@@ -7,6 +7,7 @@ import io.rangeview.request.ReadResult;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.SimulatedStore;
@@ -22,6 +23,8 @@ import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.EntryChanges;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.internal.InternalTables;
+import io.rangeview.table.read.ReferencedCell;
+import io.rangeview.table.read.ReferencingResult;
 import io.rangeview.table.read.RowReader;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.LargeCells;
@@ -35,6 +38,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Inspects the stores of a cluster that takes no writes, bypassing the nodes. */
@@ -53,13 +57,41 @@ final class StoredRows {
                 for (Machine machine : findHolders(cluster, metadata, range)) {
                     cluster.getSimulator().runFor(Duration.ofNanos(1_000));
                     long nowNanos = cluster.getSimulator().getNowNanos();
-                    ReadResult result = RowReader.readRows(
-                            getVisibleRows(machine, metadata.getLayout(), table), request, List.of());
+                    ReadResult result = readRows(
+                            getVisibleRows(machine, metadata.getLayout(), table),
+                            metadata.schema(),
+                            request,
+                            cell -> getBaseValue(cluster, cell));
                     cluster.getHistory(table)
                             .addRead(ModelRead.ofStore(table, request, result, nowNanos, "the disk of " + machine));
                 }
             }
         }
+    }
+
+    /** Reads from one store, and takes the values of base references from {@code valueFinder}. */
+    static ReadResult readRows(
+            StoreReader store, Schema schema, ReadRequest request, Function<ReferencedCell, byte[]> valueFinder) {
+        ReadResult storedResult = RowReader.readRows(store, request, List.of());
+        if (!storedResult.hasBaseReferences()) {
+            return storedResult;
+        }
+        Table baseTable =
+                schema.findTable(schema.findTable(request.tableId()).view().baseTableId());
+        ReferencingResult result = new ReferencingResult(baseTable, request, storedResult);
+        result.getRows().forEach(row -> row.getCells().forEach(cell -> row.setValue(cell, valueFinder.apply(cell))));
+        return result.buildResult();
+    }
+
+    private static byte[] getBaseValue(SimulatedCluster cluster, ReferencedCell cell) {
+        ClusterMetadata metadata = cluster.getLatestMetadata();
+        int range = metadata.getLayout().getRange(RowKeys.getToken(cell.baseKey()));
+        byte[] value =
+                cell.findValue(getStore(findHolders(cluster, metadata, range).getFirst(), false));
+        if (value == null) {
+            throw new AssertionError("a stored view row references a value that base range " + range + " lacks");
+        }
+        return value;
     }
 
     /** Fails unless the replicas of each range of each table hold the same bytes, besides garbage that awaits a scrub. */

@@ -3,6 +3,7 @@ package io.rangeview.simulation.cluster;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.request.ReadRequest;
+import io.rangeview.request.ReadResult;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
@@ -13,7 +14,6 @@ import io.rangeview.simulation.model.Shipments;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.table.read.RowReader;
 import io.rangeview.table.row.ViewRow;
 import io.rangeview.view.segment.FeedGenerations;
 import io.rangeview.view.segment.GenerationTag;
@@ -23,7 +23,6 @@ import io.rangeview.view.stream.SegmentState;
 import io.rangeview.view.subscriber.IncomingFeed;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -96,8 +95,10 @@ final class ViewOrderChecker {
         }
         KeyRange keys = new KeyRange(key, KeyRange.getSuccessor(key));
         ReadRequest request = ModelRow.createRequest(view, 0, keys, false, 1, false);
-        for (ModelRow row :
-                ModelRow.decodeRows(view, RowReader.readRows(showGeneration(storedRecord), request, List.of()))) {
+        // Only the version matters here, so any value stands for a referenced manifest.
+        ReadResult result = StoredRows.readRows(
+                showGeneration(storedRecord), machine.getMetadata().schema(), request, _ -> new byte[0]);
+        for (ModelRow row : ModelRow.decodeRows(view, result)) {
             ModelWrite write = cluster.getHistory(view).findWrite(row.values().getOrDefault(Shipments.VERSION, -1));
             if (write == null) {
                 throw new AssertionError(machine + " stored " + row + " in " + view.name() + ", which nobody wrote");

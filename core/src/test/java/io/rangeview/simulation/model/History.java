@@ -108,12 +108,14 @@ public final class History {
 
     /**
      * Requires that the rows of one base range and bucket, in each read that may be stale, show the base at one common time. A
-     * segment whose cursor is below its high-water mark fails this (I8).
+     * segment whose cursor is below its high-water mark fails this (I8). A view with references may instead show a row as it was
+     * during the read.
      */
     private void checkStaleReads(List<RowChecker> checkers) {
         for (ModelRead read : reads) {
             if (!read.isCurrent()) {
                 Map<Integer, List<RowChecker>> checkersByBucket = checkers.stream()
+                        .filter(checker -> !read.table().view().referencesLargeCells() || !checker.matchesDuring(read))
                         .collect(Collectors.groupingBy(
                                 checker -> Shipments.computeBucket(read.table(), checker.getRowNumber()),
                                 TreeMap::new,

@@ -188,6 +188,11 @@ final class RowChecker {
                 listStates(minNanos, maxNanos));
     }
 
+    /** Returns whether the row may have matched between the read's start and end. */
+    boolean matchesDuring(ModelRead read) {
+        return listStates(read.startNanos(), read.endNanos()).stream().anyMatch(state -> matches(read, state));
+    }
+
     private void applyLoss(Loss loss) {
         Set<Configuration> rewound = new HashSet<>();
         for (RowState state : listStates(loss.sinceNanos(), Long.MAX_VALUE)) {

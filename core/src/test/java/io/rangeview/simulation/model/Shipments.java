@@ -92,6 +92,15 @@ public final class Shipments {
 
     /** Returns {@code view} with {@code bucketCount} buckets. */
     public static Table withBuckets(Table view, int bucketCount) {
+        return withLayout(view, bucketCount, view.view().referencesLargeCells());
+    }
+
+    /** Returns {@code view} with references to large manifests instead of copies. */
+    public static Table withReferences(Table view) {
+        return withLayout(view, view.view().bucketCount(), true);
+    }
+
+    private static Table withLayout(Table view, int bucketCount, boolean referencesLargeCells) {
         ViewDefinition definition = view.view();
         return view.withView(new ViewDefinition(
                 definition.baseTableId(),
@@ -99,7 +108,8 @@ public final class Shipments {
                 "",
                 false,
                 definition.maxStalenessMillis(),
-                bucketCount));
+                bucketCount,
+                referencesLargeCells));
     }
 
     /** Returns the bucket in which {@code table} keeps the row: 0 unless it is a view with buckets. */

@@ -11,6 +11,7 @@ import io.rangeview.schema.Table;
 import io.rangeview.schema.ViewDefinition;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -20,11 +21,14 @@ public final class TableOptions {
     public static final String DEFAULT_TIME_TO_LIVE = "default_time_to_live";
     public static final String MAX_STALENESS = "max_staleness";
     public static final String BUCKETS = "buckets";
+    public static final String LARGE_CELLS = "large_cells";
 
     static final long DEFAULT_MAX_STALENESS_MILLIS = 8000;
 
     private static final int MAX_TTL_SECONDS = 630_720_000;
     private static final int MAX_BUCKET_COUNT = 64;
+    private static final String COPY = "copy";
+    private static final String REFERENCE = "reference";
     private static final Duration LOWEST_MAX_STALENESS = Duration.ofSeconds(1);
     private static final Duration HIGHEST_MAX_STALENESS = Duration.ofDays(365);
 
@@ -43,12 +47,19 @@ public final class TableOptions {
         if (view != null && view.bucketCount() != 1) {
             options.put(BUCKETS, String.valueOf(view.bucketCount()));
         }
+        if (view != null && view.referencesLargeCells()) {
+            options.put(LARGE_CELLS, OptionText.quoteText(formatLargeCells(view)));
+        }
         return options;
     }
 
     public static String formatMaxStaleness(ViewDefinition view) {
         long millis = view.maxStalenessMillis();
         return millis % 1000 == 0 ? millis / 1000 + "s" : millis + "ms";
+    }
+
+    public static String formatLargeCells(ViewDefinition view) {
+        return view.referencesLargeCells() ? REFERENCE : COPY;
     }
 
     static Table applyOptions(Table table, List<Property> properties) {
@@ -67,6 +78,16 @@ public final class TableOptions {
             }
         }
         return 1;
+    }
+
+    /** Returns whether a new view references large cells. Its rows depend on it, so {@link #applyOptions} cannot change it. */
+    static boolean parseLargeCells(List<Property> properties) {
+        for (Property property : properties) {
+            if (property.name().equals(LARGE_CELLS)) {
+                return isReference(property);
+            }
+        }
+        return false;
     }
 
     static List<String> getWarnings(List<Property> properties) {
@@ -89,9 +110,23 @@ public final class TableOptions {
                 }
                 yield table;
             }
+            case LARGE_CELLS -> {
+                if (getView(table, property).referencesLargeCells() != isReference(property)) {
+                    throw createInvalid("the large_cells option of a view cannot change; create another view");
+                }
+                yield table;
+            }
             // Schema dumps have these. They name internals of Cassandra, so they are not recorded.
             case "extensions", "id" -> table;
             default -> recordOption(table, property);
+        };
+    }
+
+    private static boolean isReference(Property property) {
+        return switch (PropertyValues.getText(property).toLowerCase(Locale.ROOT)) {
+            case COPY -> false;
+            case REFERENCE -> true;
+            default -> throw PropertyValues.createTypeError(property, "'copy' or 'reference'");
         };
     }
 

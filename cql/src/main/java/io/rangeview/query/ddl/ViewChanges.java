@@ -49,7 +49,8 @@ final class ViewChanges {
                 formatWhereClause(statement.relations()),
                 statement.columnNames().isEmpty(),
                 TableOptions.DEFAULT_MAX_STALENESS_MILLIS,
-                TableOptions.parseBucketCount(properties));
+                TableOptions.parseBucketCount(properties),
+                TableOptions.parseLargeCells(properties));
         List<Column> columns = getSelectedColumns(statement, compiler);
         columns.forEach(ViewChanges::checkNotStatic);
         ColumnLayout layout = ColumnLayout.arrangeColumns(

@@ -57,7 +57,8 @@ final class SchemaTables {
                 .buildTable(this::readTableRows));
         tables.add(defineRelationTable("views", "view_name")
                 .addRegular("uuid", "base_table_id")
-                .addRegular("text", "base_table_name", "where_clause", TableOptions.MAX_STALENESS)
+                .addRegular(
+                        "text", "base_table_name", "where_clause", TableOptions.MAX_STALENESS, TableOptions.LARGE_CELLS)
                 .addRegular("int", TableOptions.BUCKETS)
                 .addRegular("boolean", "include_all_columns")
                 .buildTable(this::readViewRows));
@@ -175,6 +176,7 @@ final class SchemaTables {
                         .putBoolean("include_all_columns", view.includesAllColumns())
                         .putText(TableOptions.MAX_STALENESS, TableOptions.formatMaxStaleness(view))
                         .putInt(TableOptions.BUCKETS, view.bucketCount())
+                        .putText(TableOptions.LARGE_CELLS, TableOptions.formatLargeCells(view))
                         .putText("where_clause", view.whereClause()));
             }
         }

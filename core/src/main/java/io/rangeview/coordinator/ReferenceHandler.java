@@ -1,0 +1,74 @@
+package io.rangeview.coordinator;
+
+import io.rangeview.request.ReadRequest;
+import io.rangeview.request.Reply;
+import io.rangeview.request.RequestException;
+import io.rangeview.storage.StoreReader;
+import io.rangeview.table.apply.RangeSchema;
+import io.rangeview.table.read.ReadThrottle;
+import io.rangeview.table.read.ReferencedCell;
+import io.rangeview.table.read.ReferencingRow;
+import io.rangeview.table.replica.BaseReplica;
+import io.rangeview.table.row.OmittedRowException;
+import io.rangeview.table.row.ViewFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the requests of a {@link ReferenceResolver} from one shard's base replicas. */
+record ReferenceHandler(ReadThrottle readThrottle) {
+    void handleRead(
+            BaseReplica replica, RangeRequest.ReferenceRead request, long deadlineNanos, Consumer<Reply> callback) {
+        switch (request) {
+            case RangeRequest.CellRead cellRead -> readCells(replica, cellRead, deadlineNanos, callback);
+            case RangeRequest.CurrentRowRead rowRead ->
+                replica.confirmFreshness(isConfirmed -> {
+                    if (isConfirmed) {
+                        readCurrentRow(replica, rowRead, deadlineNanos, callback);
+                    } else {
+                        callback.accept(Reply.createUnavailable("no majority of its replicas confirmed the read"));
+                    }
+                });
+        }
+    }
+
+    /** All base replicas of a node share one store, so the cells may be in any of the node's ranges. */
+    private void readCells(
+            BaseReplica replica, RangeRequest.CellRead request, long deadlineNanos, Consumer<Reply> callback) {
+        ReadThrottle.Read read = readThrottle.createRead(request.viewRead(), deadlineNanos, callback);
+        replica.<Reply>readSnapshot(
+                read,
+                snapshot -> new Reply.Success(read.countResult(ReferencedCell.readValues(snapshot, request.cells()))),
+                reply -> callback.accept(refuseIfClosed(reply)));
+    }
+
+    private void readCurrentRow(
+            BaseReplica replica, RangeRequest.CurrentRowRead request, long deadlineNanos, Consumer<Reply> callback) {
+        ReadRequest viewRead = request.viewRead();
+        Consumer<Reply> checkedCallback = reply -> callback.accept(
+                replica.isPlanStale(viewRead.tableId(), viewRead.schemaVersion())
+                        ? new Reply.Failure(RequestException.createStaleSchema(viewRead.tableId()))
+                        : reply);
+        RangeSchema schema = replica.getSchema();
+        ViewFunction view = schema.findView(viewRead.tableId());
+        if (view == null) {
+            checkedCallback.accept(
+                    Reply.createUnavailable("its replica lacks schema version " + viewRead.schemaVersion()));
+            return;
+        }
+        ReadThrottle.Read read = readThrottle.createRead(viewRead, deadlineNanos, callback);
+        Function<StoreReader, Reply> reader = snapshot -> {
+            try {
+                return new Reply.Success(
+                        read.countResult(ReferencingRow.readCurrentRow(snapshot, view, request.baseKey(), viewRead)));
+            } catch (OmittedRowException omission) {
+                return new Reply.Failure(omission.createRefusal(schema.getSchema(), viewRead.tableId()));
+            }
+        };
+        replica.readSnapshot(read, reader, reply -> checkedCallback.accept(refuseIfClosed(reply)));
+    }
+
+    private static Reply refuseIfClosed(@Nullable Reply reply) {
+        return reply == null ? Reply.createUnavailable("its replica stopped serving during the read") : reply;
+    }
+}

@@ -1,0 +1,44 @@
+package io.rangeview.table.read;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Encodable;
+import io.rangeview.request.ReadResult;
+import io.rangeview.schema.Values;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.StoreReader;
+import io.rangeview.table.row.Cell;
+import io.rangeview.table.row.LargeCells;
+import io.rangeview.table.row.Stamp;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of a large cell of a base row. The hash in {@code cell} identifies the value, so any copy that matches it is the
+ * right one, however far its replica is behind or ahead.
+ */
+public record ReferencedCell(byte[] baseKey, Cell cell) implements Encodable {
+    /** Returns one row for each of {@code cells}, with the result of {@link #findValue}. It blocks on the disk. */
+    public static ReadResult readValues(StoreReader baseStore, List<ReferencedCell> cells) {
+        List<byte @Nullable []> values = new ArrayList<>(cells.size());
+        cells.forEach(cell -> values.add(cell.findValue(baseStore)));
+        return new ReadResult(cells.size(), Values.encodeFields(values), null, List.of());
+    }
+
+    /** Returns the value, or null if {@code baseStore} has none or another one. */
+    public byte @Nullable [] findValue(StoreReader baseStore) {
+        byte[] value = baseStore.get(Family.LARGE_CELLS, LargeCells.encodeKey(baseKey, cell.columnId()));
+        return value != null && LargeCells.isValueOf(cell, value) ? value : null;
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeBytes(baseKey).writeVarLong(cell.columnId()).writeBytes(cell.payload());
+    }
+
+    public static ReferencedCell readFrom(ByteReader reader) {
+        return new ReferencedCell(
+                reader.readBytes(), new Cell(reader.readVarInt(), Cell.Kind.LARGE, reader.readBytes(), Stamp.NONE));
+    }
+}

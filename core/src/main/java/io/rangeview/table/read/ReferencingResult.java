@@ -1,0 +1,68 @@
+package io.rangeview.table.read;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.request.ReadRequest;
+import io.rangeview.request.ReadResult;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.Table;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A view replica's result that {@linkplain ReadResult#hasBaseReferences has base references}, while the coordinator resolves
+ * them. Not thread-safe.
+ *
+ * <p>The final result covers the keys up to the first unresolved row. A row that was replaced by a newer one moves to its new
+ * key if the result covers that, and is left out otherwise. So the result may be short or empty and still have remaining keys.
+ */
+public final class ReferencingResult {
+    private final ReadRequest request;
+    private final ReadResult result;
+    private final List<ReferencingRow> rows = new ArrayList<>();
+
+    public ReferencingResult(Table baseTable, ReadRequest request, ReadResult result) {
+        this.request = request;
+        this.result = result;
+        ByteReader reader = new ByteReader(result.rows());
+        while (reader.hasRemaining()) {
+            rows.add(new ReferencingRow(baseTable, request, reader));
+        }
+    }
+
+    public List<ReferencingRow> getRows() {
+        return rows;
+    }
+
+    /** Returns the result in the form that a view with copies gives. */
+    public ReadResult buildResult() {
+        KeyRange keys = request.keys();
+        KeyRange remainingKeys = result.remainingKeys();
+        List<ProjectedRow> projectedRows = new ArrayList<>(rows.size());
+        for (ReferencingRow row : rows) {
+            if (!row.isResolved()) {
+                remainingKeys = request.isReversed()
+                        ? keys.withEnd(KeyRange.getSuccessor(row.getKey()))
+                        : keys.withStart(row.getKey());
+                break;
+            }
+            ProjectedRow projectedRow = row.projectRow();
+            if (projectedRow != null) {
+                projectedRows.add(projectedRow);
+            }
+        }
+        return encodeResult(projectedRows, remainingKeys);
+    }
+
+    private ReadResult encodeResult(List<ProjectedRow> projectedRows, @Nullable KeyRange remainingKeys) {
+        Comparator<ProjectedRow> order = Comparator.comparing(ProjectedRow::key, Arrays::compareUnsigned);
+        List<ProjectedRow> coveredRows = projectedRows.stream()
+                .filter(row -> remainingKeys == null || !remainingKeys.contains(row.key()))
+                .sorted(request.isReversed() ? order.reversed() : order)
+                .toList();
+        byte[] encodedRows = ProjectedRow.encodeRows(coveredRows, request.bucketCount() > 1);
+        return new ReadResult(coveredRows.size(), encodedRows, remainingKeys, result.warnings());
+    }
+}
