@@ -12,6 +12,7 @@ import io.rangeview.request.ReadResult;
 import io.rangeview.request.WriteKind;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
@@ -24,6 +25,7 @@ import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
+import io.rangeview.table.read.ReferencingResult;
 import io.rangeview.table.read.RowReader;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.OmittedRowException;
@@ -81,7 +83,8 @@ final class AppliedRange {
                         request.keys(), Math.min(request.rowLimit(), maxRowCount), 1)
                 .withNowSeconds(TimeUnit.MICROSECONDS.toSeconds(nowMicros));
         try {
-            return RowReader.readRows(view == null ? store : computeView(view), shortRequest, warnings);
+            ReadResult result = RowReader.readRows(view == null ? store : computeView(view), shortRequest, warnings);
+            return view != null && result.hasBaseReferences() ? resolveReferences(view, shortRequest, result) : result;
         } catch (OmittedRowException omission) {
             throw omission.createRefusal(state.getSchema().getSchema(), request.tableId());
         }
@@ -100,6 +103,13 @@ final class AppliedRange {
                         RowMutation.readFrom(new ByteReader(delta.mutation().toBytes())));
         viewDeltaCount += batch.deltas().size();
         return batch.outcomes();
+    }
+
+    private ReadResult resolveReferences(ViewFunction view, ReadRequest request, ReadResult viewResult) {
+        Table baseTable = state.getSchema().getSchema().findTable(view.getBaseTableId());
+        ReferencingResult result = new ReferencingResult(baseTable, request, viewResult);
+        result.getRows().forEach(row -> row.getCells().forEach(cell -> row.setValue(cell, cell.findValue(store))));
+        return result.buildResult();
     }
 
     private StoreReader computeView(ViewFunction view) {

@@ -1,7 +1,6 @@
 package io.rangeview.bench.history;
 
 import java.security.SecureRandom;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The data set.
@@ -9,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowCount the number of rows to load, which also sets the number of drivers and depots
  * @param seed determines every value and each row's sequence of operations
  * @param isRowCountConstant selects 3% inserts and 3% deletes instead of 5% and 1%
- * @param largeCells null to create the views without that option, which Cassandra lacks
+ * @param largeCells how the views hold the manifest
  */
 public record WorkloadOptions(
         String keyspace,
@@ -17,7 +16,7 @@ public record WorkloadOptions(
         int rowCount,
         long seed,
         boolean isRowCountConstant,
-        @Nullable LargeCellMode largeCells) {
+        LargeCellMode largeCells) {
     public static final String DEFAULT_KEYSPACE = "rangeview_bench";
     public static final int MIN_ROW_COUNT = 1_000;
     public static final int MAX_ROW_COUNT = 1_000_000_000;
@@ -29,9 +28,9 @@ public record WorkloadOptions(
         }
     }
 
-    /** Leaves the views' {@code large_cells} option to the server. */
+    /** Creates options whose views copy large cells. */
     public WorkloadOptions(String keyspace, Profile profile, int rowCount, long seed, boolean isRowCountConstant) {
-        this(keyspace, profile, rowCount, seed, isRowCountConstant, null);
+        this(keyspace, profile, rowCount, seed, isRowCountConstant, LargeCellMode.COPY);
     }
 
     /** Returns options with a new random seed and the standard write mix. */

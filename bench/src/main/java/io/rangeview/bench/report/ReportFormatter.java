@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.rangeview.bench.checker.FinalCheckResult;
 import io.rangeview.bench.checker.Violations;
+import io.rangeview.bench.history.LargeCellMode;
 import io.rangeview.bench.history.WorkloadException;
 import io.rangeview.bench.history.WorkloadOptions;
 import io.rangeview.bench.report.BenchmarkReport.Measurement;
@@ -79,7 +80,7 @@ public final class ReportFormatter {
                 Locale.ROOT,
                 "nilo, profile %s%s, %,d rows, %s, seed %d",
                 workload.profile().name().toLowerCase(Locale.ROOT),
-                workload.largeCells() == null
+                workload.largeCells() == LargeCellMode.COPY
                         ? ""
                         : " with " + workload.largeCells().formatOption(),
                 workload.rowCount(),

@@ -4,6 +4,7 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import io.rangeview.bench.checker.FinalCheckResult;
 import io.rangeview.bench.checker.Violations;
 import io.rangeview.bench.history.ClientShare;
+import io.rangeview.bench.history.LargeCellMode;
 import io.rangeview.bench.history.ShipmentModel;
 import io.rangeview.bench.history.ShipmentView;
 import io.rangeview.bench.history.WorkloadOptions;
@@ -38,7 +39,7 @@ public final class NiloWorkload implements Workload {
     private NiloWorkload(WorkloadOptions options, WriteRecord record, int runNumber) {
         workloadOptions = options;
         share = record.getShare();
-        schema = new ShipmentSchema(options.keyspace(), options.profile(), options.largeCells());
+        schema = new ShipmentSchema(options.keyspace(), options.profile());
         state = new RunState(record);
         // A client must not repeat the draws of another client, or its own of an earlier run.
         random = new SplittableRandom(options.seed() + share.clientIndex() + ((long) runNumber << Integer.SIZE));
@@ -111,8 +112,18 @@ public final class NiloWorkload implements Workload {
 
     @Override
     public void createView(ShipmentView view) {
-        changeSchema(schema.formatCreateView(view));
+        LargeCellMode largeCells = workloadOptions.largeCells();
+        boolean needsOption = largeCells != LargeCellMode.COPY || hasLargeCellsOption();
+        changeSchema(schema.formatCreateView(view) + (needsOption ? " WITH " + largeCells.formatOption() : ""));
         clients.forEach(client -> client.prepareViewStatements(view));
+    }
+
+    /** A server without the option, such as Cassandra, always copies. */
+    private boolean hasLargeCellsOption() {
+        return Retries.callWithRetries(
+                        "read the schema", () -> getSession().execute("SELECT * FROM system_schema.views LIMIT 1"))
+                .getColumnDefinitions()
+                .contains("large_cells");
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.rangeview.bench.workload;
 
-import io.rangeview.bench.history.LargeCellMode;
 import io.rangeview.bench.history.Operation;
 import io.rangeview.bench.history.Profile;
 import io.rangeview.bench.history.ShipmentColumn;
@@ -9,9 +8,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The workload's CQL text, which Rangeview and Cassandra both accept without {@code largeCells}. A null view means the base table. */
-public record ShipmentSchema(
-        String keyspace, Profile profile, @Nullable LargeCellMode largeCells) {
+/** The workload's CQL text, which Rangeview and Cassandra both accept. A null view means the base table. */
+public record ShipmentSchema(String keyspace, Profile profile) {
     String formatCreateTable() {
         String definitions = ShipmentColumn.ALL.stream()
                 .map(column -> column.getCqlName() + " " + column.getCqlType())
@@ -30,8 +28,7 @@ public record ShipmentSchema(
         return "CREATE MATERIALIZED VIEW IF NOT EXISTS " + getQualifiedName(view)
                 + " AS SELECT " + selection + " FROM " + getQualifiedName(null)
                 + " WHERE " + keyName + " IS NOT NULL AND shipment_id IS NOT NULL"
-                + " PRIMARY KEY (" + keyName + ", shipment_id)"
-                + (largeCells == null ? "" : " WITH " + largeCells.formatOption());
+                + " PRIMARY KEY (" + keyName + ", shipment_id)";
     }
 
     /** The bind markers are the operation's columns, then the shipment id. */

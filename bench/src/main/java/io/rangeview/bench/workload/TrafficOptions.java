@@ -42,6 +42,10 @@ public record TrafficOptions(
         return new TrafficOptions(writesPerSecond, DEFAULT_OPEN_LOOP_IN_FLIGHT, 100, true);
     }
 
+    public TrafficOptions withManifestPagePercent(int newPercent) {
+        return new TrafficOptions(writesPerSecond, maxInFlight, lagProbesPerSecond, isSerialReadEnabled, newPercent);
+    }
+
     public boolean isClosedLoop() {
         return writesPerSecond == CLOSED_LOOP;
     }

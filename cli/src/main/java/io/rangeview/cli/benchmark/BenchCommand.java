@@ -54,8 +54,8 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--large-cells",
             paramLabel = "copy|reference",
-            description = "The views' option of that name, which Cassandra lacks (default: not set).")
-    @Nullable
+            defaultValue = "copy",
+            description = "How the views hold the manifest. Cassandra can only copy it.")
     LargeCellMode largeCells;
 
     @Option(

@@ -1,5 +1,6 @@
 package io.rangeview.cli.chaos;
 
+import io.rangeview.bench.history.LargeCellMode;
 import io.rangeview.bench.history.Profile;
 import io.rangeview.bench.history.WorkloadOptions;
 import io.rangeview.cli.command.BaseCommand;
@@ -69,6 +70,9 @@ public final class ChaosCommand extends BaseCommand {
     @Option(names = "--profile", paramLabel = "PROFILE", description = "full or projected (default: projected).")
     Profile profile = Profile.PROJECTED;
 
+    @Option(names = "--large-cells", paramLabel = "MODE", description = "copy or reference (default: copy).")
+    LargeCellMode largeCells = LargeCellMode.COPY;
+
     @Option(names = "--rows", paramLabel = "N", description = "Shipments to load (default: ${DEFAULT-VALUE}).")
     int rowCount = 20_000;
 
@@ -131,6 +135,7 @@ public final class ChaosCommand extends BaseCommand {
                 Objects.requireNonNullElse(rangeCount, LocalCluster.computeDefaultRangeCount(nodeCount)),
                 shardCount,
                 profile,
+                largeCells,
                 rowCount,
                 writesPerSecond,
                 new TreeMap<>(nodeSettings));

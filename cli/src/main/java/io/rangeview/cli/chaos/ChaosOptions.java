@@ -1,5 +1,6 @@
 package io.rangeview.cli.chaos;
 
+import io.rangeview.bench.history.LargeCellMode;
 import io.rangeview.bench.history.Profile;
 import java.util.List;
 import java.util.Locale;
@@ -21,6 +22,7 @@ public record ChaosOptions(
         int rangeCount,
         int shardCount,
         Profile profile,
+        LargeCellMode largeCells,
         int rowCount,
         int writesPerSecond,
         SortedMap<String, String> nodeSettings) {
@@ -42,6 +44,9 @@ public record ChaosOptions(
                 .formatted(seed, roundCount, nodeCount, rangeCount, shardCount));
         command.append(
                 " --profile %s --rows %d --rate %d".formatted(formatConstant(profile), rowCount, writesPerSecond));
+        if (largeCells != LargeCellMode.COPY) {
+            command.append(" --large-cells ").append(formatConstant(largeCells));
+        }
         if (!faults.equals(listDefaultFaults(nodeCount))) {
             command.append(" --faults ").append(formatConstants(faults));
         }

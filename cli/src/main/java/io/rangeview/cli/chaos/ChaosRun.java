@@ -1,5 +1,6 @@
 package io.rangeview.cli.chaos;
 
+import io.rangeview.bench.history.LargeCellMode;
 import io.rangeview.bench.history.ShipmentView;
 import io.rangeview.bench.history.WorkloadException;
 import io.rangeview.bench.history.WorkloadOptions;
@@ -25,6 +26,9 @@ import java.util.Optional;
  * history.gz}. A run that passes deletes the nodes' data and keeps the rest.
  */
 public final class ChaosRun {
+    /** The share of the pages that select the manifest if the views reference it. */
+    private static final int REFERENCE_PAGE_PERCENT = 10;
+
     private final ChaosOptions options;
     private final Path directory;
     private final Path historyFile;
@@ -64,8 +68,13 @@ public final class ChaosRun {
     private Optional<String> runWorkload(ChaosCluster cluster) throws IOException, InterruptedException {
         var connection = ConnectionOptions.of(
                 cluster.getNodes().stream().map(LocalNode::getCqlAddress).toList());
-        var workloadOptions =
-                new WorkloadOptions(RoundContext.KEYSPACE, options.profile(), options.rowCount(), options.seed(), true);
+        var workloadOptions = new WorkloadOptions(
+                RoundContext.KEYSPACE,
+                options.profile(),
+                options.rowCount(),
+                options.seed(),
+                true,
+                options.largeCells());
         try (Workload workload = NiloWorkload.connect(connection, workloadOptions)) {
             workload.recordHistory(historyFile);
             // Completes the file after Ctrl-C, so that the rounds so far can be rechecked.
@@ -105,7 +114,9 @@ public final class ChaosRun {
             throws IOException, InterruptedException {
         cluster.waitUntilSettled();
         workload.spreadViewReadsOverAllNodes();
-        workload.startTraffic(TrafficOptions.ofRate(options.writesPerSecond()));
+        int manifestPagePercent = options.largeCells() == LargeCellMode.REFERENCE ? REFERENCE_PAGE_PERCENT : 0;
+        workload.startTraffic(
+                TrafficOptions.ofRate(options.writesPerSecond()).withManifestPagePercent(manifestPagePercent));
         StatisticsWindow window = workload.openStatisticsWindow();
         for (Round round : Round.createSchedule(options)) {
             new RoundRunner(RoundContext.createContext(round, cluster, workload, timeline)).runRound();

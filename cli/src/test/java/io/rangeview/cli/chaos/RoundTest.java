@@ -2,6 +2,7 @@ package io.rangeview.cli.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.bench.history.LargeCellMode;
 import io.rangeview.bench.history.Profile;
 import java.util.List;
 import java.util.TreeMap;
@@ -30,6 +31,17 @@ class RoundTest {
 
     private static List<Round> createSchedule(long seed, int roundCount) {
         return Round.createSchedule(new ChaosOptions(
-                seed, FAULTS, ACTIVITIES, roundCount, 6, 64, 1, Profile.PROJECTED, 1_000, 100, new TreeMap<>()));
+                seed,
+                FAULTS,
+                ACTIVITIES,
+                roundCount,
+                6,
+                64,
+                1,
+                Profile.PROJECTED,
+                LargeCellMode.COPY,
+                1_000,
+                100,
+                new TreeMap<>()));
     }
 }

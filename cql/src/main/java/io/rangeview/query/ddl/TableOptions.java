@@ -47,7 +47,7 @@ public final class TableOptions {
         if (view != null && view.bucketCount() != 1) {
             options.put(BUCKETS, String.valueOf(view.bucketCount()));
         }
-        if (view != null && view.referencesLargeCells()) {
+        if (view != null && !view.referencesLargeCells()) {
             options.put(LARGE_CELLS, OptionText.quoteText(formatLargeCells(view)));
         }
         return options;
@@ -87,7 +87,7 @@ public final class TableOptions {
                 return isReference(property);
             }
         }
-        return false;
+        return true;
     }
 
     static List<String> getWarnings(List<Property> properties) {
