@@ -23,6 +23,9 @@ public record ViewDefinition(
         boolean referencesLargeCells) {
 
     public ViewDefinition {
+        if (bucketCount < 1) {
+            throw new IllegalArgumentException("bucketCount must be positive, got " + bucketCount);
+        }
         filters = List.copyOf(filters);
     }
 
