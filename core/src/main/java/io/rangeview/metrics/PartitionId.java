@@ -2,6 +2,7 @@ package io.rangeview.metrics;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.schema.Column;
 import io.rangeview.schema.KeyFormatter;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param keyPrefix at most {@link #MAX_KEY_BYTES} of a stored key in the partition
  */
 public record PartitionId(int tableId, long token, byte[] keyPrefix) {
-    static final int MAX_KEY_BYTES = 256;
+    static final int MAX_KEY_BYTES = 1024;
 
     public static PartitionId fromPartitionKey(int tableId, List<byte[]> partitionKey) {
         byte[] serializedKey = Tokens.serializePartitionKey(partitionKey);
@@ -48,7 +49,9 @@ public record PartitionId(int tableId, long token, byte[] keyPrefix) {
             return KeyFormatter.formatPartitionKey(table, reader.readBytes());
         } catch (RuntimeException _) {
             // The key was truncated. A damaged one must not fail the status either, which runs on the event loop.
-            return "token = " + plainToken;
+            List<String> columnNames =
+                    table.partitionKey().stream().map(Column::name).toList();
+            return "token(" + String.join(", ", columnNames) + ") = " + plainToken;
         }
     }
 

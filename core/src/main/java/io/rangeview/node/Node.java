@@ -73,7 +73,7 @@ public final class Node {
                 environment, gate, shards.getFirst().getCounters(), metadataService.getMetadata());
         return this.<NodeStatusBuilder.ShardStatus>callShards(
                         (shard, future) -> future.complete(builder.describeShard(shard)))
-                .thenApply(builder::buildStatus);
+                .thenApply(shardStatuses -> builder.buildStatus(shardStatuses, metadataService.listNodeFailures()));
     }
 
     /** Returns the latencies of the requests that this node coordinated. It may include tables that were dropped. */

@@ -1,5 +1,6 @@
 package io.rangeview.node;
 
+import io.rangeview.cluster.NodeFailure;
 import io.rangeview.codec.RowData;
 import io.rangeview.metrics.Access;
 import io.rangeview.metrics.Counters;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param views by ascending view id
  * @param latencies of the successful requests that this node coordinated
  * @param isAddressRecorded false after a move or copy, while the metadata still lists the node's previous address
+ * @param nodeFailures empty unless this node is the metadata leader
  */
 public record NodeStatus(
         long nodeId,
@@ -33,7 +35,8 @@ public record NodeStatus(
         long freeDiskBytes,
         ClockState clock,
         boolean isAddressRecorded,
-        ProcessState process) {
+        ProcessState process,
+        List<NodeFailure> nodeFailures) {
 
     /**
      * What the process around the node knows.
@@ -115,6 +118,7 @@ public record NodeStatus(
                 newFreeDiskBytes,
                 clock,
                 isAddressRecorded,
-                newProcess);
+                newProcess,
+                nodeFailures);
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
+import io.rangeview.cluster.NodeFailure;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.metrics.Access;
 import io.rangeview.metrics.Counters;
@@ -71,7 +72,7 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
     }
 
     /** The result has no free disk space, because measuring that blocks. */
-    NodeStatus buildStatus(List<ShardStatus> shardStatuses) {
+    NodeStatus buildStatus(List<ShardStatus> shardStatuses, List<NodeFailure> nodeFailures) {
         List<NodeStatus.Replica> replicas = new ArrayList<>();
         Map<Access, LatencyHistogram> latencies = new EnumMap<>(Access.class);
         List<PartitionReport.Busy> busyPartitions = new ArrayList<>();
@@ -104,7 +105,8 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                 0,
                 describeClock(),
                 isAddressRecorded(),
-                NodeStatus.ProcessState.UNKNOWN);
+                NodeStatus.ProcessState.UNKNOWN,
+                nodeFailures);
     }
 
     private NodeStatus.ClockState describeClock() {

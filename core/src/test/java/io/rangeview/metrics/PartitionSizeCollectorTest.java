@@ -52,7 +52,7 @@ class PartitionSizeCollectorTest {
 
         assertThat(sizes.getFirst().partition().formatKey(TABLE)).isEqualTo("depot = 'o''hare?[2J' AND day = 2");
         assertThat(sizes.getLast().partition().formatKey(TABLE))
-                .isEqualTo("token = " + sizes.getLast().partition().token());
+                .isEqualTo("token(depot, day) = " + sizes.getLast().partition().token());
     }
 
     private void addPartition(Table table, String depot, int rowCount) {

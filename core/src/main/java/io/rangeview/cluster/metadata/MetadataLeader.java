@@ -5,6 +5,7 @@ import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.InternalCommand.StartBackgroundRepair;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.NodeFailure;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.placement.ClusterHealth;
 import io.rangeview.cluster.placement.FailureDetector;
@@ -61,6 +62,7 @@ final class MetadataLeader {
     private long observedTerm;
     private long observedAtNanos;
     private boolean isPlanning;
+    private volatile List<NodeFailure> nodeFailures = List.of();
 
     MetadataLeader(
             ShardRuntime runtime,
@@ -102,6 +104,11 @@ final class MetadataLeader {
         }
     }
 
+    /** Returns what this node observed when it last was the leader. Thread-safe. */
+    List<NodeFailure> getNodeFailures() {
+        return nodeFailures;
+    }
+
     void performDuties() {
         RaftGroup group = replica.getGroup();
         MetadataSnapshot applied = replica.getApplied();
@@ -121,6 +128,7 @@ final class MetadataLeader {
         ClusterMetadata metadata = applied.getMetadata();
         ClusterHealth health = failureDetector.observeMembers(
                 metadata.members(), transport::isReachable, diskUsages, runtime.getNowNanos());
+        nodeFailures = failureDetector.listFailures(runtime.getNowNanos());
         if (isPlanning) {
             return;
         }

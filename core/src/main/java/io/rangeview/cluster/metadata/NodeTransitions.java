@@ -93,7 +93,8 @@ record NodeTransitions(MetadataDraft draft) {
         }
         boolean wasAlive = member.leaveCause() == LeaveCause.OPERATOR && draft.isReachable(nodeId);
         draft.members = MetadataDraft.remove(draft.members, member);
-        draft.removedNodes = MetadataDraft.append(draft.removedNodes, new RemovedNode(nodeId, wasAlive, member.info()));
+        draft.removedNodes = MetadataDraft.append(
+                draft.removedNodes, new RemovedNode(nodeId, wasAlive, member.info(), draft.timeMillis));
         draft.sessions.remove(nodeId);
         new JobScheduler(draft).advanceJobs();
         return CommandResult.ACCEPTED;

@@ -5,6 +5,7 @@ import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataService;
+import io.rangeview.cluster.NodeFailure;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.RemovedNode;
 import io.rangeview.codec.ByteReader;
@@ -145,6 +146,11 @@ public final class ReplicatedMetadataService implements MetadataService {
     @Override
     public long getLeaderId() {
         return leaderId;
+    }
+
+    /** Returns the members that this node cannot reach if it is the leader, and otherwise none. */
+    public List<NodeFailure> listNodeFailures() {
+        return leaderId == runtime.nodeId() ? leader.getNodeFailures() : List.of();
     }
 
     @Override

@@ -3,12 +3,14 @@ package io.rangeview.cluster.placement;
 import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.LeaveCause;
 import io.rangeview.cluster.Member;
+import io.rangeview.cluster.NodeFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 
 /**
@@ -58,6 +60,20 @@ public final class FailureDetector {
             }
         }
         return new ClusterHealth(downDurations, deadNodeIds, new TreeMap<>(diskUsages));
+    }
+
+    /** Returns the members that were unreachable in the last observation. */
+    public List<NodeFailure> listFailures(long nowNanos) {
+        List<NodeFailure> failures = new ArrayList<>();
+        downSinceNanos.forEach((nodeId, sinceNanos) -> {
+            Long timeoutStartNanos = isolatedSinceNanos.get(nodeId);
+            Long remainingMillis = timeoutStartNanos == null
+                    ? null
+                    : TimeUnit.NANOSECONDS.toMillis(Math.max(0, timeoutNanos - (nowNanos - timeoutStartNanos)));
+            failures.add(
+                    new NodeFailure(nodeId, TimeUnit.NANOSECONDS.toMillis(nowNanos - sinceNanos), remainingMillis));
+        });
+        return failures;
     }
 
     /** Returns the active members among {@code downIds} that are not part of an outage. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param refreshIntervalMillis how long the node reuses this value
  * @param gridsByView by qualified view name
- * @param jobs see {@link JobSelection}
+ * @param jobs the unfinished ones, newest first, and then the ended ones, latest end first
  * @param history oldest first. It covers only times at which somebody watched through this node
  */
 public record Dashboard(
@@ -21,22 +21,35 @@ public record Dashboard(
         long refreshIntervalMillis,
         String clusterName,
         boolean healthy,
+        Availability availability,
         List<String> problems,
+        List<String> hints,
         int rangeCount,
+        int movingRangeCount,
+        int tableCount,
         List<NodeLoad> nodes,
+        List<MissingNode> missingNodes,
         List<ViewSummary> views,
         Map<String, SegmentGrid> gridsByView,
         List<JobEstimate> jobs,
         PartitionReport partitions,
         List<Sample> history) {
     /** A node, and the rate of the requests that it coordinates. */
-    public record NodeLoad(NodeSummary summary, double requestsPerSecond) {}
+    public record NodeLoad(NodeSummary summary, String host, int cqlPort, double requestsPerSecond) {}
 
-    /** A job. {@code remainingMillis} is null unless the job is running and has made progress. */
+    /**
+     * A job.
+     *
+     * @param remainingMillis null unless the job is running and has made progress
+     * @param awaitedNodes the nodes that are down and have not finished the running phase
+     * @param featured whether {@link JobSelection} chose it
+     */
     public record JobEstimate(
             JobStatus status,
             double completedFraction,
-            @Nullable Long remainingMillis) {}
+            @Nullable Long remainingMillis,
+            List<String> awaitedNodes,
+            boolean featured) {}
 
     /**
      * The cluster between two refreshes. Latencies are null if there was no such request.

@@ -1,33 +1,39 @@
 package io.rangeview.admin.dashboard;
 
 import io.rangeview.admin.ClusterStatus;
+import io.rangeview.admin.ClusterStatus.NodeSummary;
 import io.rangeview.admin.ClusterStatus.ViewSummary;
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.NodeInfo;
+import io.rangeview.cluster.job.Job;
+import io.rangeview.cluster.job.JobState;
 import io.rangeview.metrics.LatencyHistogram;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.schema.Table;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds successive {@link Dashboard}s, and derives rates from the differences between them. Not thread-safe. */
 public final class DashboardBuilder {
     private static final long HISTORY_MILLIS = TimeUnit.MINUTES.toMillis(5);
     private static final int MAX_LAG_SERIES = 8;
-    private static final int MAX_PROBLEMS = 20;
+    private static final int MAX_SENTENCES = 20;
 
     /** A longer interval is a gap in the history, because nobody was watching. */
     private static final int MAX_REFRESH_INTERVALS_PER_SAMPLE = 5;
 
     private final JobEstimator jobEstimator = new JobEstimator();
+    private final AvailabilityClassifier classifier = new AvailabilityClassifier();
     private final Deque<Dashboard.Sample> history = new ArrayDeque<>();
     private Map<Long, NodeActivity> previousTotals = Map.of();
     private long previousTimeMillis;
@@ -47,12 +53,14 @@ public final class DashboardBuilder {
         previousTimeMillis = nowMillis;
         history.removeIf(
                 sample -> sample.timeMillis() < nowMillis - HISTORY_MILLIS || sample.timeMillis() >= nowMillis);
+        NodeActivity totalActivity = activities.values().stream().reduce(NodeActivity.NONE, NodeActivity::add);
         if (isContinuous) {
-            history.add(createSample(nowMillis, seconds, activities.values(), status.views()));
+            history.add(createSample(nowMillis, seconds, totalActivity, status.views()));
         }
         List<Dashboard.NodeLoad> nodes = status.nodes().stream()
-                .map(node -> new Dashboard.NodeLoad(
+                .map(node -> describeNode(
                         node,
+                        metadata,
                         activities.getOrDefault(node.id(), NodeActivity.NONE).countRequests() / seconds))
                 .toList();
         Map<String, SegmentGrid> gridsByView = new TreeMap<>();
@@ -64,14 +72,49 @@ public final class DashboardBuilder {
                 refreshIntervalMillis,
                 status.clusterName(),
                 status.healthy(),
-                status.problems().stream().limit(MAX_PROBLEMS).toList(),
+                classifier.classifyStatus(status, totalActivity),
+                limitSentences(status.problems()),
+                limitSentences(status.hints()),
                 status.ranges().size(),
+                (int) status.ranges().stream()
+                        .filter(range -> !range.moveTarget().isEmpty())
+                        .count(),
+                (int) metadata.schema().listNamedTables().stream()
+                        .filter(table -> !table.isView())
+                        .count(),
                 nodes,
+                MissingNode.listNodes(metadata, statuses, status, nowMillis),
                 status.views(),
                 gridsByView,
-                jobEstimator.estimateJobs(status.jobs(), nowMillis),
+                jobEstimator.estimateJobs(
+                        status.jobs(), job -> listAwaitedNodes(metadata.findJob(job.id()), status), nowMillis),
                 status.partitions(),
                 List.copyOf(history));
+    }
+
+    private static Dashboard.NodeLoad describeNode(
+            NodeSummary node, ClusterMetadata metadata, double requestsPerSecond) {
+        NodeInfo info = Objects.requireNonNull(metadata.findMember(node.id())).info();
+        return new Dashboard.NodeLoad(node, info.address(), info.cqlPort(), requestsPerSecond);
+    }
+
+    private static List<String> limitSentences(List<String> sentences) {
+        if (sentences.size() <= MAX_SENTENCES) {
+            return sentences;
+        }
+        String remainder = "and " + (sentences.size() - MAX_SENTENCES) + " more, which \"rangeview status\" lists";
+        return Stream.concat(sentences.stream().limit(MAX_SENTENCES), Stream.of(remainder))
+                .toList();
+    }
+
+    private static List<String> listAwaitedNodes(@Nullable Job job, ClusterStatus status) {
+        if (job == null || job.state() != JobState.RUNNING || job.getKind().hasDriver()) {
+            return List.of();
+        }
+        return status.nodes().stream()
+                .filter(node -> !node.live() && !job.isPhaseFinishedBy(node.id()))
+                .map(NodeSummary::address)
+                .toList();
     }
 
     /** Returns the activity since the previous call of each node that answered both times. */
@@ -91,8 +134,7 @@ public final class DashboardBuilder {
     }
 
     private static Dashboard.Sample createSample(
-            long timeMillis, double seconds, Collection<NodeActivity> activities, List<ViewSummary> views) {
-        NodeActivity sum = activities.stream().reduce(NodeActivity.NONE, NodeActivity::add);
+            long timeMillis, double seconds, NodeActivity sum, List<ViewSummary> views) {
         Map<String, Long> lagMillisByView = views.stream()
                 .filter(view -> view.completeReplicaCount() > 0)
                 .sorted(Comparator.comparingLong(ViewSummary::maxLagMillis).reversed())

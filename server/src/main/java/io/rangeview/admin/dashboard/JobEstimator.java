@@ -7,7 +7,9 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates the time that running jobs still need from their progress in the last two minutes. Not thread-safe. */
@@ -18,17 +20,24 @@ final class JobEstimator {
 
     private record Observation(long timeMillis, double completedFraction) {}
 
-    /** Estimates the jobs that {@link JobSelection} chooses. */
-    List<Dashboard.JobEstimate> estimateJobs(List<JobStatus> jobs, long nowMillis) {
+    /** {@code listAwaitedNodes} returns the nodes that block a job. */
+    List<Dashboard.JobEstimate> estimateJobs(
+            List<JobStatus> jobs, Function<JobStatus, List<String>> listAwaitedNodes, long nowMillis) {
         observationsByJobId
                 .keySet()
                 .retainAll(jobs.stream()
                         .filter(job -> !job.hasEnded())
                         .map(JobStatus::id)
                         .toList());
-        return JobSelection.selectJobs(jobs).stream()
+        List<JobStatus> sortedJobs = JobSelection.sortJobs(jobs);
+        Set<JobStatus> featuredJobs = JobSelection.selectJobs(sortedJobs);
+        return sortedJobs.stream()
                 .map(job -> new Dashboard.JobEstimate(
-                        job, job.computeCompletedFraction(), estimateRemainingMillis(job, nowMillis)))
+                        job,
+                        job.computeCompletedFraction(),
+                        estimateRemainingMillis(job, nowMillis),
+                        listAwaitedNodes.apply(job),
+                        featuredJobs.contains(job)))
                 .toList();
     }
 

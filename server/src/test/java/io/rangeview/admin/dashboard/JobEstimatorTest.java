@@ -49,6 +49,9 @@ class JobEstimatorTest {
                 false,
                 null,
                 null);
-        return estimator.estimateJobs(List.of(job), nowMillis).getFirst().remainingMillis();
+        return estimator
+                .estimateJobs(List.of(job), _ -> List.of(), nowMillis)
+                .getFirst()
+                .remainingMillis();
     }
 }

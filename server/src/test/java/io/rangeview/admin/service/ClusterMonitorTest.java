@@ -3,11 +3,17 @@ package io.rangeview.admin.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.rangeview.admin.dashboard.Availability;
+import io.rangeview.admin.dashboard.Availability.Level;
 import io.rangeview.admin.dashboard.Dashboard;
+import io.rangeview.admin.dashboard.MissingNode;
 import io.rangeview.admin.dashboard.SegmentGrid;
+import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
+import io.rangeview.cluster.job.JobState;
 import io.rangeview.codec.Json;
 import io.rangeview.metrics.Access;
 import io.rangeview.metrics.LatencyHistogram;
@@ -78,6 +84,53 @@ class ClusterMonitorTest {
     }
 
     @Test
+    void tellsARebuildFromOneNodeDownAndFromAnOutage() {
+        assertThat(refreshAfter(1000).availability().level()).isEqualTo(Level.HEALTHY);
+        node.setStatus(3, true, 1, List.of());
+        assertThat(refreshAfter(1000).availability().headline()).isEqualTo("Degraded");
+
+        node.submit(new MetadataCommand.StartJob(new JobSpecification(JobKind.REBUILD, FakeNode.VIEW_ID, 0, 1, false)));
+        ClusterMetadata queued = node.getMetadata();
+        List<Job> runningJobs = List.of(queued.jobs().getFirst().withState(JobState.RUNNING));
+        node.metadataOverride = new ClusterMetadata(
+                2, queued.identity(), queued.members(), queued.ranges(), queued.schema(), runningJobs);
+        assertThat(refreshAfter(1000).availability())
+                .isEqualTo(new Availability(Level.MAINTENANCE, "Rebuilding", "All tables and views are available."));
+
+        node.statuses.remove(3L);
+        Dashboard degraded = refreshAfter(1000);
+        assertThat(degraded.availability().headline()).isEqualTo("1 node down, all requests answered");
+        assertThat(degraded.missingNodes())
+                .extracting(MissingNode::replacement)
+                .containsExactly(MissingNode.Replacement.NO_SPARE_NODE);
+
+        node.statuses.remove(2L);
+        Availability outage = refreshAfter(1000).availability();
+        assertThat(outage.level()).isEqualTo(Level.OUTAGE);
+        assertThat(outage.effect()).contains("fail in 2 of 2 ranges", "may be the one that is cut off");
+    }
+
+    @Test
+    void reportsAnOutageOnlyIfAnElectionOutlastsARefresh() {
+        node.statuses.remove(1L);
+
+        assertThat(refreshAfter(1000).availability())
+                .isEqualTo(
+                        new Availability(Level.DEGRADED, "1 node down", "Requests wait for an election in 2 ranges."));
+        assertThat(refreshAfter(1000).availability().headline()).isEqualTo("Outage: 1 node down");
+    }
+
+    @Test
+    void reportsRefusalsOfAHealthyCluster() {
+        refreshAfter(0);
+        setRequestCounts(1, 75, 25);
+
+        assertThat(refreshAfter(1000).availability())
+                .isEqualTo(new Availability(
+                        Level.DEGRADED, "Refusing requests", "25% of the requests are refused or time out."));
+    }
+
+    @Test
     void summarizesFiftyMillionSegmentReplicasInABoundedGrid() {
         Dashboard dashboard = new ClusterMonitor(LargeCluster.createNode(), clock)
                 .getDashboard()
@@ -103,6 +156,11 @@ class ClusterMonitorTest {
     }
 
     private void setWriteCount(long nodeId, long writeCount) {
+        setRequestCounts(nodeId, writeCount, 0);
+    }
+
+    private void setRequestCounts(long nodeId, long writeCount, long refusalCount) {
+        NodeStatus status = node.statuses.get(nodeId);
         List<Long> bucketCounts = new ArrayList<>(LatencyHistogram.EMPTY.bucketCounts());
         bucketCounts.set(0, writeCount);
         Map<Access, LatencyHistogram> latencies = Map.of(Access.TABLE_WRITE, new LatencyHistogram(bucketCounts, 0));
@@ -111,16 +169,17 @@ class ClusterMonitorTest {
                 new NodeStatus(
                         nodeId,
                         1,
+                        status.replicas(),
                         List.of(),
-                        List.of(),
-                        List.of(),
-                        Map.of(),
+                        status.views(),
+                        Map.of("overloaded_requests", refusalCount),
                         latencies,
                         PartitionReport.EMPTY,
                         0,
                         0,
                         NodeStatus.ClockState.EXACT,
                         true,
-                        NodeStatus.ProcessState.UNKNOWN));
+                        NodeStatus.ProcessState.UNKNOWN,
+                        List.of()));
     }
 }

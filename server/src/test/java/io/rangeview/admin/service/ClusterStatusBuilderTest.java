@@ -147,6 +147,7 @@ class ClusterStatusBuilderTest {
                         0,
                         clock,
                         true,
-                        NodeStatus.ProcessState.UNKNOWN));
+                        NodeStatus.ProcessState.UNKNOWN,
+                        List.of()));
     }
 }

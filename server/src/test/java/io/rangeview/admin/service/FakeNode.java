@@ -37,6 +37,7 @@ import io.rangeview.transport.netty.TrafficFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -61,6 +62,9 @@ final class FakeNode implements AdministeredNode, MetadataService {
     volatile String refusal = "";
     volatile TrafficFilter filter = TrafficFilter.NONE;
 
+    /** The node is frozen until this completes. */
+    volatile CompletableFuture<Void> resumption = completedFuture(null);
+
     private final FaultInjector faultInjector = new FaultInjector();
 
     FakeNode() {
@@ -77,6 +81,24 @@ final class FakeNode implements AdministeredNode, MetadataService {
     void addMember(long nodeId, String address, int internodePort) {
         NodeInfo info = new NodeInfo(nodeId, "rack" + nodeId, address, address, internodePort, 9042, 7180);
         members.add(new Member(info, (int) nodeId, MemberState.ACTIVE));
+    }
+
+    /** Adds {@code ks.view1} and further views, which no node reports. */
+    void addViews(int viewCount) {
+        Schema schema = getMetadata().schema();
+        Table view = schema.findTable(VIEW_ID);
+        for (int number = 1; number <= viewCount; number++) {
+            schema = schema.withTable(new Table(
+                    VIEW_ID + number,
+                    "ks",
+                    "view" + number,
+                    view.partitionKey(),
+                    List.of(),
+                    List.of(),
+                    Map.of(),
+                    view.view()));
+        }
+        metadataOverride = getMetadata().withSchema(schema);
     }
 
     void setStatus(long nodeId, boolean isReplicaServing, long leaderId, List<Integer> readableRanges) {
@@ -107,7 +129,8 @@ final class FakeNode implements AdministeredNode, MetadataService {
                 0,
                 NodeStatus.ClockState.EXACT,
                 true,
-                NodeStatus.ProcessState.UNKNOWN);
+                NodeStatus.ProcessState.UNKNOWN,
+                List.of());
     }
 
     @Override
@@ -174,7 +197,7 @@ final class FakeNode implements AdministeredNode, MetadataService {
 
     @Override
     public CompletableFuture<NodeStatus> getLocalStatus() {
-        return completedFuture(statuses.get(1L));
+        return resumption.thenApply(_ -> statuses.get(1L));
     }
 
     @Override
@@ -188,7 +211,7 @@ final class FakeNode implements AdministeredNode, MetadataService {
 
     @Override
     public CompletableFuture<Map<Long, NodeStatus>> collectStatuses() {
-        return completedFuture(statuses);
+        return resumption.thenApply(_ -> new TreeMap<>(statuses));
     }
 
     @Override

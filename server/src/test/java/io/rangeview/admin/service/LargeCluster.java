@@ -4,8 +4,11 @@ import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.MemberState;
+import io.rangeview.cluster.NodeFailure;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.RemovedNode;
+import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobProgress;
@@ -61,7 +64,7 @@ final class LargeCluster {
                 schema.withTables(List.of(schema.findTable(1), renamedView)),
                 createJobs(),
                 List.of(),
-                List.of(),
+                List.of(createLostNode()),
                 JobTotals.ZERO);
         members.forEach(member -> node.statuses.put(member.getId(), createStatus(member.getId(), ranges)));
         node.statuses.remove(DOWN_NODE_ID);
@@ -75,13 +78,18 @@ final class LargeCluster {
                 new NodeInfo(nodeId, rack, address, address, 7000, 9042, 7180), (int) nodeId, MemberState.ACTIVE);
     }
 
+    private static RemovedNode createLostNode() {
+        NodeInfo info = createMember(NODE_COUNT + 1).info();
+        return new RemovedNode(info.id(), false, info, System.currentTimeMillis() - TimeUnit.HOURS.toMillis(80));
+    }
+
     private static RangePlacement placeRange(int range) {
         long firstNodeId = 3L * (range % NODES_PER_RACK) + 1;
         List<Long> replicas = List.of(firstNodeId, firstNodeId + 1, firstNodeId + 2);
         return new RangePlacement(1, 1, replicas, replicas, null);
     }
 
-    /** A running rebuild; and a full repair that fixed drift, which seven other jobs have followed. */
+    /** A running rebuild; and a full repair that fixed drift, which eight other jobs have followed. */
     private static List<Job> createJobs() {
         JobTotals drift = new JobTotals(List.of(5), 2, 40, 0);
         List<Job> jobs = new ArrayList<>(List.of(createRebuild(), createEndedRepair(2, 0, false, false, drift)));
@@ -89,7 +97,26 @@ final class LargeCluster {
         jobs.add(createEndedRepair(7, 0, true, false, new JobTotals(List.of(), 1, 0, 0)));
         jobs.add(createEndedRepair(8, RANGE_COUNT - 1, false, false, JobTotals.ZERO));
         jobs.add(createEndedRepair(9, 0, true, false, JobTotals.ZERO));
+        jobs.add(createFailedBackup());
         return jobs;
+    }
+
+    private static Job createFailedBackup() {
+        BackupOptions options = new BackupOptions("/backups/" + HOSTILE_NAME, "first", null, null, false);
+        JobSpecification specification = new JobSpecification(
+                JobKind.BACKUP, JobSpecification.ALL_VIEWS, 0, RANGE_COUNT - 1, false, List.of(), options);
+        long endMillis = System.currentTimeMillis();
+        return new Job(
+                10,
+                specification,
+                false,
+                JobState.FAILED,
+                0,
+                Map.of(),
+                endMillis - 1000,
+                endMillis,
+                JobTotals.ZERO,
+                "cannot write " + HOSTILE_NAME);
     }
 
     private static Job createEndedRepair(
@@ -162,6 +189,7 @@ final class LargeCluster {
                 1L << 41,
                 NodeStatus.ClockState.EXACT,
                 true,
-                NodeStatus.ProcessState.UNKNOWN);
+                new NodeStatus.ProcessState("1.2.3", 0, 0, 0),
+                nodeId == 1 ? List.of(new NodeFailure(DOWN_NODE_ID, 60_000, 240_000L)) : List.of());
     }
 }

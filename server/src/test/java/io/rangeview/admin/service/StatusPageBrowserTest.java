@@ -1,102 +1,149 @@
 package io.rangeview.admin.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.rangeview.cluster.ClusterMetadata;
-import java.io.File;
+import io.rangeview.schema.Schema;
+import io.rangeview.server.directory.ClusterDirectory;
+import io.rangeview.server.directory.ClusterSettings;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Loads the status page in headless Chromium. Outside CI, it is skipped if {@code chromium} is not on the path. */
+/** Operates the status page of a {@link FakeNode} in a {@link Browser}. */
 @Timeout(120)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class StatusPageBrowserTest {
-    private static final List<String> BROWSER_OPTIONS = List.of(
-            "--headless",
-            "--disable-gpu",
-            "--disable-quic",
-            "--no-first-run",
-            "--disable-background-networking",
-            "--disable-component-update",
-            "--disable-sync",
-            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-            "--enable-logging=stderr",
-            "--window-size=1200,1100",
-            "--virtual-time-budget=1500",
-            "--dump-dom");
+    private static final int DESKTOP_WIDTH = 1200;
+    private static final int PHONE_WIDTH = 390;
+    private static final String CLIPPED_TEXTS = """
+            [...document.querySelectorAll('body, section, td, td *, pre, #banner *')]
+              .filter((element) => element.getBoundingClientRect().right > innerWidth
+                  || (element.clientWidth > 0 && element.scrollWidth > element.clientWidth))
+              .map((element) => element.textContent)""";
 
-    @TempDir
-    Path directory;
+    private Browser browser;
+    private AdminServer server;
 
-    @Test
-    void rendersThreeHundredNodesDuringARebuildAndKeepsNamesAsText() throws Exception {
-        String document = loadPage(LargeCluster.createNode());
+    @BeforeAll
+    void startBrowser() {
+        browser = new Browser();
+    }
 
-        assertThat(document.replaceAll("=\"[^\"]*\"|<[^>]*>", ""))
-                .contains("Not healthy", "299 of 300 nodes up", "4,096 ranges", "99 of 100 up")
-                .contains("down 167,936", "building 12,582,912", "degraded", "8%", " min left")
-                .contains("10,000,000", "3.0 GiB")
-                .contains(
-                        "fixed drift in 1 range, 2 segments; rebuilt 40 rows",
-                        "automatic repair 6",
-                        "only ranges 5-4095")
-                .contains("dry run 7", "found drift in 0 ranges, 1 segment", "only range 4095")
-                .doesNotContain("automatic repair 5", "no full repair has completed");
-        assertThat(document)
-                .contains("ks.&lt;img src=x onerror=\"alert(1)\"&gt;")
-                .doesNotContain("<img src=\"x\"");
-        assertThat(document.split("class=\"tile ")).hasSize(LargeCluster.NODE_COUNT + 1);
+    @AfterEach
+    void stopServer() {
+        server.close();
+        assertThat(browser.getScriptErrors()).isEmpty();
+    }
+
+    @AfterAll
+    void stopBrowser() {
+        if (browser != null) {
+            browser.close();
+        }
     }
 
     @Test
-    void rendersANodeThatHasNotJoined() throws Exception {
+    void showsThreeHundredNodesAndAllJobsOnAPhoneAndKeepsNamesAsText() throws IOException {
+        browser.openPage("http://" + startServer(LargeCluster.createNode(), null), PHONE_WIDTH);
+
+        assertThat(browser.waitForText("1 node down, all requests answered"))
+                .contains("299 of 300 nodes up, 1 lost", "4,096 ranges", "99 of 100 up", "299 on version 1.2.3")
+                .contains("127.0.0.9 has not answered for 1 min. Its share of 41 replicas starts to move in 4 min")
+                .contains("was lost, and removed 3 days ago")
+                .contains("down 167,936", "building 12,582,912", "degraded", "10,000,000", "3.0 GiB")
+                .contains("8%, waits for 127.0.0.9 (down)", "fixed drift in 1 range, 2 segments; rebuilt 40 rows")
+                .contains("automatic repair 6", "only ranges 5-4095", "only range 4095")
+                .contains("repair 7 (dry run)", "found drift in 0 ranges, 1 segment")
+                .contains("backup 10", "failed", "cannot write " + LargeCluster.HOSTILE_NAME)
+                .contains("ks." + LargeCluster.HOSTILE_NAME)
+                .doesNotContain("automatic repair 5", "no full repair has completed");
+        assertThat(browser.countElements("img")).isOne();
+        assertThat(browser.countElements(".tile")).isEqualTo(LargeCluster.NODE_COUNT);
+
+        browser.findElement("#job-toggle").click();
+
+        browser.waitForText("automatic repair 5");
+        assertThat(browser.evaluateExpression(CLIPPED_TEXTS)).isEqualTo(List.of());
+    }
+
+    @Test
+    void keepsASelectionAndAClickThroughRefreshes() throws IOException {
+        FakeNode node = new FakeNode();
+        node.addViews(9);
+        browser.openPage("http://" + startServer(node, null), DESKTOP_WIDTH);
+        assertThat(browser.waitForText("Outage: 9 views unavailable"))
+                .contains("1 of 10 available", "highest of 10 views", "ks.view9");
+
+        browser.createActions()
+                .clickAndHold(browser.findElement("[data-key='ks.view9']"))
+                .perform();
+        node.setStatus(3, true, 3, List.of());
+        browser.waitForText("leads 1");
+        browser.createActions().release().perform();
+        browser.waitForText("Segments ks.view9");
+
+        browser.evaluateExpression("getSelection().selectAllChildren(document.querySelector('#views td.number'))");
+        node.statuses.keySet().retainAll(List.of(1L));
+        browser.waitForText("Outage: 2 nodes down");
+        assertThat(browser.evaluateExpression("getSelection().toString()")).isEqualTo("4 of 6");
+        assertThat(browser.countElements("#views.paused")).isOne();
+    }
+
+    @Test
+    void linksToOtherNodesWhileItsNodeIsFrozenUnderTlsAndALogin(@TempDir Path directory) throws IOException {
+        ClusterDirectory cluster = new ClusterDirectory(directory.resolve("cluster"));
+        cluster.initializeCluster(new ClusterSettings("test", 2, 1, 3), directory.resolve("data"));
+        FakeNode node = new FakeNode();
+        node.metadataOverride = node.getMetadata().withSchema(Schema.EMPTY);
+        String host = startServer(
+                node,
+                cluster.createNodeSecurity(InetAddress.getLoopbackAddress(), List.of())
+                        .admin());
+        String password = URLEncoder.encode(cluster.readClientCredentials().password(), StandardCharsets.UTF_8);
+        browser.openPage("https://admin:" + password + "@" + host, PHONE_WIDTH);
+        assertThat(browser.waitForText("Healthy"))
+                .contains("rangeview shell --host 127.0.0.1 --port 9042 --cluster-directory", "CREATE TABLE");
+        assertThat(browser.evaluateExpression(CLIPPED_TEXTS)).isEqualTo(List.of());
+
+        node.resumption = new CompletableFuture<>();
+        assertThat(browser.waitForText("No current status"))
+                .contains(host + " does not answer")
+                .doesNotContain("Healthy");
+        assertThat(browser.countElements("#other-nodes a[href='https://127.0.0.2:7180/']"))
+                .isOne();
+
+        node.resumption.complete(null);
+        browser.waitForText("Healthy");
+    }
+
+    @Test
+    void showsANodeThatHasNotJoined() throws IOException {
         FakeNode node = new FakeNode();
         node.metadataOverride = ClusterMetadata.createEmpty(FakeNode.IDENTITY);
+        browser.openPage("http://" + startServer(node, null), DESKTOP_WIDTH);
+        browser.waitForText("Requests fail until the initial nodes have joined.");
 
-        assertThat(loadPage(node))
-                .contains(
-                        "this node has not joined the cluster",
-                        "The cluster has no view.",
-                        "no full repair has completed");
+        browser.findElement("summary").click();
+
+        browser.waitForText("this node has not joined the cluster");
     }
 
-    /** Returns the rendered document. Any console message, such as an exception or a blocked load, fails the test. */
-    private String loadPage(FakeNode node) throws IOException, InterruptedException {
-        assumeTrue(isBrowserInstalled() || System.getenv("CI") != null, "chromium is not installed");
-        Path documentFile = directory.resolve("document.html");
-        Path logFile = directory.resolve("browser.log");
-        try (AdminServer server = new AdminServer(new InetSocketAddress("127.0.0.1", 0), node, null, false)) {
-            List<String> command =
-                    new ArrayList<>(List.of("chromium", "--user-data-dir=" + directory.resolve("profile")));
-            command.addAll(BROWSER_OPTIONS);
-            if (System.getProperty("user.name").equals("root")) {
-                command.add("--no-sandbox"); // Chromium does not start as root otherwise.
-            }
-            command.add("http://127.0.0.1:" + server.getAddress().getPort() + "/");
-            Process browser = new ProcessBuilder(command)
-                    .redirectOutput(documentFile.toFile())
-                    .redirectError(logFile.toFile())
-                    .start();
-            try {
-                assertThat(browser.waitFor()).as(Files.readString(logFile)).isZero();
-            } finally {
-                browser.destroy();
-            }
-        }
-        assertThat(Files.readAllLines(logFile)).noneMatch(line -> line.contains(":CONSOLE"));
-        return Files.readString(documentFile);
-    }
-
-    private static boolean isBrowserInstalled() {
-        return Stream.of(System.getenv("PATH").split(File.pathSeparator))
-                .anyMatch(entry -> Files.isExecutable(Path.of(entry, "chromium")));
+    /** Returns the server's host and port. */
+    private String startServer(FakeNode node, AdminServer.Security security) throws IOException {
+        server = new AdminServer(new InetSocketAddress("127.0.0.1", 0), node, security, false);
+        return "127.0.0.1:" + server.getAddress().getPort();
     }
 }

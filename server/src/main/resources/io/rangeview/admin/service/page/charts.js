@@ -9,6 +9,7 @@ const PLOT_BOTTOM = HEIGHT - 16;
 const PLOT_LEFT = 44;
 const SECTION_PADDING = 30;
 const MINUTE_MILLIS = 60_000;
+const MAX_LAG_SERIES = 8;
 const MAX_REFRESH_INTERVALS_PER_LINE = 6;
 
 /** Proofs arrive twice a second, so a healthy lag bound is a sawtooth, which must not fill the chart. */
@@ -24,18 +25,24 @@ export function renderCharts(dashboard) {
     {label: 'writes', colourClass: 'series-0', getValue: (sample) => sample.write_p99_millis},
     {label: 'reads', colourClass: 'series-1', getValue: (sample) => sample.read_p99_millis},
   ]);
-  const viewNames = Object.keys(dashboard.history.at(-1)?.lag_millis_by_view ?? {});
   const lagAxis = {minLimit: MIN_LAG_AXIS_MILLIS, formatValue: formatMillis};
-  renderChart(
-    getElement('lag-chart'),
-    dashboard,
-    lagAxis,
-    viewNames.map((name, index) => ({
-      label: name,
-      colourClass: `series-${index}`,
-      getValue: (sample) => sample.lag_millis_by_view[name] ?? null,
-    })),
-  );
+  renderChart(getElement('lag-chart'), dashboard, lagAxis, listLagSeries(dashboard));
+}
+
+/** A sample holds only the views with the highest lag, so more views share one line. */
+function listLagSeries({views}) {
+  if (views.length > MAX_LAG_SERIES) {
+    const getValue = (sample) => {
+      const lags = Object.values(sample.lag_millis_by_view);
+      return lags.length === 0 ? null : Math.max(...lags);
+    };
+    return [{label: `highest of ${views.length} views`, colourClass: 'series-0', getValue}];
+  }
+  return views.map(({name}, index) => ({
+    label: name,
+    colourClass: `series-${index}`,
+    getValue: (sample) => sample.lag_millis_by_view[name] ?? null,
+  }));
 }
 
 function renderChart(section, dashboard, {minLimit, formatValue}, seriesList) {

@@ -1,4 +1,13 @@
 const COMPACT_FORMAT = new Intl.NumberFormat('en', {notation: 'compact', maximumSignificantDigits: 3});
+const TIME_FORMAT = new Intl.DateTimeFormat('en', {
+  month: 'short',
+  day: 'numeric',
+  hour: '2-digit',
+  minute: '2-digit',
+  second: '2-digit',
+  hourCycle: 'h23',
+});
+const MAX_LISTED_NAMES = 3;
 const BYTE_UNITS = ['B', 'KiB', 'MiB', 'GiB', 'TiB', 'PiB'];
 
 export function formatCount(count) {
@@ -26,6 +35,9 @@ export function formatMillis(millis) {
 export function formatDuration(millis) {
   const seconds = Math.ceil(millis / 1000);
   const minutes = Math.floor(seconds / 60);
+  if (minutes >= 48 * 60) {
+    return `${Math.floor(minutes / (24 * 60))} days`;
+  }
   if (minutes >= 60) {
     return `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
   }
@@ -33,6 +45,17 @@ export function formatDuration(millis) {
     return seconds % 60 === 0 ? `${minutes} min` : `${minutes} min ${seconds % 60} s`;
   }
   return `${seconds} s`;
+}
+
+/** In the browser's time zone. */
+export function formatTime(timeMillis) {
+  return TIME_FORMAT.format(timeMillis);
+}
+
+/** Names the first few of `names`, and counts the others. */
+export function formatNames(names) {
+  const remainder = names.length > MAX_LISTED_NAMES ? ` and ${names.length - MAX_LISTED_NAMES} more` : '';
+  return names.slice(0, MAX_LISTED_NAMES).join(', ') + remainder;
 }
 
 /** Turns CATCHING_UP into "catching up". */

@@ -1,6 +1,6 @@
 // The base-range by view-range grid of one view. SegmentGrid.java defines the data.
 
-import {createLegendEntry, getElement} from './dom.js';
+import {createLegendEntry, getElement, replaceContent, setText} from './dom.js';
 import {formatConstant, formatCount} from './format.js';
 
 /** The states other than fresh, in the order in which a cell stacks them. */
@@ -8,7 +8,7 @@ const STATES = ['DOWN', 'STALE', 'BUILDING', 'CATCHING_UP'];
 
 /** One replica among thousands must still be visible. */
 const MIN_BAND_FRACTION = 0.1;
-const HINT = 'A cell shows the states of its replicas. Point at one for the counts.';
+const HINT = 'A cell shows the states of its replicas. Point at or tap one for the counts.';
 
 export class GridPanel {
   #canvas = getElement('grid');
@@ -16,7 +16,9 @@ export class GridPanel {
   #pointer;
 
   constructor() {
-    this.#canvas.addEventListener('pointermove', (event) => this.#setPointer({x: event.offsetX, y: event.offsetY}));
+    for (const eventType of ['pointermove', 'click']) {
+      this.#canvas.addEventListener(eventType, (event) => this.#setPointer({x: event.offsetX, y: event.offsetY}));
+    }
     this.#canvas.addEventListener('pointerleave', () => this.#setPointer(undefined));
   }
 
@@ -24,11 +26,11 @@ export class GridPanel {
   renderGrid(dashboard, viewName) {
     this.#grid = viewName === undefined ? undefined : dashboard.grids_by_view[viewName];
     const axisRanges = `0 to ${dashboard.range_count - 1}`;
-    getElement('grid-view').textContent = viewName ?? '';
+    setText('grid-view', viewName ?? '');
     getElement('base-axis').textContent = `base range ${axisRanges}`;
     getElement('view-axis').textContent = `view range ${axisRanges}`;
     this.#canvas.parentElement.hidden = this.#grid === undefined;
-    getElement('grid-legend').replaceChildren(...this.#createLegend());
+    replaceContent(getElement('grid-legend'), ...this.#createLegend());
     this.#canvas.ariaLabel = `Segment replicas: ${getElement('grid-legend').textContent}`;
     this.#drawCells();
     this.#describePointedCell();

@@ -1,47 +1,70 @@
 // Polls /v1/dashboard while the page is visible, and renders it. Dashboard.java defines the data.
 
+import {renderAvailability, renderConnectionFailure} from './banner.js';
 import {renderCharts} from './charts.js';
-import {createElement, getElement} from './dom.js';
-import {formatQuantity} from './format.js';
+import {fetchJson, repeatWhileVisible} from './connection.js';
+import {setText} from './dom.js';
+import {renderFirstSteps} from './firststeps.js';
+import {formatQuantity, formatTime} from './format.js';
 import {GridPanel} from './grid.js';
-import {renderJobs} from './jobs.js';
+import {JobPanel} from './jobs.js';
 import {NodePanel} from './nodes.js';
 import {renderPartitions, renderViews} from './tables.js';
 
 const DEFAULT_POLL_INTERVAL_MILLIS = 1000;
-const REQUEST_TIMEOUT_MILLIS = 8000;
+const DASHBOARD_TIMEOUT_MILLIS = 8000;
+
+// A dashboard can take seconds, because it waits for other nodes. A probe does not, so it shows a frozen node sooner.
+const PROBE_INTERVAL_MILLIS = 1000;
+const PROBE_TIMEOUT_MILLIS = 1800;
 
 class StatusPage {
   #gridPanel = new GridPanel();
+  #jobPanel = new JobPanel();
   #nodePanel = new NodePanel();
   #dashboard;
   #selectedViewName;
 
-  async pollDashboard() {
+  /** Why `#dashboard` is outdated. Only a new dashboard clears it. */
+  #failureCause;
+
+  startPolling() {
     addEventListener('resize', () => this.#renderDashboard());
-    while (true) {
-      if (!document.hidden) {
-        await this.#refreshDashboard();
+    document.addEventListener('visibilitychange', () => {
+      if (document.hidden) {
+        this.#reportFailure('is not asked while this page is hidden');
       }
-      const intervalMillis = this.#dashboard?.refresh_interval_millis ?? DEFAULT_POLL_INTERVAL_MILLIS;
-      await new Promise((resolve) => setTimeout(resolve, intervalMillis));
-    }
+    });
+    repeatWhileVisible(
+      () => this.#refreshDashboard(),
+      () => (this.#failureCause === undefined ? this.#dashboard.refresh_interval_millis : DEFAULT_POLL_INTERVAL_MILLIS),
+    );
+    repeatWhileVisible(
+      () => fetchJson('/health', PROBE_TIMEOUT_MILLIS).catch((error) => this.#reportFailure(error.message)),
+      () => PROBE_INTERVAL_MILLIS,
+    );
   }
 
   async #refreshDashboard() {
-    let errorMessage = '';
     try {
-      this.#dashboard = await fetchDashboard();
-      const isHealthy = this.#dashboard.healthy;
-      setHealth(isHealthy ? 'Healthy' : 'Not healthy', isHealthy ? 'fresh' : 'stale');
+      this.#dashboard = await fetchJson('/v1/dashboard', DASHBOARD_TIMEOUT_MILLIS);
     } catch (error) {
-      errorMessage = `No status from ${location.host}: ${error.message}. Every node serves this page.`;
-      setHealth('Unknown', 'neutral');
+      this.#reportFailure(error.message);
+      return;
     }
-    getElement('connection-error').textContent = errorMessage;
-    getElement('connection-error').hidden = errorMessage === '';
-    document.querySelector('main').classList.toggle('outdated', errorMessage !== '');
+    if (document.hidden) {
+      return;
+    }
+    this.#failureCause = undefined;
+    document.body.classList.remove('outdated');
+    renderAvailability(this.#dashboard);
     this.#renderDashboard();
+  }
+
+  #reportFailure(cause) {
+    this.#failureCause = cause;
+    document.body.classList.add('outdated');
+    renderConnectionFailure(this.#dashboard, cause);
   }
 
   #renderDashboard() {
@@ -52,7 +75,8 @@ class StatusPage {
     const viewName = this.#findDisplayedView()?.name;
     renderSummary(dashboard);
     renderViews(dashboard, viewName, (name) => this.#selectView(name));
-    renderJobs(dashboard);
+    renderFirstSteps(dashboard);
+    this.#jobPanel.renderJobs(dashboard);
     renderPartitions(dashboard);
     this.#nodePanel.renderNodes(dashboard);
     renderCharts(dashboard);
@@ -75,36 +99,16 @@ class StatusPage {
   }
 }
 
-async function fetchDashboard() {
-  // A relative URL would inherit a login in the page's own URL, which fetch refuses.
-  const url = new URL('/v1/dashboard', location.origin);
-  const response = await fetch(url, {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS)});
-  const body = await response.json();
-  if (!response.ok) {
-    throw new Error(body.message);
-  }
-  return body;
-}
-
-function setHealth(label, colourClass) {
-  const badge = getElement('health');
-  if (badge.textContent !== label) {
-    badge.textContent = label;
-    badge.className = `badge ${colourClass}`;
-  }
-}
-
 function renderSummary(dashboard) {
   const liveCount = dashboard.nodes.filter((node) => node.summary.live).length;
-  document.title = `${dashboard.cluster_name} · Rangeview`;
-  getElement('cluster-name').textContent = dashboard.cluster_name;
-  getElement('cluster-summary').textContent = [
-    `${liveCount} of ${formatQuantity(dashboard.nodes.length, 'node')} up`,
+  const lostCount = dashboard.missing_nodes.filter((node) => node.replacement === 'LOST').length;
+  const parts = [
+    `${liveCount} of ${formatQuantity(dashboard.nodes.length, 'node')} up${lostCount === 0 ? '' : `, ${lostCount} lost`}`,
     formatQuantity(dashboard.range_count, 'range'),
-    `updated ${new Date(dashboard.time_millis).toLocaleTimeString()}`,
-  ].join(' · ');
-  getElement('problems').replaceChildren(...dashboard.problems.map((problem) => createElement('li', '', problem)));
-  getElement('problems').hidden = dashboard.problems.length === 0;
+    `as of ${formatTime(dashboard.time_millis)}`,
+  ];
+  setText('cluster-name', dashboard.cluster_name);
+  setText('cluster-summary', parts.join(' · '));
 }
 
-new StatusPage().pollDashboard();
+new StatusPage().startPolling();

@@ -1,6 +1,6 @@
 // The nodes by rack: a card for each in a small cluster, and a tile for each in a large one.
 
-import {createElement, getElement, replaceContent} from './dom.js';
+import {createElement, getElement, replaceContent, setText} from './dom.js';
 import {formatBytes, formatConstant, formatQuantity, formatRate} from './format.js';
 
 const MAX_CARD_COUNT = 12;
@@ -8,12 +8,24 @@ const NAME_ORDER = new Intl.Collator('en', {numeric: true});
 
 export class NodePanel {
   #selectedAddress;
+  #nodes = [];
 
   renderNodes(dashboard) {
     const nodes = dashboard.nodes.map((node) => ({...node.summary, rate: node.requests_per_second}));
     nodes.sort(
       (first, second) =>
         NAME_ORDER.compare(first.rack, second.rack) || NAME_ORDER.compare(first.address, second.address),
+    );
+    this.#nodes = nodes;
+    const versions = [
+      ...Map.groupBy(
+        nodes.filter((node) => node.live),
+        (node) => node.version,
+      ),
+    ];
+    setText(
+      'node-versions',
+      versions.map(([version, members]) => `${members.length} on version ${version}`).join(', '),
     );
     const isCompact = nodes.length > MAX_CARD_COUNT;
     const racks = [...Map.groupBy(nodes, (node) => node.rack)].map(([rack, members]) =>
@@ -23,38 +35,41 @@ export class NodePanel {
         createElement('h3', '', `${rack} · ${members.filter((node) => node.live).length} of ${members.length} up`),
         isCompact
           ? createElement('div', 'tiles', ...members.map((node) => this.#createTile(node)))
-          : createElement('div', '', ...members.map(createCard)),
+          : createElement('div', '', ...members.map((node) => createCard(node, versions.length > 1))),
       ),
     );
     replaceContent(getElement('racks'), ...racks);
     getElement('node-detail').hidden = !isCompact;
-    this.#selectNode(nodes.find((node) => node.address === this.#selectedAddress));
+    this.#selectNode(this.#selectedAddress);
   }
 
   #createTile(node) {
     const tile = createElement('button', `tile ${getColourClass(node)}`);
     tile.dataset.key = node.address;
     tile.ariaLabel = `${node.address} ${describeState(node)}`;
-    tile.addEventListener('pointerenter', () => this.#selectNode(node));
-    tile.addEventListener('focus', () => this.#selectNode(node));
+    tile.addEventListener('pointerenter', () => this.#selectNode(node.address));
+    tile.addEventListener('focus', () => this.#selectNode(node.address));
     return tile;
   }
 
-  #selectNode(node) {
-    this.#selectedAddress = node?.address;
-    getElement('node-detail').textContent =
+  #selectNode(address) {
+    this.#selectedAddress = address;
+    const node = this.#nodes.find((candidate) => candidate.address === address);
+    replaceContent(
+      getElement('node-detail'),
       node === undefined
-        ? 'Point at a node for its load and disk space.'
-        : [node.address, describeState(node), ...listDetails(node)].join(' · ');
+        ? 'Point at or tap a node for its load, disk space and version.'
+        : [node.address, describeState(node), ...listDetails(node, true)].join(' · '),
+    );
   }
 }
 
-function createCard(node) {
+function createCard(node, showsVersion) {
   return createElement(
     'div',
     `node ${getColourClass(node)}`,
     createElement('div', '', createElement('b', '', node.address), createElement('span', '', describeState(node))),
-    ...listDetails(node).map((detail) => createElement('div', 'muted', detail)),
+    ...listDetails(node, showsVersion).map((detail) => createElement('div', 'muted', detail)),
   );
 }
 
@@ -65,7 +80,7 @@ function describeState(node) {
   return node.state === 'ACTIVE' ? `${formatRate(node.rate)} req/s` : formatConstant(node.state);
 }
 
-function listDetails(node) {
+function listDetails(node, showsVersion) {
   const replicas = formatQuantity(node.replica_count, 'replica');
   if (!node.live) {
     return [replicas, 'no answer'];
@@ -73,6 +88,7 @@ function listDetails(node) {
   return [
     `${replicas}, leads ${node.leader_count}${node.metadata_leader ? ' and metadata' : ''}`,
     `${formatBytes(node.disk_bytes)} used, ${formatBytes(node.free_disk_bytes)} free`,
+    ...(showsVersion ? [`version ${node.version}`] : []),
   ];
 }
 

@@ -1,6 +1,6 @@
 // The tables of views and partitions.
 
-import {createElement, createTable, getElement, replaceContent} from './dom.js';
+import {createElement, createTable, getElement, replaceContent, setText} from './dom.js';
 import {formatBytes, formatConstant, formatCount, formatMillis, formatRate} from './format.js';
 
 const COLOUR_CLASSES_BY_STATE = {
@@ -16,17 +16,19 @@ const COLOUR_CLASSES_BY_STATE = {
 
 export function renderViews(dashboard, selectedName, selectView) {
   const createButton = (view) => {
-    const button = createElement('button', '', view.name);
+    const button = createElement('button', 'link', view.name);
     button.dataset.key = view.name;
     button.ariaPressed = view.name === selectedName;
     button.addEventListener('click', () => selectView(view.name));
     return button;
   };
+  const availableCount = dashboard.views.filter((view) => ['READY', 'DEGRADED'].includes(view.state)).length;
+  setText('view-count', dashboard.views.length === 0 ? '' : `${availableCount} of ${dashboard.views.length} available`);
   replaceContent(
     getElement('views'),
     createTable(
       [
-        {title: 'View', className: 'name', getContent: createButton},
+        {title: 'View', className: 'wrapped', getContent: createButton},
         {title: 'State', getContent: (view) => createBadge(view.state)},
         {
           title: 'Fresh replicas',
@@ -46,15 +48,17 @@ export function renderViews(dashboard, selectedName, selectView) {
 }
 
 export function renderPartitions({partitions}) {
-  const partitionColumns = [
-    {title: 'Partition', className: 'name', getContent: (partition) => createElement('code', '', partition.key)},
-    {title: 'Table or view', className: 'name', getContent: (partition) => createElement('bdi', '', partition.table)},
-  ];
+  const partitionColumn = {
+    title: 'Partition',
+    className: 'wrapped',
+    getContent: ({key, table}) =>
+      createElement('div', '', createElement('code', '', key), createElement('div', 'muted', table)),
+  };
   replaceContent(
     getElement('busiest'),
     createTable(
       [
-        ...partitionColumns,
+        partitionColumn,
         {title: 'Access', getContent: (partition) => formatConstant(partition.access)},
         {title: 'Per second', className: 'number', getContent: (partition) => formatRate(partition.rate_per_second)},
       ],
@@ -66,7 +70,7 @@ export function renderPartitions({partitions}) {
     getElement('largest'),
     createTable(
       [
-        ...partitionColumns,
+        partitionColumn,
         {title: 'Rows', className: 'number', getContent: (partition) => formatCount(partition.row_count)},
         {title: 'Size', className: 'number', getContent: (partition) => formatBytes(partition.byte_count)},
       ],

@@ -1,0 +1,21 @@
+package io.rangeview.admin.dashboard;
+
+/**
+ * Whether requests succeed, in the words of the status page.
+ *
+ * @param headline the cause, in a few words
+ * @param effect what that means for clients, in sentences
+ */
+public record Availability(Level level, String headline, String effect) {
+    public enum Level {
+        HEALTHY,
+        /** Planned work makes some replicas unavailable. */
+        MAINTENANCE,
+        /** Something has failed, and every range and view still has a replica that answers. */
+        DEGRADED,
+        /** Some requests cannot succeed. */
+        OUTAGE,
+        /** The cluster has no range map yet. */
+        STARTING
+    }
+}

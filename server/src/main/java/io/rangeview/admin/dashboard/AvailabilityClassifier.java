@@ -1,0 +1,146 @@
+package io.rangeview.admin.dashboard;
+
+import io.rangeview.admin.ClusterStatus;
+import io.rangeview.admin.ClusterStatus.RangeSummary;
+import io.rangeview.admin.ClusterStatus.ViewSummary;
+import io.rangeview.admin.JobStatus;
+import io.rangeview.admin.ViewState;
+import io.rangeview.admin.dashboard.Availability.Level;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobState;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+
+/** Reduces successive cluster statuses to an {@link Availability}. Not thread-safe. */
+final class AvailabilityClassifier {
+    private static final String ALL_ANSWERED = "All tables and views are available.";
+
+    /** Below this share, refusals are shown only in the chart. */
+    private static final double MIN_REPORTED_REFUSAL_SHARE = 0.01;
+
+    private Set<Integer> previousLeaderlessRanges = Set.of();
+
+    /** {@code activity} covers the time since the previous call. */
+    Availability classifyStatus(ClusterStatus status, NodeActivity activity) {
+        if (status.ranges().isEmpty()) {
+            return new Availability(Level.STARTING, "Starting", "Requests fail until the initial nodes have joined.");
+        }
+        // One status without a leader is usually an election, which requests wait for.
+        long unavailableCount = status.ranges().stream()
+                .filter(range -> !hasLiveMajority(range)
+                        || (range.leader().isEmpty() && previousLeaderlessRanges.contains(range.range())))
+                .count();
+        previousLeaderlessRanges = status.ranges().stream()
+                .filter(range -> range.leader().isEmpty())
+                .map(RangeSummary::range)
+                .collect(Collectors.toSet());
+        if (unavailableCount > 0) {
+            return describeRangeOutage(status, unavailableCount);
+        }
+        List<String> unavailableViews = listViews(status, ViewState.UNAVAILABLE);
+        if (!unavailableViews.isEmpty()) {
+            return new Availability(
+                    Level.OUTAGE,
+                    "Outage: " + formatQuantity(unavailableViews.size(), "view") + " unavailable",
+                    "Some or all reads of " + joinViews(unavailableViews) + " are refused. Base tables answer.");
+        }
+        return describeService(status, activity);
+    }
+
+    private static Availability describeRangeOutage(ClusterStatus status, long unavailableCount) {
+        long downCount = countDownNodes(status);
+        String effect = String.format(
+                        Locale.ROOT,
+                        "Reads and writes fail in %,d of %,d ranges",
+                        unavailableCount,
+                        status.ranges().size())
+                + (status.views().isEmpty() ? "." : ", and all view reads are refused after max_staleness.");
+        if (2 * downCount >= status.nodes().size()) {
+            effect +=
+                    " This node reaches no majority, so it may be the one that is cut off: check the page of another.";
+        }
+        String cause = downCount > 0 ? formatQuantity(downCount, "node") + " down" : "ranges without a leader";
+        return new Availability(Level.OUTAGE, "Outage: " + cause, effect);
+    }
+
+    /** Describes a cluster in which every range has a majority, and every view that is built has fresh replicas. */
+    private Availability describeService(ClusterStatus status, NodeActivity activity) {
+        List<String> buildingViews = listViews(status, ViewState.BUILDING);
+        double refusalShare =
+                (double) activity.refusalCount() / Math.max(1, activity.refusalCount() + activity.countRequests());
+        boolean isRefusing = refusalShare >= MIN_REPORTED_REFUSAL_SHARE;
+        var effect = new StringJoiner(" ").setEmptyValue(ALL_ANSWERED);
+        if (isRefusing) {
+            effect.add(Math.round(100 * refusalShare) + "% of the requests are refused or time out.");
+        }
+        if (!previousLeaderlessRanges.isEmpty()) {
+            effect.add("Requests wait for an election in " + formatQuantity(previousLeaderlessRanges.size(), "range")
+                    + ".");
+        }
+        if (!buildingViews.isEmpty()) {
+            effect.add("Reads of " + joinViews(buildingViews)
+                    + " are refused until the build ends. Everything else answers.");
+        }
+        long downCount = countDownNodes(status);
+        if (downCount > 0) {
+            String suffix = effect.toString().equals(ALL_ANSWERED) ? ", all requests answered" : "";
+            return new Availability(
+                    Level.DEGRADED, formatQuantity(downCount, "node") + " down" + suffix, effect.toString());
+        }
+        if (isRefusing && buildingViews.isEmpty()) {
+            return new Availability(Level.DEGRADED, "Refusing requests", effect.toString());
+        }
+        if (status.healthy()) {
+            return new Availability(Level.HEALTHY, "Healthy", effect.toString());
+        }
+        if (areProblemsCausedByJobs(status)) {
+            boolean isBuilding =
+                    status.jobs().stream().anyMatch(job -> job.kind().equals(JobKind.BUILD.name()) && !job.hasEnded());
+            return new Availability(Level.MAINTENANCE, isBuilding ? "Building" : "Rebuilding", effect.toString());
+        }
+        return new Availability(Level.DEGRADED, "Degraded", effect.toString());
+    }
+
+    /** The status lists one problem for each view that is not ready. */
+    private static boolean areProblemsCausedByJobs(ClusterStatus status) {
+        long explainedCount = status.views().stream()
+                .filter(view -> view.state() != ViewState.READY)
+                .filter(view -> status.jobs().stream().anyMatch(job -> isFillingView(job, view.name())))
+                .count();
+        return explainedCount == status.problems().size();
+    }
+
+    private static boolean isFillingView(JobStatus job, String viewName) {
+        boolean fillsViews =
+                job.kind().equals(JobKind.BUILD.name()) || job.kind().equals(JobKind.REBUILD.name());
+        return fillsViews
+                && job.state().equals(JobState.RUNNING.name())
+                && (job.view() == null || job.view().equals(viewName));
+    }
+
+    private static boolean hasLiveMajority(RangeSummary range) {
+        return 2 * range.liveReplicas().size() > range.replicas().size();
+    }
+
+    private static long countDownNodes(ClusterStatus status) {
+        return status.nodes().stream().filter(node -> !node.live()).count();
+    }
+
+    private static List<String> listViews(ClusterStatus status, ViewState state) {
+        return status.views().stream()
+                .filter(view -> view.state() == state)
+                .map(ViewSummary::name)
+                .toList();
+    }
+
+    private static String joinViews(List<String> names) {
+        return names.size() <= 2 ? String.join(" and ", names) : formatQuantity(names.size(), "view");
+    }
+
+    private static String formatQuantity(long count, String singularNoun) {
+        return count + " " + singularNoun + (count == 1 ? "" : "s");
+    }
+}

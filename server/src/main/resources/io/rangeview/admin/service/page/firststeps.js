@@ -1,0 +1,38 @@
+// How to connect and create a view, for a cluster that has none.
+
+import {createElement, getElement, replaceContent} from './dom.js';
+
+const TABLE_EXAMPLE = `CREATE KEYSPACE freight WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3};
+CREATE TABLE freight.shipments (id bigint PRIMARY KEY, driver text);`;
+const VIEW_EXAMPLE = `CREATE MATERIALIZED VIEW freight.by_driver AS SELECT * FROM freight.shipments
+  WHERE driver IS NOT NULL AND id IS NOT NULL PRIMARY KEY (driver, id);`;
+
+export function renderFirstSteps(dashboard) {
+  const section = getElement('first-steps');
+  const node = dashboard.nodes.find((candidate) => candidate.summary.live);
+  section.hidden = dashboard.views.length > 0 || dashboard.availability.level !== 'HEALTHY' || node === undefined;
+  if (section.hidden) {
+    return;
+  }
+  const usesTls = location.protocol === 'https:';
+  const login = usesTls ? ' --cluster-directory DIRECTORY' : '';
+  const security = usesTls ? ', with TLS and a login. DIRECTORY is the one that "rangeview init" wrote' : '';
+  const hasTables = dashboard.table_count > 0;
+  replaceContent(
+    section,
+    createElement('h2', '', 'First steps'),
+    createElement(
+      'p',
+      '',
+      `1. Open the shell, or connect a Cassandra driver to port ${node.cql_port} of ${node.host} in "datacenter1"${security}.`,
+    ),
+    createElement('pre', '', `rangeview shell --host ${node.host} --port ${node.cql_port}${login}`),
+    createElement(
+      'p',
+      '',
+      hasTables ? '2. Create a view of a table, for example:' : '2. Create a table and a view of it.',
+    ),
+    createElement('pre', '', hasTables ? VIEW_EXAMPLE : `${TABLE_EXAMPLE}\n${VIEW_EXAMPLE}`),
+    createElement('p', '', '3. Write rows, or load a file with "rangeview import".'),
+  );
+}
