@@ -111,7 +111,7 @@ final class Shard {
         this.loads = new LoadDirectory(runtime, transport);
         this.metadata = metadataService.getMetadata();
         this.raftHost = raftHost;
-        raftHost.setMaxCachedBytes(options.queueBytes());
+        raftHost.setMaxEntryBytes(options.queueBytes());
         raftHost.setLoadPacer((byteCount, entryCount, next) ->
                 maintenanceBudget.paceRead(MaintenancePriority.RESTORE, byteCount, entryCount, next));
         ViewGate gate = shared.gate();

@@ -14,5 +14,6 @@ record HostContext(
         Supplier<DiskEvidence> diskEvidence,
         Outbox outbox,
         TurnScheduler scheduler,
+        EntryBudget entryBudget,
         BackgroundLoads backgroundLoads,
         IntConsumer leadershipListener) {}

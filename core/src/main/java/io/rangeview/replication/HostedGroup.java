@@ -118,6 +118,11 @@ final class HostedGroup implements RaftGroup {
     }
 
     @Override
+    public boolean isLogFull() {
+        return host.entryBudget().isLogFullForLeaders();
+    }
+
+    @Override
     public void requestReadIndex(LongConsumer callback) {
         reads.addRead(node.requestReadIndex(), callback);
         if (!isOpen) {
@@ -138,7 +143,7 @@ final class HostedGroup implements RaftGroup {
             return List.of(); // maintainLog requires a snapshot.
         }
         long lastIndex = Math.min(node.getCommitIndex(), node.getFirstCachedIndex() - 1);
-        return loader.takeEntries(afterIndex + 1, lastIndex, maxBytes);
+        return loader.takeEntries(afterIndex + 1, lastIndex, host.entryBudget().limitLoadBytes(maxBytes));
     }
 
     @Override
@@ -197,7 +202,8 @@ final class HostedGroup implements RaftGroup {
     }
 
     void handleMessage(long senderId, int messageEpoch, Message message) {
-        if (messageEpoch == epoch) {
+        boolean isDropped = message instanceof Message.Append && host.entryBudget().isLogFullForFollowers();
+        if (messageEpoch == epoch && !isDropped) {
             node.handleMessage(senderId, message);
             scheduleFlush();
         }
@@ -298,7 +304,10 @@ final class HostedGroup implements RaftGroup {
     private final class Output implements RaftOutput {
         @Override
         public void sendMessage(long recipientId, Message message) {
-            host.outbox().addMessage(recipientId, groupId, epoch, message);
+            // A rejection makes the leader send the dropped entries again. Each heartbeat causes another.
+            if (!(message instanceof Message.Rejection && host.entryBudget().isLogFullForFollowers())) {
+                host.outbox().addMessage(recipientId, groupId, epoch, message);
+            }
         }
 
         @Override

@@ -37,6 +37,9 @@ public interface RaftGroup {
     /** Returns the size of the entries after the commit index, by which the caller limits its proposals. */
     long getUncommittedBytes();
 
+    /** Returns whether so many bytes wait for this node's disk that the caller must refuse new writes. */
+    boolean isLogFull();
+
     /**
      * Obtains an index that is at least that of every entry committed before this call. Works on a leader, follower or
      * learner. Concurrent requests share rounds.

@@ -49,12 +49,12 @@ public final class RaftHost {
     private final DiskAudit audit;
     private final Outbox outbox;
     private final TurnScheduler scheduler;
+    private final EntryBudget entryBudget;
     private final HostContext context;
     private final Int2ObjectHashMap<HostedGroup> groups = new Int2ObjectHashMap<>();
     private IntConsumer leadershipListener = _ -> {};
     private long tickNumber;
     private DiskEvidence diskEvidence = DiskEvidence.NONE;
-    private long maxCachedBytes = Long.MAX_VALUE;
 
     public RaftHost(ShardRuntime runtime, Transport transport, RaftLog raftLog) {
         this(runtime, transport, raftLog, RaftOptions.DEFAULT);
@@ -69,6 +69,7 @@ public final class RaftHost {
         audit = new DiskAudit(runtime, raftLog);
         outbox = new Outbox(transport, audit);
         scheduler = new TurnScheduler(runtime.loop(), raftLog, outbox, audit);
+        entryBudget = new EntryBudget(raftLog, runtime.shardCount());
         context = new HostContext(
                 runtime,
                 transport,
@@ -76,6 +77,7 @@ public final class RaftHost {
                 () -> diskEvidence,
                 outbox,
                 scheduler,
+                entryBudget,
                 new BackgroundLoads(runtime.backgroundWorkers()),
                 groupId -> leadershipListener.accept(groupId));
         transport.setHandler(Channel.RAFT, this::handleBatch);
@@ -148,9 +150,9 @@ public final class RaftHost {
                 .toList();
     }
 
-    /** Limits the committed entries that all groups together keep in memory. The others are read from the log. */
-    public void setMaxCachedBytes(long byteCount) {
-        maxCachedBytes = byteCount;
+    /** Limits the cached, the reloaded and the unsynced entries of all groups together, each to about {@code byteCount}. */
+    public void setMaxEntryBytes(long byteCount) {
+        entryBudget.setMaxBytes(byteCount);
     }
 
     /** Paces the entries that are read from the log for followers that no commit waits for. */
@@ -218,7 +220,7 @@ public final class RaftHost {
         for (HostedGroup group : groups.values()) {
             group.handleTick(tickNumber);
         }
-        divideCache();
+        entryBudget.divideCache(groups.values());
         if (tickNumber % MAINTENANCE_TICKS == 0) {
             maintainLog();
         }
@@ -236,18 +238,6 @@ public final class RaftHost {
                 .count();
         if (groupCount > 0) {
             LOGGER.warn("{} groups cannot elect a leader; 'rangeview status' says what they wait for", groupCount);
-        }
-    }
-
-    /** Any group may use the free part of the cache until the next tick. If none is free, each gets an equal share. */
-    private void divideCache() {
-        long freeBytes = maxCachedBytes;
-        for (HostedGroup group : groups.values()) {
-            freeBytes -= group.getCachedBytes();
-        }
-        for (HostedGroup group : groups.values()) {
-            long equalShareBytes = maxCachedBytes / groups.size();
-            group.limitCachedBytes(freeBytes < 0 ? equalShareBytes : group.getCachedBytes() + freeBytes);
         }
     }
 

@@ -85,6 +85,11 @@ final class FakeLeader implements RaftGroup, LocalReplica {
     }
 
     @Override
+    public boolean isLogFull() {
+        return false;
+    }
+
+    @Override
     public long getUncommittedBytes() {
         throw new UnsupportedOperationException();
     }

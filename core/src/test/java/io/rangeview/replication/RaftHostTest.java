@@ -88,6 +88,31 @@ class RaftHostTest {
     }
 
     @Test
+    void boundsUnsyncedEntriesOfFollowerWhileItsDiskStalls() {
+        third.getHost(0).setMaxEntryBytes(10_000);
+        third.process.getDisk().setLatencyNanos(Duration.ofSeconds(2).toNanos());
+        cluster.commitCommands(0, 200);
+        cluster.runForMillis(500);
+        assertThat(third.process.getRaftLog().getUnsyncedBytes()).isBetween(10_000L, 11_000L);
+
+        third.process.getDisk().setLatencyNanos(Duration.ofMillis(1).toNanos());
+        cluster.waitUntilApplied(0);
+        assertThat(third.getReplica(0).snapshotCount).isZero();
+    }
+
+    @Test
+    void reportsFullLogWhileLeadersDiskStalls() {
+        first.getHost(0).setMaxEntryBytes(10_000);
+        first.process.getDisk().setLatencyNanos(Duration.ofSeconds(2).toNanos());
+        RaftGroup group = first.getReplica(0).group;
+        cluster.proposeCommand(0, 16_000);
+        cluster.runForMillis(100);
+        assertThat(group.isLogFull()).isTrue();
+
+        cluster.waitUntil("the leader's log is synced", () -> !group.isLogFull());
+    }
+
+    @Test
     void requiresSnapshotAfterLeaderHasDeletedEntries() {
         third.process.kill();
         commitUntilLogIsDeleted();

@@ -237,6 +237,9 @@ public final class WriteProposer {
                         RequestException.Kind.UNAVAILABLE, "its leader lacks schema version " + schemaVersion);
             }
         }
+        if (group.isLogFull()) {
+            return createRetry(RequestException.Kind.OVERLOADED, "its leader's disk has not synced the earlier writes");
+        }
         if (isQueueLong()) {
             return createRetry(
                     RequestException.Kind.OVERLOADED, "its leader has " + pendingWrites.size() + " unfinished writes");
