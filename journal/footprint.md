@@ -45,6 +45,26 @@ That heap dump had no single cause. Of 123 MiB, write buffers held 44, view delt
 buffers 17. So `384m` does not survive overload with large rows. No script or test needs a node that small, so
 the minimum is `512m`; accounting for each of these owners would have been more code for a size that nobody uses.
 
+## A stalled log
+
+A node with `1g` exited while 2,000,000 rows were loaded into six nodes, and its log was lost. The same load, repeated, ended no
+node, but each had 2 to 9 full collections of about 120 ms. Pausing a node or taking its CPU ended none either. Delaying the log's
+`fdatasync` by 1, 2, 4 and 8 s (`strace -e inject`) on one of three nodes did, at `768m`. The heap dump held log entries in the
+groups' caches (38 MiB), the unsynced frame (32) and the reads for apply (14). Each had a limit for each group and none for the node,
+and a leader went on proposing while its followers committed without it. That the first exit had this cause is an inference.
+
+`EntryBudget` now bounds them. While the log is full, a follower drops entries and withholds the rejection that would make the
+leader send them again, and a leader refuses writes. One run each, of a load with those four delays. The runs had limits of 1 and
+1.5 times the queue size; we then lowered them to 0.5 and 1, because the frame is one array, which needs contiguous regions.
+
+| | `memory` | Out of heap | Full collections | Largest heap after one, MiB |
+| --- | --- | --- | --- | --- |
+| Before | `768m` | **Yes** | 86 | 326 of 360 |
+| With the budget, and [smaller recent deltas](garbage-collection.md) | `768m` | No | 36 | 243 |
+| Before | `1g` | No | 20 | 338 of 504 |
+| With both | `1g` | No | 17 | 312 |
+| And `G1ReservePercent=25` | `1g` | No | 6 | 305 |
+
 ## Start
 
 One node of three is restarted, with a table and two views. The time runs from the JVM's launch until the CQL port accepts.

@@ -8,8 +8,8 @@ import java.util.Collection;
  * the number of groups. See journal/footprint.md.
  */
 final class EntryBudget {
-    /** Leaders stop later than followers, because a client waits for them. */
-    private static final double MAX_LEADER_BACKLOG_FRACTION = 1.5;
+    /** Followers stop before leaders, because a majority can commit without them. */
+    private static final double MAX_FOLLOWER_BACKLOG_FRACTION = 0.5;
 
     private final RaftLog raftLog;
     private final int shardCount;
@@ -45,11 +45,11 @@ final class EntryBudget {
 
     /** Returns whether so many bytes wait for the log's sync that followers must not append. */
     boolean isLogFullForFollowers() {
-        return getBacklogFraction() >= 1;
+        return getBacklogFraction() >= MAX_FOLLOWER_BACKLOG_FRACTION;
     }
 
     boolean isLogFullForLeaders() {
-        return getBacklogFraction() >= MAX_LEADER_BACKLOG_FRACTION;
+        return getBacklogFraction() >= 1;
     }
 
     private double getBacklogFraction() {

@@ -202,7 +202,8 @@ final class HostedGroup implements RaftGroup {
     }
 
     void handleMessage(long senderId, int messageEpoch, Message message) {
-        boolean isDropped = message instanceof Message.Append && host.entryBudget().isLogFullForFollowers();
+        boolean isDropped =
+                message instanceof Message.Append && host.entryBudget().isLogFullForFollowers();
         if (messageEpoch == epoch && !isDropped) {
             node.handleMessage(senderId, message);
             scheduleFlush();

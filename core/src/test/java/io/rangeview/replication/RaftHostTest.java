@@ -89,7 +89,7 @@ class RaftHostTest {
 
     @Test
     void boundsUnsyncedEntriesOfFollowerWhileItsDiskStalls() {
-        third.getHost(0).setMaxEntryBytes(10_000);
+        third.getHost(0).setMaxEntryBytes(20_000);
         third.process.getDisk().setLatencyNanos(Duration.ofSeconds(2).toNanos());
         cluster.commitCommands(0, 200);
         cluster.runForMillis(500);

@@ -106,6 +106,8 @@ public record MemoryBudget(long totalBytes) {
                 "--sun-misc-unsafe-memory-access=allow"));
         if (getMaxHeapBytes() <= MAX_SMALL_HEAP_BYTES) {
             options.add("-XX:G1HeapRegionSize=4m");
+            // The queues' survivors exceed the default tenth, and a failed evacuation ends in a full collection.
+            options.add("-XX:G1ReservePercent=25");
         }
         if (usesHugePages()) {
             options.add("-XX:+UseTransparentHugePages");
