@@ -1,5 +1,8 @@
 package io.rangeview.simulation.cluster;
 
+import static io.rangeview.simulation.cluster.BackupFixtures.WHOLE_BACKUP;
+import static io.rangeview.simulation.cluster.BackupFixtures.awaitJob;
+import static io.rangeview.simulation.cluster.BackupFixtures.startJob;
 import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static io.rangeview.simulation.cluster.ShipmentCluster.RANGE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -143,7 +146,7 @@ final class MessageFuzzTest {
         }
     }
 
-    /** Causes traffic on every channel: writes, reads, a build, a snapshot, a repair and load reports. */
+    /** Causes traffic on every channel: writes, reads, a build, a snapshot, a repair, a backup and load reports. */
     private void recordMessages(long seed) {
         random = new SplittableRandom(seed);
         cluster = new ShipmentCluster(seed, 4);
@@ -170,6 +173,9 @@ final class MessageFuzzTest {
         cluster.runFor(Duration.ofSeconds(2));
         cluster.getMachine(1).getDisk().setLatencyNanos(Duration.ofMillis(1).toNanos());
         cluster.runJob(JobKind.REPAIR, JobSpecification.ALL_VIEWS);
+        awaitJob(cluster, startJob(cluster, JobKind.BACKUP, WHOLE_BACKUP));
+        // It verifies the files, and then fails because the table exists.
+        awaitJob(cluster, startJob(cluster, JobKind.RESTORE, WHOLE_BACKUP));
         cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
         assertThat(messagesByChannel.keySet()).isEqualTo(CHANNELS);
     }
