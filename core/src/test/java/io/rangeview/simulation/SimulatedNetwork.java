@@ -41,6 +41,7 @@ public final class SimulatedNetwork {
     private long maxDelayNanos = 1_000_000;
     private long messageCount;
     private long packetCount;
+    private long connectivityVersion;
 
     public SimulatedNetwork(Simulator simulator) {
         this.simulator = simulator;
@@ -60,6 +61,7 @@ public final class SimulatedNetwork {
     /** Drops what {@code source} sends to {@code destination}. The other direction still works. */
     public void blockLink(InetSocketAddress source, InetSocketAddress destination) {
         blockedLinks.add(new Link(source, destination));
+        recordConnectivityChange();
     }
 
     /** Blocks both directions between every address of {@code side} and every address of {@code otherSide}. */
@@ -80,6 +82,7 @@ public final class SimulatedNetwork {
     /** Unblocks all links. Loss, duplication and delay stay. */
     public void healPartitions() {
         blockedLinks.clear();
+        recordConnectivityChange();
     }
 
     public void setLossProbability(double probability) {
@@ -132,7 +135,17 @@ public final class SimulatedNetwork {
         return simulator;
     }
 
+    /** Returns a number that changes whenever a process, a link or a connection starts or stops to work. */
+    long getConnectivityVersion() {
+        return connectivityVersion;
+    }
+
+    void recordConnectivityChange() {
+        connectivityVersion++;
+    }
+
     void register(SimulatedProcess process) {
+        recordConnectivityChange();
         if (processes.putIfAbsent(process.getAddress(), process) != null) {
             throw new IllegalStateException("address " + process.getAddress() + " is in use");
         }
@@ -140,6 +153,7 @@ public final class SimulatedNetwork {
 
     void unregister(SimulatedProcess process) {
         processes.remove(process.getAddress(), process);
+        recordConnectivityChange();
     }
 
     @Nullable

@@ -101,10 +101,12 @@ public final class SimulatedProcess {
     /** Freezes all threads, as SIGSTOP does. The clock goes on. */
     public void pause() {
         isPaused = true;
+        network.recordConnectivityChange();
     }
 
     public void resume() {
         isPaused = false;
+        network.recordConnectivityChange();
         pausedTasks.forEach(task -> schedule(0, task));
         pausedTasks.clear();
     }

@@ -2,6 +2,8 @@ package io.rangeview.simulation;
 
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one CPU core of a simulated process. Its tasks run in the order in which they became ready, each after the CPU
@@ -19,6 +21,7 @@ public final class SimulatedProcessor {
     private double costFactor;
     private long idleAtNanos;
     private long usedNanos;
+    private @Nullable LongConsumer taskTimeListener;
 
     SimulatedProcessor(Simulator simulator, Consumer<Runnable> taskRunner) {
         this.simulator = simulator;
@@ -33,6 +36,11 @@ public final class SimulatedProcessor {
     /** Returns the CPU time of all work so far, as it would be at a cost factor of 1. */
     public long getUsedNanos() {
         return usedNanos;
+    }
+
+    /** Passes the real duration of each task to {@code listener}. That is for profiling, and does not affect the run. */
+    public void setTaskTimeListener(LongConsumer listener) {
+        taskTimeListener = listener;
     }
 
     /** Runs {@code task} now if the core is idle, and otherwise after the tasks that are ready. */
@@ -63,7 +71,13 @@ public final class SimulatedProcessor {
 
     private void runTask(Runnable task) {
         chargeTime(TASK_NANOS);
+        if (taskTimeListener == null) {
+            taskRunner.accept(task);
+            return;
+        }
+        long startNanos = System.nanoTime();
         taskRunner.accept(task);
+        taskTimeListener.accept(System.nanoTime() - startNanos);
     }
 
     private void chargeTime(long nanos) {

@@ -62,6 +62,10 @@ public final class SimulatedTransport implements Transport {
     private final Set<Endpoint> deferredEndpoints = new LinkedHashSet<>();
     private final DeferralSchedule deferralSchedule = new DeferralSchedule(0);
     private List<InetSocketAddress> peerAddresses = List.of();
+    /** The connectivity version at which the last full tick heard every peer. While it holds, a tick visits no endpoint. */
+    private long healthyVersion = -1;
+
+    private long allHeardNanos;
 
     SimulatedTransport(SimulatedNetwork network, SimulatedProcess process, ShardRuntime shard) {
         this.network = network;
@@ -174,6 +178,7 @@ public final class SimulatedTransport implements Transport {
     @Override
     public void setPeerAddresses(List<InetSocketAddress> addresses) {
         peerAddresses = List.copyOf(addresses);
+        healthyVersion = -1;
         process.schedule(network.drawDelayNanos(), this::openConnections);
     }
 
@@ -202,12 +207,19 @@ public final class SimulatedTransport implements Transport {
 
     private void handleTick() {
         long nowNanos = simulator.getNowNanos();
+        if (healthyVersion == network.getConnectivityVersion()) {
+            allHeardNanos = nowNanos;
+            return;
+        }
+        healthyVersion = network.getConnectivityVersion();
         for (Endpoint endpoint : List.copyOf(endpoints.values())) {
             SimulatedProcess peer = endpoint.remote.getOwner().process;
             if (peer.isRunning() && !endpoint.remote.isClosed && network.isLinkOpen(peer, process)) {
                 endpoint.lastHeardNanos = nowNanos;
+            } else {
+                healthyVersion = -1;
             }
-            long silenceNanos = nowNanos - endpoint.lastHeardNanos;
+            long silenceNanos = nowNanos - Math.max(endpoint.lastHeardNanos, allHeardNanos);
             if (silenceNanos > CLOSE_TIMEOUT_NANOS) {
                 close(endpoint);
             } else {
@@ -249,6 +261,7 @@ public final class SimulatedTransport implements Transport {
     private void close(Endpoint endpoint) {
         if (!endpoint.isClosed) {
             endpoint.isClosed = true;
+            network.recordConnectivityChange();
             endpoints.remove(getPeerId(endpoint));
             sendClose(endpoint);
             setReachable(endpoint, false);
@@ -344,7 +357,11 @@ public final class SimulatedTransport implements Transport {
     }
 
     private static long countBytes(List<Message> messages) {
-        return messages.stream().mapToLong(message -> message.bytes().length).sum();
+        long byteCount = 0;
+        for (Message message : messages) {
+            byteCount += message.bytes().length;
+        }
+        return byteCount;
     }
 
     private static long getPeerId(Endpoint endpoint) {

@@ -77,8 +77,10 @@ final class Machine {
             gate.addListener(() -> cluster.getProofChecker()
                     .checkGate(this, gate, process.getShard(0).clock()));
             isNodeStarted = true;
-            cluster.getOutageTracker().observe(this);
-            process.getShard(0).loop().scheduleRepeatedly(POLL_INTERVAL_NANOS, this::pollNode);
+            if (cluster.isPollingEnabled()) {
+                cluster.getOutageTracker().observe(this);
+                process.getShard(0).loop().scheduleRepeatedly(POLL_INTERVAL_NANOS, this::pollNode);
+            }
         });
     }
 

@@ -40,6 +40,7 @@ final class SimulatedCluster {
     private double costFactor;
     private long loggedEventCount;
     private boolean isDriftExpected;
+    private boolean isPollingEnabled = true;
     private final ClockFaults clockFaults = new ClockFaults(this);
     private long damageEndNanos = -1;
 
@@ -80,6 +81,15 @@ final class SimulatedCluster {
         machines.stream()
                 .filter(Machine::isAlive)
                 .forEach(machine -> machine.getProcess().getProcessor().setCostFactor(factor));
+    }
+
+    /** Makes later processes run without the polls of their status and outages, which cost more than an idle node. */
+    void disablePolling() {
+        isPollingEnabled = false;
+    }
+
+    boolean isPollingEnabled() {
+        return isPollingEnabled;
     }
 
     double getCostFactor() {
