@@ -16,6 +16,7 @@ import io.rangeview.replication.RaftGroup;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Transport;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,6 +41,9 @@ final class MetadataLeader {
     /** A longer gap between observations means that this process was paused, so a peer may have returned meanwhile. */
     private static final long MAX_OBSERVATION_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Every member is sent each round of proposals, and acknowledges it. So the rounds are further apart in a larger cluster. */
+    private static final long PROPOSAL_PAUSE_NANOS_PER_MEMBER = TimeUnit.MILLISECONDS.toNanos(1);
+
     /** The inputs whose change triggers a planner round at once. */
     private record PlanTrigger(
             List<Member> members,
@@ -57,12 +61,14 @@ final class MetadataLeader {
     private final Planner planner;
     private final FailureDetector failureDetector;
     private final Map<Long, DiskUsage> diskUsages = new TreeMap<>();
+    private final Map<Long, CommandBatch> queuedBatchesByNodeId = new LinkedHashMap<>();
     private @Nullable PlanTrigger lastTrigger;
     private long planAtNanos;
     private long observedTerm;
     private long observedAtNanos;
     private boolean isPlanning;
     private volatile List<NodeFailure> nodeFailures = List.of();
+    private boolean areProposalsPaused;
 
     MetadataLeader(
             ShardRuntime runtime,
@@ -79,21 +85,17 @@ final class MetadataLeader {
         this.failureDetector = new FailureDetector(options.nodeDownTimeout());
     }
 
+    /** Proposes {@code batch} now, or with the next round if one has just been proposed. Its sender repeats a batch that is dropped. */
     void proposeBatch(CommandBatch batch) {
-        RaftGroup group = replica.getGroup();
         MetadataSnapshot applied = replica.getApplied();
-        if (group == null
-                || applied == null
-                || !group.isLeader()
-                || group.getUncommittedBytes() > MAX_UNCOMMITTED_BYTES) {
+        if (applied == null
+                || batch.sequence()
+                        <= applied.state().getSession(batch.nodeId()).sequence()) {
             return;
         }
-        if (batch.sequence() > applied.state().getSession(batch.nodeId()).sequence()) {
-            List<Long> unreachableIds = applied.getMetadata().members().stream()
-                    .map(Member::getId)
-                    .filter(nodeId -> !transport.isReachable(nodeId))
-                    .toList();
-            group.propose(new MetadataEntry(getClusterTimeMillis(), unreachableIds, batch).toBytes());
+        queuedBatchesByNodeId.put(batch.nodeId(), batch);
+        if (!areProposalsPaused) {
+            proposeQueuedBatches();
         }
     }
 
@@ -156,6 +158,29 @@ final class MetadataLeader {
                             () -> planner.planCommands(metadata, health, voters),
                             commands -> submitPlan(applied.state(), commands));
         }
+    }
+
+    private void proposeQueuedBatches() {
+        List<CommandBatch> batches = List.copyOf(queuedBatchesByNodeId.values());
+        queuedBatchesByNodeId.clear();
+        areProposalsPaused = false;
+        RaftGroup group = replica.getGroup();
+        MetadataSnapshot applied = replica.getApplied();
+        if (batches.isEmpty() || group == null || applied == null || !group.isLeader()) {
+            return;
+        }
+        List<Member> members = applied.getMetadata().members();
+        List<Long> unreachableIds = members.stream()
+                .map(Member::getId)
+                .filter(nodeId -> !transport.isReachable(nodeId))
+                .toList();
+        for (CommandBatch batch : batches) {
+            if (group.getUncommittedBytes() <= MAX_UNCOMMITTED_BYTES) {
+                group.propose(new MetadataEntry(getClusterTimeMillis(), unreachableIds, batch).toBytes());
+            }
+        }
+        areProposalsPaused = true;
+        runtime.loop().schedule(members.size() * PROPOSAL_PAUSE_NANOS_PER_MEMBER, this::proposeQueuedBatches);
     }
 
     private void maintainMembership(RaftGroup group, List<Member> members) {

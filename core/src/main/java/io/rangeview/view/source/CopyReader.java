@@ -21,16 +21,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads one chunk of a rebuild task from a store snapshot: it scans base rows in key order, each fully merged (invariant
  * I4), and divides their view rows among the destinations.
+ *
+ * <p>Each destination's share costs a socket write, a store write and an acknowledgement, however few rows it has. So a chunk for many
+ * destinations is up to {@link #MAX_CHUNK_FACTOR} times larger, as long as no single share is.
  */
 final class CopyReader {
     static final int CHUNK_BYTES = 1 << 20;
+
+    private static final int DESTINATIONS_PER_CHUNK_FACTOR = 8;
+    private static final int MAX_CHUNK_FACTOR = 8;
 
     private final RangeKeyspace keyspace;
     private final KeyRange tableKeys;
     private final List<Destination> destinations;
     private final List<ViewFunction> views;
     private final Counters counters;
+    private final long[] shareBytes;
     private final int chunkBytes;
+    private final long maxTotalBytes;
+    private long largestShareBytes;
     private long byteCount;
     private long rowCount;
 
@@ -51,7 +60,10 @@ final class CopyReader {
         this.destinations = destinations;
         this.views = destinations.stream().map(Destination::view).distinct().toList();
         this.counters = counters;
+        this.shareBytes = new long[destinations.size()];
         this.chunkBytes = chunkBytes;
+        this.maxTotalBytes = (long) chunkBytes
+                * Math.clamp(destinations.size() / DESTINATIONS_PER_CHUNK_FACTOR, 1, MAX_CHUNK_FACTOR);
     }
 
     /** Fills the destinations' lists, from the lowest of their start keys on. */
@@ -64,7 +76,7 @@ final class CopyReader {
         byte[] nextKey = null;
         try (RowScanner rows = new RowScanner(snapshot, tableKeys.withStart(getStartKey()), copiesMostRows())) {
             while (nextKey == null && rows.next()) {
-                if (byteCount >= chunkBytes) {
+                if (byteCount >= maxTotalBytes || largestShareBytes >= chunkBytes) {
                     nextKey = rows.getKey();
                 } else {
                     copyRow(rows.getKey(), rows.getRecord(), rows);
@@ -110,13 +122,16 @@ final class CopyReader {
 
     private void distributeRow(ViewFunction view, byte[] baseKey, ViewRow row, ValueLoader loader) {
         int viewRange = row.getViewRange(keyspace.layout());
-        for (Destination destination : destinations) {
+        for (int index = 0; index < destinations.size(); index++) {
+            Destination destination = destinations.get(index);
             if (destination.view().equals(view)
                     && destination.viewRanges().get(viewRange)
                     && Arrays.compareUnsigned(baseKey, destination.startKey()) >= 0) {
                 RowMutation mutation = RowMutation.createPut(row, List.of(), loader);
                 destination.mutations().add(mutation);
                 byteCount += mutation.getByteCount();
+                shareBytes[index] += mutation.getByteCount();
+                largestShareBytes = Math.max(largestShareBytes, shareBytes[index]);
             }
         }
     }

@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Applies the events of one shard's streams to their groups, and returns their credit once they are stored. Credit bounds
@@ -208,7 +209,9 @@ final class EventApplier {
         }
         group.getSubscription().recordBulkFrame(clock.getMonotonicNanos());
         StreamRequest acknowledgement = new StreamRequest.Acknowledgement(frame.feedNumber());
-        frameWriter.writeBulkFrame(group, frame, () -> stream.sendRequest(acknowledgement));
+        // Reads wait for the end of a catch-up. A copy has further frames and tasks to send meanwhile.
+        Consumer<StreamRequest> sender = frame.kind() == FrameKind.COPY ? stream::sendDeferrable : stream::sendRequest;
+        frameWriter.writeBulkFrame(group, frame, () -> sender.accept(acknowledgement));
         return true;
     }
 

@@ -37,12 +37,11 @@ final class FrameWriter {
 
     /** Writes a copy or catch-up frame, and runs {@code acknowledgement} once the shard is ready for its successor. */
     void writeBulkFrame(SegmentGroup group, StreamEvent.Frame frame, Runnable acknowledgement) {
-        int viewId = group.getFeed().getViewId();
         if (group.getPosition().isExact() && !frame.position().isExact()) {
-            writer.markGateChanged(viewId);
+            writer.markGateChanged(group.getFeed());
         } else if (group.getState() != frame.position().state()
                 || frame.position().isExact()) {
-            writer.markGateOutdated(viewId);
+            writer.markGateOutdated(group.getFeed());
         }
         writeRows(group, group.divertStagedRows(frame.mutations()));
         group.skipTo(frame.position());

@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** Computes one shard's gate states for the {@link ViewWriter}'s batches. It visits a view's groups only if one has changed. */
+/** Computes one shard's gate states for the {@link ViewWriter}'s batches. It visits only the groups of feeds that have changed. */
 final class GatePublisher {
     private final ViewGate gate;
     private final int shardIndex;
@@ -22,7 +22,15 @@ final class GatePublisher {
         this.registry = registry;
     }
 
-    /** Notes that the status of one of the view's groups has changed. */
+    /** Notes that the status or the view ranges of one of the feed's groups have changed. */
+    void markFeedChanged(IncomingFeed feed) {
+        GateSummary summary = summariesByViewId.get(feed.getViewId());
+        if (summary != null) {
+            summary.markFeedChanged(feed);
+        }
+    }
+
+    /** Notes that the view has other held ranges or feeds. */
     void invalidateSummary(int viewId) {
         summariesByViewId.remove(viewId);
     }

@@ -1,42 +1,71 @@
 package io.rangeview.view.subscriber;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.view.gate.GateState;
 import io.rangeview.view.gate.GateStatus;
+import io.rangeview.view.stream.ProbeStamp;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The statuses of one shard's groups of one view, combined as far as that is possible without the streams' stamps. It turns a
- * new proof into a gate state in one step for each stream, however many base ranges there are. It is valid until a group's
- * status changes by anything but such a stamp.
+ * One shard's groups of one view, indexed by their status. The groups of a stream nearly all have the same, so a gate state costs
+ * about one step for each stream and one for each feed that has changed, however many base ranges there are. Whoever changes a
+ * group's view ranges, or its status by anything but its stream's stamp, must call {@link #markFeedChanged}.
  */
 final class GateSummary {
     private final BitSet heldRanges;
-    private final Statuses common = new Statuses();
+    /** The groups that are the only one of their feed. */
+    private final StatusIndex common = new StatusIndex(new BitSet());
     /** While a replica moves, every feed has the same two groups. */
-    private final Map<BitSet, Statuses> statusesByViewRanges = new LinkedHashMap<>();
+    private final Map<BitSet, StatusIndex> indexesByViewRanges = new LinkedHashMap<>();
 
-    private static final class Statuses {
-        final Map<StreamProof, GateStatus> coveredStatuses = new LinkedHashMap<>();
-        GateStatus uncoveredStatus = GateStatus.NO_SEGMENTS;
+    private final Int2ObjectHashMap<List<IndexEntry>> entriesByBaseRange = new Int2ObjectHashMap<>();
+    private Set<IncomingFeed> changedFeeds;
 
-        void addGroup(SegmentGroup group) {
-            StreamProof proof = group.getSubscription().getStreamProof();
-            if (proof == null) {
-                uncoveredStatus = uncoveredStatus.combine(group.getGateStatus());
-            } else {
-                coveredStatuses.merge(proof, group.getGateStatus(), GateStatus::combine);
-            }
+    /** A group that a stream covers has {@code streamProof}. Any other ready group has {@code ownProof}. */
+    private record StatusKey(
+            GateStatus.Condition condition,
+            @Nullable StreamProof streamProof,
+            @Nullable ProbeStamp ownProof) {
+        static StatusKey fromGroup(SegmentGroup group) {
+            GateStatus status = group.getGateStatus();
+            StreamProof streamProof = status.isReady() ? group.getSubscription().getStreamProof() : null;
+            return new StatusKey(status.condition(), streamProof, streamProof == null ? status.oldestProof() : null);
+        }
+
+        GateStatus getStatus(int baseRange) {
+            return new GateStatus(condition, baseRange, streamProof == null ? ownProof : streamProof.getStamp());
+        }
+    }
+
+    private record IndexEntry(StatusIndex index, StatusKey key) {}
+
+    /** The base ranges of the groups that have the same view ranges, by status. */
+    private static final class StatusIndex {
+        final BitSet viewRanges;
+        final Map<StatusKey, SortedSet<Integer>> baseRangesByStatus = new LinkedHashMap<>();
+
+        StatusIndex(BitSet viewRanges) {
+            this.viewRanges = viewRanges;
         }
 
         GateStatus computeStatus() {
-            GateStatus status = uncoveredStatus;
-            for (Map.Entry<StreamProof, GateStatus> covered : coveredStatuses.entrySet()) {
-                status = status.combine(
-                        covered.getValue().withProof(covered.getKey().getStamp()));
+            GateStatus status = GateStatus.NO_SEGMENTS;
+            for (Map.Entry<StatusKey, SortedSet<Integer>> entry : baseRangesByStatus.entrySet()) {
+                status =
+                        status.combine(entry.getKey().getStatus(entry.getValue().getFirst()));
             }
             return status;
         }
@@ -44,22 +73,60 @@ final class GateSummary {
 
     GateSummary(BitSet heldRanges, Collection<IncomingFeed> feeds) {
         this.heldRanges = heldRanges;
-        for (IncomingFeed feed : feeds) {
-            for (SegmentGroup group : feed.getGroups()) {
-                Statuses statuses = feed.getGroups().size() == 1
-                        ? common
-                        : statusesByViewRanges.computeIfAbsent(group.getViewRanges(), _ -> new Statuses());
-                statuses.addGroup(group);
-            }
-        }
+        this.changedFeeds = new LinkedHashSet<>(feeds);
+    }
+
+    /** Makes the next {@link #computeState} read the groups of {@code feed} again. */
+    void markFeedChanged(IncomingFeed feed) {
+        changedFeeds.add(feed);
     }
 
     GateState computeState() {
+        if (!changedFeeds.isEmpty()) {
+            changedFeeds.forEach(this::updateFeed);
+            changedFeeds = new LinkedHashSet<>(); // Clearing costs as much as the set's largest size so far.
+        }
         Map<Integer, GateStatus> exceptions = new HashMap<>();
-        statusesByViewRanges.forEach((ranges, statuses) -> {
-            GateStatus status = statuses.computeStatus();
+        indexesByViewRanges.forEach((ranges, index) -> {
+            GateStatus status = index.computeStatus();
             ranges.stream().forEach(range -> exceptions.merge(range, status, GateStatus::combine));
         });
         return new GateState(heldRanges, common.computeStatus(), exceptions);
+    }
+
+    private void updateFeed(IncomingFeed feed) {
+        int baseRange = feed.getBaseRange();
+        for (IndexEntry entry : entriesByBaseRange.getOrDefault(baseRange, List.of())) {
+            removeEntry(entry, baseRange);
+        }
+        List<IndexEntry> entries = new ArrayList<>(feed.getGroups().size());
+        for (SegmentGroup group : feed.getGroups()) {
+            StatusIndex index = feed.getGroups().size() == 1 ? common : getOrCreateIndex(group.getViewRanges());
+            StatusKey key = StatusKey.fromGroup(group);
+            index.baseRangesByStatus.computeIfAbsent(key, _ -> new TreeSet<>()).add(baseRange);
+            entries.add(new IndexEntry(index, key));
+        }
+        entriesByBaseRange.put(baseRange, entries);
+    }
+
+    private StatusIndex getOrCreateIndex(BitSet viewRanges) {
+        StatusIndex index = indexesByViewRanges.get(viewRanges);
+        if (index == null) {
+            index = new StatusIndex((BitSet) viewRanges.clone()); // The group changes its own set.
+            indexesByViewRanges.put(index.viewRanges, index);
+        }
+        return index;
+    }
+
+    private void removeEntry(IndexEntry entry, int baseRange) {
+        StatusIndex index = entry.index();
+        Set<Integer> baseRanges = requireNonNull(index.baseRangesByStatus.get(entry.key()));
+        baseRanges.remove(baseRange);
+        if (baseRanges.isEmpty()) {
+            index.baseRangesByStatus.remove(entry.key());
+        }
+        if (index.baseRangesByStatus.isEmpty()) {
+            indexesByViewRanges.remove(index.viewRanges, index);
+        }
     }
 }

@@ -41,6 +41,7 @@ final class IncomingStream {
     private int feedCount;
     private long sequence;
     private int unprovenProbeCount;
+    private boolean isFlushUrgent;
     private boolean isClosed;
 
     private record Interest(int viewId, BitSet viewRanges) {}
@@ -103,6 +104,7 @@ final class IncomingStream {
         group.getSubscription().start(sourceId, feedCount, runtime.getNowNanos());
         groupsByFeedNumber.put(feedCount++, group);
         unsentJoins.add(group);
+        isFlushUrgent = true;
         flusher.requestRun();
     }
 
@@ -146,9 +148,14 @@ final class IncomingStream {
     void sendPeriodicProbe(ProbeStamp stamp, long windowBytes) {
         receiver.setWindowBytes(windowBytes);
         unprovenProbeCount += receiver.isWithholdingCredit() ? 0 : 1;
-        sendRequest(receiver.createCredit(Lane.LIVE));
-        sendRequest(receiver.createCredit(Lane.BULK));
-        sendRequest(new StreamRequest.Probe(stamp, false, false));
+        sendDeferrable(receiver.createCredit(Lane.LIVE));
+        sendDeferrable(receiver.createCredit(Lane.BULK));
+        sendProbe(new StreamRequest.Probe(stamp, false, false));
+    }
+
+    void sendProbe(StreamRequest.Probe probe) {
+        isFlushUrgent |= probe.isUrgent();
+        sendDeferrable(probe);
     }
 
     /** Returns the credit of a message that no longer takes memory. */
@@ -159,6 +166,12 @@ final class IncomingStream {
     }
 
     void sendRequest(StreamRequest request) {
+        isFlushUrgent = true;
+        sendDeferrable(request);
+    }
+
+    /** Queues a request that may wait in the transport for other messages to the same node. */
+    void sendDeferrable(StreamRequest request) {
         if (!isClosed) {
             unsentRequests.add(request);
             flusher.requestRun();
@@ -210,7 +223,16 @@ final class IncomingStream {
         startsByInterest.forEach((interest, starts) ->
                 requests.add(new StreamRequest.Join(interest.viewId(), interest.viewRanges(), starts)));
         if (!requests.isEmpty()) {
-            transport.send(sourceId, Channel.FEED_SOURCE, new SourceMessage(id, ++sequence, requests));
+            sendMessage(new SourceMessage(id, ++sequence, requests));
         }
+    }
+
+    private void sendMessage(SourceMessage message) {
+        if (isFlushUrgent) {
+            transport.send(sourceId, Channel.FEED_SOURCE, message);
+        } else {
+            transport.sendDeferrable(sourceId, Channel.FEED_SOURCE, message);
+        }
+        isFlushUrgent = false;
     }
 }

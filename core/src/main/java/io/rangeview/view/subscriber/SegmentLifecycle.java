@@ -148,6 +148,7 @@ final class SegmentLifecycle implements FeedConsumer {
     /** Adds segments that wait for a peer copy. They have generation 0, because the copy first deletes the range's rows. */
     void addAwaitingGroup(IncomingFeed feed, BitSet viewRanges) {
         if (!viewRanges.isEmpty()) {
+            registry.getOrCreateView(feed.getViewId()).addAwaitingRanges(viewRanges);
             writer.setGeneration(feed, viewRanges, 0);
             addGroup(
                     feed,
@@ -291,11 +292,11 @@ final class SegmentLifecycle implements FeedConsumer {
         group.markRemoved();
         group.getFeed().removeGroup(group);
         subscriptions.endSubscription(group);
-        writer.markGateOutdated(group.getFeed().getViewId());
+        writer.markGateOutdated(group.getFeed());
     }
 
     private void markChanged(IncomingFeed feed) {
         writer.markFeedChanged(feed);
-        writer.markGateChanged(feed.getViewId());
+        writer.markGateChanged(feed);
     }
 }

@@ -108,11 +108,15 @@ final class SubscriptionManager {
     /**
      * Runs {@code callback} once the cursor of each live feed is past all writes that were acknowledged before this call. It gives
      * up on a source that does not answer in time, so the caller must check the cursors on which it depends.
+     *
+     * <p>An urgent probe costs a read index of every range of the cluster, and a restore makes several for each moved replica. So with
+     * many sources, the probes wait for their periodic rounds.
      */
     void synchronizeCursors(Runnable callback) {
         ProbeStamp stamp = readStamp();
         List<IncomingStream> streams = List.copyOf(streamsBySourceId.values());
-        streams.forEach(stream -> stream.sendRequest(new StreamRequest.Probe(stamp, true, true)));
+        boolean isUrgent = streams.size() <= Transport.MAX_PEER_COUNT_WITHOUT_DEFERRAL;
+        streams.forEach(stream -> stream.sendProbe(new StreamRequest.Probe(stamp, isUrgent, true)));
         awaitProofs(streams, stamp, callback);
     }
 
@@ -165,7 +169,7 @@ final class SubscriptionManager {
 
     private void handleCoverageChange(SegmentGroup group) {
         monitoredGroups.add(group);
-        writer.markGateOutdated(group.getFeed().getViewId());
+        writer.markGateOutdated(group.getFeed());
     }
 
     /** Ends {@code stream}, unless it has ended already, and subscribes its groups again. */

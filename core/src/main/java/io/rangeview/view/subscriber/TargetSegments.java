@@ -78,9 +78,7 @@ public final class TargetSegments {
     public List<ViewRangeId> listAwaitingRanges() {
         List<ViewRangeId> ids = new ArrayList<>();
         for (ViewFeeds view : registry.listViews()) {
-            BitSet ranges = new BitSet();
-            view.getFeeds().forEach(feed -> ranges.or(feed.computeAwaitingRanges()));
-            ranges.stream().forEach(range -> ids.add(new ViewRangeId(view.getViewId(), range)));
+            view.listAwaitingRanges().forEach(range -> ids.add(new ViewRangeId(view.getViewId(), range)));
         }
         return ids;
     }

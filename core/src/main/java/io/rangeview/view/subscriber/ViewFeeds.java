@@ -2,6 +2,7 @@ package io.rangeview.view.subscriber;
 
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 final class ViewFeeds {
     private final int viewId;
     private final NavigableMap<Integer, IncomingFeed> feedsByBaseRange = new TreeMap<>();
+    /** Includes every view range that has a segment in the state {@code AWAITING_PEER}. */
+    private final BitSet awaitingRanges = new BitSet();
+
     private BitSet heldRanges = new BitSet();
     private BitSet pausedRanges = new BitSet();
 
@@ -32,6 +36,21 @@ final class ViewFeeds {
 
     void addFeed(IncomingFeed feed) {
         feedsByBaseRange.put(feed.getBaseRange(), feed);
+        addAwaitingRanges(feed.computeAwaitingRanges());
+    }
+
+    void addAwaitingRanges(BitSet viewRanges) {
+        awaitingRanges.or(viewRanges);
+    }
+
+    /** Returns the view ranges of which a segment awaits a peer copy. While one does, the first feed nearly always shows it. */
+    List<Integer> listAwaitingRanges() {
+        for (int viewRange : awaitingRanges.stream().toArray()) {
+            boolean isAwaiting = getFeeds().stream()
+                    .anyMatch(feed -> feed.computeAwaitingRanges().get(viewRange));
+            awaitingRanges.set(viewRange, isAwaiting);
+        }
+        return awaitingRanges.stream().boxed().toList();
     }
 
     /** Returns the view ranges that this node holds. The set is replaced, never changed. */

@@ -186,7 +186,7 @@ public final class ViewHost {
         BitSet releasedRanges = subtract(view.getHeldRanges(), heldRanges);
         storage.acquireRanges(viewId, subtract(heldRanges, view.getHeldRanges()));
         view.setHeldRanges(heldRanges);
-        writer.markGateChanged(viewId);
+        writer.markViewChanged(viewId);
         for (int baseRange = 0; baseRange < storage.getLayout().rangeCount(); baseRange++) {
             if (environment.runtime().ownsRange(baseRange)) {
                 boolean isNew = view.findFeed(baseRange) == null;

@@ -29,9 +29,9 @@ final class ViewWriter {
     private final ViewGate gate;
     private final GatePublisher gatePublisher;
     private final CoalescedTask dispatcher;
-    private final Set<IncomingFeed> changedFeeds = new LinkedHashSet<>();
     private final Set<IncomingFeed> advancedFeeds = new LinkedHashSet<>();
     private final Set<IncomingFeed> changedGenerationFeeds = new LinkedHashSet<>();
+    private Set<IncomingFeed> changedFeeds = new LinkedHashSet<>();
     private WriteSet writes = new WriteSet();
     private List<Runnable> callbacks = new ArrayList<>();
     private boolean isWriting;
@@ -64,7 +64,7 @@ final class ViewWriter {
             feed.setGenerations(feed.getGenerations().withGeneration(viewRanges, generation));
             changedGenerationFeeds.add(feed);
             markFeedChanged(feed);
-            markGateChanged(feed.getViewId());
+            markGateChanged(feed);
         }
     }
 
@@ -74,8 +74,15 @@ final class ViewWriter {
         dispatcher.requestRun();
     }
 
-    /** Publishes the view's gate state with the next batch. */
-    void markGateChanged(int viewId) {
+    /** Notes a change of one of the feed's groups, and publishes its view's gate state with the next batch. */
+    void markGateChanged(IncomingFeed feed) {
+        gatePublisher.markFeedChanged(feed);
+        gatePublisher.markDue(feed.getViewId());
+        dispatcher.requestRun();
+    }
+
+    /** As {@link #markGateChanged}, for a view that has other held ranges or feeds. */
+    void markViewChanged(int viewId) {
         gatePublisher.invalidateSummary(viewId);
         gatePublisher.markDue(viewId);
         dispatcher.requestRun();
@@ -99,9 +106,9 @@ final class ViewWriter {
         }
     }
 
-    /** Notes a change of one of the view's groups that closes no range. The next proof publishes it. */
-    void markGateOutdated(int viewId) {
-        gatePublisher.invalidateSummary(viewId);
+    /** Notes a change of one of the feed's groups that closes no range. The next proof publishes it. */
+    void markGateOutdated(IncomingFeed feed) {
+        gatePublisher.markFeedChanged(feed);
     }
 
     /** Publishes the gate states of all views with the next batch, because a stream has a new proof. */
@@ -146,7 +153,7 @@ final class ViewWriter {
         writes = new WriteSet();
         callbacks = new ArrayList<>();
         changedFeeds.forEach(feed -> feed.writeRecord(batch));
-        changedFeeds.clear();
+        changedFeeds = new LinkedHashSet<>(); // Clearing costs as much as the set's largest size so far.
         batchCallbacks.addAll(0, writeGenerations(batch));
         Map<Integer, GateState> gateStates = gatePublisher.prepareStates();
         isWriting = true;
