@@ -13,10 +13,13 @@ import io.rangeview.transport.Transport;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's {@link DiskEvidence}, from the metadata, the connections and the node's configuration. Not thread-safe.
@@ -40,6 +43,7 @@ final class MemberDiskEvidence implements DiskEvidence {
     private final long startNanos;
     private final LongHashSet lostNodeIds = new LongHashSet();
     private List<Member> members = List.of();
+    private Map<Long, Member> membersById = Map.of();
     private boolean isReadingMetadata;
     private boolean hasReadMetadata;
 
@@ -61,7 +65,7 @@ final class MemberDiskEvidence implements DiskEvidence {
         metadataService.addListener(runtime.loop(), this::handleMetadata);
         transport.addPeerListener((peerId, isReachable) -> {
             if (isReachable) {
-                markReplacedMembers(peerId);
+                markReplacedMembers(List.of(peerId));
             }
         });
     }
@@ -82,24 +86,29 @@ final class MemberDiskEvidence implements DiskEvidence {
     private void handleMetadata(ClusterMetadata metadata) {
         if (!metadata.members().equals(members)) {
             members = metadata.members();
+            membersById = members.stream().collect(Collectors.toMap(Member::getId, member -> member));
             lostNodeIds.clear();
             members.stream().filter(Member::isDiskLost).forEach(member -> lostNodeIds.add(member.getId()));
-            transport.getReachablePeers().forEach(this::markReplacedMembers);
+            markReplacedMembers(transport.getReachablePeers());
         }
     }
 
-    private void markReplacedMembers(long peerId) {
-        Member peer = members.stream()
-                .filter(member -> member.getId() == peerId)
-                .findFirst()
-                .orElse(null);
-        if (peer == null) {
-            InetSocketAddress address = transport.findPeerAddress(peerId);
+    private void markReplacedMembers(List<Long> peerIds) {
+        Set<@Nullable InetSocketAddress> nonMemberAddresses = new HashSet<>();
+        for (long peerId : peerIds) {
+            Member peer = membersById.get(peerId);
+            if (peer == null) {
+                nonMemberAddresses.add(transport.findPeerAddress(peerId));
+            } else if (!peer.isDiskLost()) {
+                lostNodeIds.remove(peerId);
+            }
+        }
+        if (!nonMemberAddresses.isEmpty()) {
             members.stream()
-                    .filter(member -> member.info().getInternodeAddress().equals(address))
-                    .forEach(member -> lostNodeIds.add(member.getId()));
-        } else if (!peer.isDiskLost()) {
-            lostNodeIds.remove(peerId);
+                    .filter(member -> nonMemberAddresses.contains(member.info().getInternodeAddress()))
+                    .map(Member::getId)
+                    .filter(memberId -> !peerIds.contains(memberId))
+                    .forEach(lostNodeIds::add);
         }
     }
 
