@@ -1,9 +1,11 @@
 package io.rangeview.table.replica;
 
 import io.rangeview.raft.Membership;
+import io.rangeview.replication.RaftGroup;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +17,9 @@ import org.slf4j.LoggerFactory;
  * <p>Invariant: the chain at {@code verifiedIndex} has matched another voter's, or this replica is the only voter. A
  * mismatch alone changes nothing, as either side may be wrong. Each side then sends its last verified chain, and a
  * replica that contradicts such a chain is in the minority.
+ *
+ * <p>One match is enough, and the leader applies first. So a follower announces each chain to the leader, and to the other followers only
+ * once in a check interval, which their {@link AbsenceDetector} needs, or while it disagrees with a voter.
  */
 public final class ChainVerifier {
     private static final Logger LOGGER = LoggerFactory.getLogger(ChainVerifier.class);
@@ -31,6 +36,7 @@ public final class ChainVerifier {
     private long verifiedChain;
     private long checkedIndex;
     private long lastCheckNanos;
+    private long lastBroadcastNanos;
     private long mismatchIndex;
 
     ChainVerifier(ShardRuntime runtime, Transport transport, BaseReplica replica, ReplicaObserver observer) {
@@ -40,6 +46,7 @@ public final class ChainVerifier {
         this.observer = observer;
         this.openingIndex = replica.getAppliedIndex();
         this.lastCheckNanos = runtime.getNowNanos() - CHECK_INTERVAL_NANOS;
+        this.lastBroadcastNanos = lastCheckNanos;
     }
 
     /** Waits until the replica has applied {@code index} and its chain has matched at that index or later. */
@@ -67,9 +74,18 @@ public final class ChainVerifier {
         return followerLag.getLagNanos(runtime.getNowNanos());
     }
 
-    /** Tells the voters the chain after a batch with view deltas. They do the same, so no reply is needed. */
+    /** Announces the chain after a batch with view deltas. Its recipients do the same, so no reply is needed. */
     void announceChain() {
-        reportToVoters(ChainReport.Kind.ANNOUNCEMENT);
+        if (replica.isClosed()) {
+            return;
+        }
+        ChainReport report = startReport(ChainReport.Kind.ANNOUNCEMENT);
+        for (long nodeId : selectAnnouncementRecipients()) {
+            if (nodeId != runtime.nodeId()) {
+                // Only view deltas wait for it. A read that needs a confirmation starts a check.
+                transport.sendDeferrable(nodeId, Channel.CHAIN, report);
+            }
+        }
     }
 
     void startCheckIfAwaited() {
@@ -112,36 +128,46 @@ public final class ChainVerifier {
     }
 
     private void startCheck() {
-        checkedIndex = replica.getAppliedIndex();
-        lastCheckNanos = runtime.getNowNanos();
-        reportToVoters(ChainReport.Kind.CHECK);
-    }
-
-    private void reportToVoters(ChainReport.Kind kind) {
         if (replica.isClosed()) {
             return;
         }
-        if (replica.getAppliedIndex() > verifiedIndex) {
-            followerLag.recordReport(replica.getAppliedIndex(), runtime.getNowNanos());
+        checkedIndex = replica.getAppliedIndex();
+        lastCheckNanos = runtime.getNowNanos();
+        ChainReport report = startReport(ChainReport.Kind.CHECK);
+        for (long nodeId : listVoters()) {
+            sendReport(nodeId, report.kind(), report.index(), report.chain());
         }
+    }
+
+    /** Returns a report of the applied chain, whose confirmation is due from now on. */
+    private ChainReport startReport(ChainReport.Kind kind) {
+        long index = replica.getAppliedIndex();
+        long chain = replica.getAppliedChain();
+        if (index > verifiedIndex) {
+            followerLag.recordReport(index, runtime.getNowNanos());
+        }
+        if (isOnlyVoter(replica.getRaftGroup().getMembership())) {
+            markVerified(index, chain);
+        }
+        return new ChainReport(kind, replica.getRange(), replica.getEpoch(), index, chain);
+    }
+
+    private List<Long> selectAnnouncementRecipients() {
+        RaftGroup group = replica.getRaftGroup();
+        long nowNanos = runtime.getNowNanos();
+        boolean reliesOnLeader =
+                !group.isLeader() && group.getMembership().isVoter(group.getLeaderId()) && !hasUnresolvedMismatch();
+        if (reliesOnLeader && nowNanos - lastBroadcastNanos < CHECK_INTERVAL_NANOS) {
+            return List.of(group.getLeaderId());
+        }
+        lastBroadcastNanos = nowNanos;
+        return listVoters();
+    }
+
+    /** Includes the learners while the membership is joint. */
+    private List<Long> listVoters() {
         Membership membership = replica.getRaftGroup().getMembership();
-        if (isOnlyVoter(membership)) {
-            markVerified(replica.getAppliedIndex(), replica.getAppliedChain());
-        }
-        for (long nodeId : membership.isJoint() ? membership.listMembers() : membership.voters()) {
-            if (kind != ChainReport.Kind.ANNOUNCEMENT) {
-                sendReport(nodeId, kind, replica.getAppliedIndex(), replica.getAppliedChain());
-            } else if (nodeId != runtime.nodeId()) {
-                // Only view deltas wait for it. A read that needs a confirmation starts a check.
-                var report = new ChainReport(
-                        kind,
-                        replica.getRange(),
-                        replica.getEpoch(),
-                        replica.getAppliedIndex(),
-                        replica.getAppliedChain());
-                transport.sendDeferrable(nodeId, Channel.CHAIN, report);
-            }
-        }
+        return membership.isJoint() ? membership.listMembers() : membership.voters();
     }
 
     private boolean isOnlyVoter(Membership membership) {
@@ -173,8 +199,12 @@ public final class ChainVerifier {
                     index,
                     senderId);
         }
+        boolean wasResolved = !hasUnresolvedMismatch();
         mismatchIndex = Math.max(mismatchIndex, index);
         sendVerifiedChain(senderId);
+        if (wasResolved && hasUnresolvedMismatch()) {
+            startCheck();
+        }
     }
 
     private void sendVerifiedChain(long nodeId) {
