@@ -33,6 +33,16 @@ record FaultInjectingTransport(Transport delegate, FaultInjector faults, Counter
     }
 
     @Override
+    public boolean defersMessagesTo(long nodeId) {
+        return delegate.defersMessagesTo(nodeId);
+    }
+
+    @Override
+    public void runBeforeDeferredWrites(Runnable sender) {
+        delegate.runBeforeDeferredWrites(sender);
+    }
+
+    @Override
     public void sendBulk(long nodeId, Channel channel, Encodable message) {
         delegate.sendBulk(nodeId, channel, message);
     }

@@ -1,17 +1,30 @@
 package io.rangeview.replication;
 
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Encodable;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.Message;
 import io.rangeview.replication.audit.DiskAudit;
+import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
 
-/** Collects the messages of all groups in one loop turn, and sends one batch per peer. See {@link BatchHeader}. */
+/**
+ * Collects the messages of all groups in one loop turn, and sends one batch per peer. See {@link BatchHeader}.
+ *
+ * <p>In a large cluster, commit indexes and attachments stay here until the peer is sent another message, or until the transport next writes
+ * its deferred messages.
+ */
 final class Outbox {
+    /** Takes the place of a group's tag, which is its id plus {@link #GROUP_TAG_OFFSET}. The lowest group id is -1. */
+    static final long ATTACHMENT_TAG = 0;
+
+    static final long GROUP_TAG_OFFSET = 2;
+
     /** A batch is sent early instead of growing beyond this, unless a single message is larger. */
     private static final int MAX_BATCH_BYTES = 1 << 20;
 
@@ -20,10 +33,11 @@ final class Outbox {
     private static final class Batch {
         final long peerId;
         final List<GroupMessage> messages = new ArrayList<>();
+        final List<Encodable> attachments = new ArrayList<>();
         long entryBytes;
         boolean isPending;
 
-        /** Whether the batch holds anything besides commit indexes. */
+        /** Whether the batch holds anything besides commit indexes and attachments. */
         boolean isUrgent;
 
         Batch(long peerId) {
@@ -33,12 +47,15 @@ final class Outbox {
 
     private final Transport transport;
     private final DiskAudit audit;
+    private final CoalescedTask deferredSender;
     private final Long2ObjectHashMap<Batch> batches = new Long2ObjectHashMap<>();
     private final List<Batch> pendingBatches = new ArrayList<>();
 
     Outbox(Transport transport, DiskAudit audit) {
         this.transport = transport;
         this.audit = audit;
+        this.deferredSender = new CoalescedTask(
+                transport::runBeforeDeferredWrites, () -> sendPendingBatches(batch -> !batch.isUrgent));
     }
 
     /** Sends the peer a batch in this turn, even if it has no message. */
@@ -57,10 +74,22 @@ final class Outbox {
         batch.isUrgent |= !(message instanceof Message.Commit);
     }
 
-    /** Sends the batches. With {@code mayDeferCommits}, one of only commit indexes stays for a later call. */
+    void addAttachment(long peerId, Encodable attachment) {
+        openBatch(peerId).attachments.add(attachment);
+        deferredSender.requestRun();
+    }
+
+    /** Sends the batches. With {@code mayDeferCommits}, one of only commit indexes stays for a later call, in a cluster of any size. */
     void sendBatches(boolean mayDeferCommits) {
+        sendPendingBatches(batch -> batch.isUrgent || !(mayDeferCommits || transport.defersMessagesTo(batch.peerId)));
+        if (!pendingBatches.isEmpty() && transport.defersMessagesTo(pendingBatches.getFirst().peerId)) {
+            deferredSender.requestRun();
+        }
+    }
+
+    private void sendPendingBatches(Predicate<Batch> isDue) {
         for (Batch batch : pendingBatches) {
-            if (batch.isUrgent || !mayDeferCommits) {
+            if (isDue.test(batch)) {
                 sendBatch(batch);
                 batch.isPending = false;
                 batch.isUrgent = false;
@@ -89,14 +118,18 @@ final class Outbox {
             transport.sendDeferrable(batch.peerId, Channel.RAFT, out -> writeBatch(batch, out));
         }
         batch.messages.clear();
+        batch.attachments.clear();
         batch.entryBytes = 0;
     }
 
     private void writeBatch(Batch batch, ByteWriter out) {
         audit.createHeader(batch.peerId).writeTo(out);
         for (GroupMessage groupMessage : batch.messages) {
-            out.writeVarLong(groupMessage.groupId() + 1L).writeVarLong(groupMessage.epoch());
+            out.writeVarLong(groupMessage.groupId() + GROUP_TAG_OFFSET).writeVarLong(groupMessage.epoch());
             MessageCodec.writeMessage(groupMessage.message(), out);
+        }
+        for (Encodable attachment : batch.attachments) {
+            attachment.writeTo(out.writeVarLong(ATTACHMENT_TAG));
         }
     }
 

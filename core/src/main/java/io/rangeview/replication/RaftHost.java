@@ -1,6 +1,8 @@
 package io.rangeview.replication;
 
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.DecodingException;
+import io.rangeview.codec.Encodable;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Message;
 import io.rangeview.raft.RaftOptions;
@@ -53,6 +55,9 @@ public final class RaftHost {
     private final HostContext context;
     private final Int2ObjectHashMap<HostedGroup> groups = new Int2ObjectHashMap<>();
     private IntConsumer leadershipListener = _ -> {};
+    private Transport.MessageHandler attachmentHandler = (senderId, _) -> {
+        throw new DecodingException("node " + senderId + " sent an attachment, for which no handler is set");
+    };
     private long tickNumber;
     private DiskEvidence diskEvidence = DiskEvidence.NONE;
 
@@ -165,6 +170,16 @@ public final class RaftHost {
         leadershipListener = listener;
     }
 
+    /** Adds a small message of another protocol to the peer's next batch. It may wait as long as a deferred one, or be lost. */
+    public void sendAttachment(long peerId, Encodable attachment) {
+        outbox.addAttachment(peerId, attachment);
+    }
+
+    /** Sets the receiver of {@link #sendAttachment}, which must read exactly the attachment's bytes. */
+    public void setAttachmentHandler(Transport.MessageHandler handler) {
+        attachmentHandler = handler;
+    }
+
     public RaftLog getRaftLog() {
         return raftLog;
     }
@@ -192,12 +207,21 @@ public final class RaftHost {
             scheduler.requestTurn();
         }
         while (isAccepted && reader.hasRemaining()) {
-            HostedGroup group = groups.get((int) (reader.readVarLong() - 1));
-            int epoch = reader.readVarInt();
-            Message message = MessageCodec.readMessage(reader);
-            if (group != null) {
-                group.handleMessage(senderId, epoch, message);
+            long tag = reader.readVarLong();
+            if (tag == Outbox.ATTACHMENT_TAG) {
+                attachmentHandler.handleMessage(senderId, reader);
+            } else {
+                handleGroupMessage(senderId, (int) (tag - Outbox.GROUP_TAG_OFFSET), reader);
             }
+        }
+    }
+
+    private void handleGroupMessage(long senderId, int groupId, ByteReader reader) {
+        HostedGroup group = groups.get(groupId);
+        int epoch = reader.readVarInt();
+        Message message = MessageCodec.readMessage(reader);
+        if (group != null) {
+            group.handleMessage(senderId, epoch, message);
         }
     }
 

@@ -1,20 +1,22 @@
 package io.rangeview.runtime;
 
-/** Runs an action once after the event loop's pending input, however often it was requested. Not thread-safe. */
+import java.util.concurrent.Executor;
+
+/** Runs an action once in a later task of an event loop, however often it was requested. Not thread-safe. */
 public final class CoalescedTask {
-    private final EventLoop loop;
+    private final Executor executor;
     private final Runnable action;
     private boolean isQueued;
 
-    public CoalescedTask(EventLoop loop, Runnable action) {
-        this.loop = loop;
+    public CoalescedTask(Executor executor, Runnable action) {
+        this.executor = executor;
         this.action = action;
     }
 
     public void requestRun() {
         if (!isQueued) {
             isQueued = true;
-            loop.execute(this::runAction);
+            executor.execute(this::runAction);
         }
     }
 

@@ -1,9 +1,12 @@
 package io.rangeview.transport;
 
+import io.rangeview.runtime.ShardRuntime;
+import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 
 /**
- * When a transport next writes its deferred messages. A socket write costs more than the frames in it, and the more
+ * The rounds in which a transport writes its deferred messages. A socket write costs more than the frames in it, and the more
  * peers a node has, the fewer frames share one. So a shard makes at most 1,000 such writes a second. See journal/scaling.md.
  */
 public final class DeferralSchedule {
@@ -11,18 +14,38 @@ public final class DeferralSchedule {
     private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
+    private final ShardRuntime runtime;
+    private final IntSupplier socketWriter;
+    private final ArrayDeque<Runnable> senders = new ArrayDeque<>();
     private long nextRoundNanos;
+    private boolean isRoundScheduled;
 
-    public DeferralSchedule(long nowNanos) {
-        nextRoundNanos = nowNanos;
+    /** @param socketWriter writes the deferred messages, and returns the number of socket writes */
+    public DeferralSchedule(ShardRuntime runtime, IntSupplier socketWriter) {
+        this.runtime = runtime;
+        this.socketWriter = socketWriter;
+        this.nextRoundNanos = runtime.getNowNanos();
     }
 
-    public long getDelayNanos(long nowNanos) {
-        return Math.max(MIN_DELAY_NANOS, nextRoundNanos - nowNanos);
+    public void requestRound() {
+        if (!isRoundScheduled) {
+            isRoundScheduled = true;
+            runtime.loop().schedule(Math.max(MIN_DELAY_NANOS, nextRoundNanos - runtime.getNowNanos()), this::runRound);
+        }
     }
 
-    /** Records that {@code writeCount} socket writes have just carried the deferred messages. */
-    public void recordRound(long nowNanos, int writeCount) {
-        nextRoundNanos = nowNanos + Math.min(MAX_DELAY_NANOS, writeCount * NANOS_PER_WRITE);
+    /** Runs {@code sender} at the start of the next round. */
+    public void addSender(Runnable sender) {
+        senders.addLast(sender);
+        requestRound();
+    }
+
+    private void runRound() {
+        while (!senders.isEmpty()) {
+            senders.removeFirst().run();
+        }
+        int writeCount = socketWriter.getAsInt();
+        nextRoundNanos = runtime.getNowNanos() + Math.min(MAX_DELAY_NANOS, writeCount * NANOS_PER_WRITE);
+        isRoundScheduled = false;
     }
 }

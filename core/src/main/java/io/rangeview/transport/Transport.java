@@ -45,9 +45,16 @@ public interface Transport {
      * Like {@link #send}, but in a large cluster the message may wait up to 150 ms for others to the same node. The order of
      * messages is kept, and a later {@link #send} ends the wait.
      */
-    default void sendDeferrable(long nodeId, Channel channel, Encodable message) {
-        send(nodeId, channel, message);
-    }
+    void sendDeferrable(long nodeId, Channel channel, Encodable message);
+
+    /** Returns whether {@link #sendDeferrable} lets a message to the node wait. */
+    boolean defersMessagesTo(long nodeId);
+
+    /**
+     * Runs {@code sender} just before the deferred messages are next written, so that those which it defers do not wait. A caller can so
+     * collect in one message what would otherwise wait as many.
+     */
+    void runBeforeDeferredWrites(Runnable sender);
 
     /**
      * Like {@link #send}, for a chunk of a copy or catch-up. Bulk messages keep their order, and arrive after earlier

@@ -60,7 +60,7 @@ public final class SimulatedTransport implements Transport {
     private final List<PeerListener> listeners = new ArrayList<>();
     private final Map<Long, Endpoint> endpoints = new TreeMap<>();
     private final Set<Endpoint> deferredEndpoints = new LinkedHashSet<>();
-    private final DeferralSchedule deferralSchedule = new DeferralSchedule(0);
+    private final DeferralSchedule deferralSchedule;
     private List<InetSocketAddress> peerAddresses = List.of();
     /** The connectivity version at which the last full tick heard every peer. While it holds, a tick visits no endpoint. */
     private long healthyVersion = -1;
@@ -72,6 +72,7 @@ public final class SimulatedTransport implements Transport {
         this.simulator = network.getSimulator();
         this.process = process;
         this.shard = shard;
+        this.deferralSchedule = new DeferralSchedule(shard, this::transmitDeferredMessages);
         shard.loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
     }
 
@@ -82,7 +83,7 @@ public final class SimulatedTransport implements Transport {
 
     @Override
     public void sendDeferrable(long nodeId, Channel channel, Encodable message) {
-        queueMessage(nodeId, channel, message, endpoints.size() > MAX_PEER_COUNT_WITHOUT_DEFERRAL);
+        queueMessage(nodeId, channel, message, defersMessagesTo(nodeId));
     }
 
     private void queueMessage(long nodeId, Channel channel, Encodable message, boolean isDeferred) {
@@ -115,6 +116,16 @@ public final class SimulatedTransport implements Transport {
         }
         endpoint.outgoing.add(new Message(channel, bytes));
         endpoint.queuedBytes += bytes.length;
+    }
+
+    @Override
+    public boolean defersMessagesTo(long nodeId) {
+        return endpoints.size() > MAX_PEER_COUNT_WITHOUT_DEFERRAL && nodeId != shard.nodeId();
+    }
+
+    @Override
+    public void runBeforeDeferredWrites(Runnable sender) {
+        deferralSchedule.addSender(sender);
     }
 
     @Override
@@ -285,17 +296,16 @@ public final class SimulatedTransport implements Transport {
     }
 
     private void deferTransmission(Endpoint endpoint) {
-        if (deferredEndpoints.isEmpty()) {
-            process.schedule(deferralSchedule.getDelayNanos(simulator.getNowNanos()), this::transmitDeferredMessages);
-        }
+        deferralSchedule.requestRound();
         deferredEndpoints.add(endpoint);
     }
 
-    private void transmitDeferredMessages() {
+    private int transmitDeferredMessages() {
         deferredEndpoints.removeIf(endpoint -> endpoint.outgoing.isEmpty());
         deferredEndpoints.forEach(this::transmit);
-        deferralSchedule.recordRound(simulator.getNowNanos(), deferredEndpoints.size());
+        int writeCount = deferredEndpoints.size();
         deferredEndpoints.clear();
+        return writeCount;
     }
 
     private void transmit(Endpoint endpoint) {

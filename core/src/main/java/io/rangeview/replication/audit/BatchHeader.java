@@ -6,7 +6,8 @@ import io.rangeview.codec.DecodingException;
 
 /**
  * The start of every message on the Raft channel: {@code [formatVersion:1]}, then the components in order. Any number
- * of {@code [groupId + 1][epoch][message]} follow, see {@link MessageCodec}. {@link DiskAudit} explains the protocol.
+ * of {@code [groupId + 2][epoch][message]}, see {@link MessageCodec}, and of {@code [0][attachment]} follow.
+ * {@link DiskAudit} explains the protocol.
  *
  * @param current the sender's disk
  * @param observed the latest version of the recipient's disk that the sender has accepted

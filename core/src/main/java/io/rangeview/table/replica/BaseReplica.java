@@ -60,6 +60,7 @@ public final class BaseReplica {
     BaseReplica(
             ReplicaEnvironment environment,
             ProposerEnvironment proposerEnvironment,
+            ChainSender chainSender,
             Store store,
             RangeMember member,
             RangeState state,
@@ -78,7 +79,7 @@ public final class BaseReplica {
         this.chainHistory[getHistorySlot(openingIndex)] = state.getChain();
         this.applyCost = new ApplyCost(environment.runtime().getNowNanos());
         this.proposer = new WriteProposer(proposerEnvironment, this);
-        this.verifier = new ChainVerifier(environment.runtime(), environment.transport(), this, observer);
+        this.verifier = new ChainVerifier(environment.runtime(), chainSender, this, observer);
     }
 
     public int getRange() {

@@ -3,8 +3,6 @@ package io.rangeview.table.replica;
 import io.rangeview.raft.Membership;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.runtime.ShardRuntime;
-import io.rangeview.transport.Channel;
-import io.rangeview.transport.Transport;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -26,7 +24,7 @@ public final class ChainVerifier {
     private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final ShardRuntime runtime;
-    private final Transport transport;
+    private final ChainSender sender;
     private final BaseReplica replica;
     private final ReplicaObserver observer;
     private final IndexWaiters waiters = new IndexWaiters();
@@ -39,9 +37,9 @@ public final class ChainVerifier {
     private long lastBroadcastNanos;
     private long mismatchIndex;
 
-    ChainVerifier(ShardRuntime runtime, Transport transport, BaseReplica replica, ReplicaObserver observer) {
+    ChainVerifier(ShardRuntime runtime, ChainSender sender, BaseReplica replica, ReplicaObserver observer) {
         this.runtime = runtime;
-        this.transport = transport;
+        this.sender = sender;
         this.replica = replica;
         this.observer = observer;
         this.openingIndex = replica.getAppliedIndex();
@@ -83,7 +81,7 @@ public final class ChainVerifier {
         for (long nodeId : selectAnnouncementRecipients()) {
             if (nodeId != runtime.nodeId()) {
                 // Only view deltas wait for it. A read that needs a confirmation starts a check.
-                transport.sendDeferrable(nodeId, Channel.CHAIN, report);
+                sender.sendDeferrable(nodeId, report);
             }
         }
     }
@@ -226,8 +224,7 @@ public final class ChainVerifier {
 
     private void sendReport(long nodeId, ChainReport.Kind kind, long index, long chain) {
         if (nodeId != runtime.nodeId()) {
-            transport.send(
-                    nodeId, Channel.CHAIN, new ChainReport(kind, replica.getRange(), replica.getEpoch(), index, chain));
+            sender.sendNow(nodeId, new ChainReport(kind, replica.getRange(), replica.getEpoch(), index, chain));
         }
     }
 }

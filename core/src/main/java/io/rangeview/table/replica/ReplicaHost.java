@@ -75,6 +75,7 @@ public final class ReplicaHost {
         unopenedRanges.addAll(raftHost.getStoredGroupIds());
         unopenedRanges.removeIf(range -> range < 0 || !environment.runtime().ownsRange(range));
         environment.transport().setHandler(Channel.CHAIN, this::handleChainReport);
+        raftHost.setAttachmentHandler(this::handleChainReport);
         environment.runtime().loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
         environment.runtime().loop().scheduleRepeatedly(FLUSH_INTERVAL_NANOS, this::flushReplicas);
     }
@@ -122,7 +123,8 @@ public final class ReplicaHost {
 
     BaseReplica createReplica(RangeMember member, RangeState state) {
         state.useSchemaCache(schemaCache);
-        return new BaseReplica(environment, proposerEnvironment, store, member, state, observer);
+        var chainSender = new ChainSender(environment.transport(), raftHost);
+        return new BaseReplica(environment, proposerEnvironment, chainSender, store, member, state, observer);
     }
 
     Store getStore() {

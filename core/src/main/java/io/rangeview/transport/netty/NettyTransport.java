@@ -23,11 +23,12 @@ public final class NettyTransport implements Transport {
     private final List<Connection> deferredConnections = new ArrayList<>();
     private final LocalQueue localQueue;
     private final ConnectionManager connectionManager;
-    private final DeferralSchedule deferralSchedule = new DeferralSchedule(System.nanoTime());
+    private final DeferralSchedule deferralSchedule;
 
     NettyTransport(ShardRuntime runtime, NettyEventLoop loop, TransportOptions options) {
         this.nodeId = runtime.nodeId();
         this.loop = loop;
+        this.deferralSchedule = new DeferralSchedule(runtime, this::flushDeferredConnections);
         this.localQueue = new LocalQueue(
                 loop,
                 options.maxQueuedBytes() / runtime.shardCount(),
@@ -55,7 +56,7 @@ public final class NettyTransport implements Transport {
 
     @Override
     public void sendDeferrable(long recipientId, Channel channel, Encodable message) {
-        if (peers.getConnectionCount() <= MAX_PEER_COUNT_WITHOUT_DEFERRAL || recipientId == nodeId) {
+        if (!defersMessagesTo(recipientId)) {
             send(recipientId, channel, message);
             return;
         }
@@ -64,12 +65,19 @@ public final class NettyTransport implements Transport {
         if (connection != null
                 && connection.queueFrame(channel.ordinal(), channel.isControl(), message)
                 && connection.requestDeferredFlush()) {
-            if (deferredConnections.isEmpty()) {
-                long delayNanos = deferralSchedule.getDelayNanos(System.nanoTime());
-                loop.schedule(delayNanos, this::flushDeferredConnections);
-            }
+            deferralSchedule.requestRound();
             deferredConnections.add(connection);
         }
+    }
+
+    @Override
+    public boolean defersMessagesTo(long recipientId) {
+        return peers.getConnectionCount() > MAX_PEER_COUNT_WITHOUT_DEFERRAL && recipientId != nodeId;
+    }
+
+    @Override
+    public void runBeforeDeferredWrites(Runnable sender) {
+        deferralSchedule.addSender(sender);
     }
 
     @Override
@@ -150,13 +158,13 @@ public final class NettyTransport implements Transport {
         unflushedConnections.clear();
     }
 
-    private void flushDeferredConnections() {
+    private int flushDeferredConnections() {
         int writeCount = 0;
         for (Connection connection : deferredConnections) {
             writeCount += connection.runDeferredFlush() ? 1 : 0;
         }
-        deferralSchedule.recordRound(System.nanoTime(), writeCount);
         deferredConnections.clear();
+        return writeCount;
     }
 
     private void deliverMessage(long senderId, int type, ByteReader payload) {

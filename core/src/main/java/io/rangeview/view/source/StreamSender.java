@@ -16,11 +16,14 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Sends one stream's events, each lane in order and as far as the subscriber's credit allows. The events of one turn of the loop
- * share a message.
+ * share a message, and so do all that the transport would defer to the same socket write.
  */
 final class StreamSender {
     /** A message ends with the event that reaches this size. */
     private static final long MAX_MESSAGE_BYTES = 256 << 10;
+
+    /** Deferrable events of this size are passed to the transport, so that they leave the shared pool. */
+    private static final long MAX_DEFERRED_BYTES = 32 << 10;
 
     private final ShardRuntime runtime;
     private final Transport transport;
@@ -32,7 +35,9 @@ final class StreamSender {
     private final LaneState live = new LaneState();
     private final LaneState bulk = new LaneState();
     private final CoalescedTask flusher;
+    private final CoalescedTask deferredFlusher;
     private boolean isFlushUrgent;
+    private boolean isWaitingForCredit;
     private boolean isWaitingForTransport;
     private boolean isClosed;
 
@@ -76,6 +81,7 @@ final class StreamSender {
         this.livePool = livePool;
         this.bulkListener = bulkListener;
         this.flusher = new CoalescedTask(runtime.loop(), this::flushLanes);
+        this.deferredFlusher = new CoalescedTask(transport::runBeforeDeferredWrites, this::flushLanes);
     }
 
     long getSubscriberId() {
@@ -90,6 +96,9 @@ final class StreamSender {
     void sendDeferrable(StreamEvent event) {
         long byteCount = addEvent(live, event);
         livePool.freeBytes -= byteCount;
+        boolean mayWait =
+                !isFlushUrgent && live.queuedBytes < MAX_DEFERRED_BYTES && transport.defersMessagesTo(subscriberId);
+        (mayWait ? deferredFlusher : flusher).requestRun();
     }
 
     void sendNow(StreamEvent event) {
@@ -99,6 +108,7 @@ final class StreamSender {
 
     void sendBulk(StreamEvent.Frame frame) {
         addEvent(bulk, frame);
+        flusher.requestRun();
     }
 
     /**
@@ -145,7 +155,6 @@ final class StreamSender {
         long byteCount = event.getByteCount();
         lane.queue.addLast(new QueuedEvent(event, byteCount, runtime.getNowNanos()));
         lane.queuedBytes += byteCount;
-        flusher.requestRun();
         return byteCount;
     }
 
@@ -160,8 +169,9 @@ final class StreamSender {
                 transport.sendDeferrable(subscriberId, Channel.FEED_SUBSCRIBER, message);
             }
         }
+        isWaitingForCredit = !live.queue.isEmpty();
         // A lane that is out of credit must not wait for the transport too.
-        isFlushUrgent = !live.queue.isEmpty();
+        isFlushUrgent = isWaitingForCredit;
         if (bulk.canSend() && !isWaitingForTransport) {
             requestBulkSend();
         }
@@ -193,7 +203,7 @@ final class StreamSender {
     }
 
     private SubscriberMessage takeMessage(Lane name, LaneState lane) {
-        long lagNanos = name == Lane.LIVE ? computeLagNanos() : 0;
+        long lagNanos = name == Lane.LIVE && isWaitingForCredit ? computeLagNanos() : 0;
         List<StreamEvent> events = new ArrayList<>();
         long endBytes = lane.sentBytes + MAX_MESSAGE_BYTES;
         while (lane.canSend() && lane.sentBytes < endBytes) {

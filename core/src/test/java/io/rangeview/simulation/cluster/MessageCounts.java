@@ -16,6 +16,10 @@ final class MessageCounts {
         });
     }
 
+    long sumCounts() {
+        return countsByChannel.values().stream().mapToLong(Long::longValue).sum();
+    }
+
     long getCount(Channel channel) {
         return countsByChannel.getOrDefault(channel, 0L);
     }

@@ -109,6 +109,21 @@ class StatusExchangeTest {
         }
 
         @Override
+        public void sendDeferrable(long nodeId, Channel channel, Encodable message) {
+            send(nodeId, channel, message);
+        }
+
+        @Override
+        public boolean defersMessagesTo(long nodeId) {
+            return false;
+        }
+
+        @Override
+        public void runBeforeDeferredWrites(Runnable sender) {
+            sender.run();
+        }
+
+        @Override
         public void sendBulk(long nodeId, Channel channel, Encodable message) {
             throw new UnsupportedOperationException("status messages are not bulk");
         }
