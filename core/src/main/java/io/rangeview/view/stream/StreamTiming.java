@@ -19,6 +19,9 @@ public final class StreamTiming {
      */
     public static final long MAX_PROOF_DELAY_NANOS = ServiceLimits.FULL_REFUSAL_LAG_NANOS;
 
+    /** While other sources lag too, a live feed stays until its proof is this old, which leaves time to move before reads are refused. */
+    public static final long MAX_OVERLOADED_PROOF_AGE_NANOS = 3 * PROOF_TIMEOUT_NANOS;
+
     /** The longest that the cursor of a live feed without deltas stays behind. */
     public static final long CURSOR_INTERVAL_NANOS = 5 * ServiceLimits.VIEW_LAG_NANOS;
 

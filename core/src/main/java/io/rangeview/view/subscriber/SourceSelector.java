@@ -48,6 +48,14 @@ final class SourceSelector {
                 && group.getPosition().isExact();
     }
 
+    /** Returns whether this node, or a replica to which the group could move, reports a backlog. The delay is then not the source's alone. */
+    boolean isBacklogShared(SegmentGroup group) {
+        long sourceId = group.getSubscription().getSourceId();
+        return hasBacklog.test(nodeId)
+                || getReplicas(group).stream()
+                        .anyMatch(replicaId -> replicaId != sourceId && hasBacklog.test(replicaId));
+    }
+
     boolean isPairedSource(SegmentGroup group, long sourceId) {
         return findReplica(group, findPairedSlot(group), _ -> true) == sourceId;
     }

@@ -242,9 +242,7 @@ final class SubscriptionManager {
             renewSubscription(group);
             return;
         }
-        ProbeStamp provenStamp = getStream(group).getProvenStamp();
-        boolean isCopying = group.getState() == SegmentState.COPYING;
-        if (provenStamp != null && subscription.hasTimedOut(provenStamp.monotonicNanos(), isCopying)) {
+        if (hasTimedOut(group)) {
             handleFailure(group);
         } else if (selector.isPairedSource(group, subscription.getSourceId())) {
             if (subscription.getStage() == Subscription.Stage.COVERED) {
@@ -253,6 +251,18 @@ final class SubscriptionManager {
         } else if (subscription.startPairingIfDue(selector.canReturnToPair(group), runtime.getNowNanos())) {
             renewSubscription(group);
         }
+    }
+
+    /** Under overload a range's proofs come in bursts, one for each applied batch, and a move would only add work. */
+    private boolean hasTimedOut(SegmentGroup group) {
+        Subscription subscription = group.getSubscription();
+        ProbeStamp provenStamp = getStream(group).getProvenStamp();
+        boolean isCopying = group.getState() == SegmentState.COPYING;
+        if (provenStamp == null || !subscription.hasTimedOut(provenStamp.monotonicNanos(), isCopying)) {
+            return false;
+        }
+        boolean isFresh = group.getGateStatus().isFresh(runtime.clock(), StreamTiming.MAX_OVERLOADED_PROOF_AGE_NANOS);
+        return !(subscription.isLive() && isFresh && selector.isBacklogShared(group));
     }
 
     /** Tries the next source at once, or at the next tick if every source has just failed. */

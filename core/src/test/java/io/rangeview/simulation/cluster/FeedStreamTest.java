@@ -12,6 +12,7 @@ import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.view.stream.FrameKind;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -99,8 +100,12 @@ final class FeedStreamTest {
         cluster.runFor(Duration.ofSeconds(2));
 
         assertThat(traffic.getMaxLagMillis()).isPositive();
-        // Other nodes may leave the slow node as their source (I18), which needs no catch-up either.
-        assertThat(traffic.countFeedsJoinedBy(subscriber)).isZero();
+        // Any node, even itself, may leave the slow node as its source (I18), which needs no catch-up either.
+        BitSet ownRanges =
+                subscriber.getMetadata().findHeldRanges(subscriber.getDisk().getNodeId());
+        assertThat(traffic.listBaseRangesJoinedBy(subscriber))
+                .allMatch(ownRanges::get)
+                .doesNotHaveDuplicates();
         assertThat(traffic.listFrames(FrameKind.CATCH_UP)).isEmpty();
         assertThat(cluster.sumCounter(Counter.FEED_GAPS)).isZero();
         cluster.assertConvergence(70);

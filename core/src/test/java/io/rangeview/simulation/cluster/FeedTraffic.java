@@ -55,20 +55,20 @@ final class FeedTraffic {
     }
 
     long countJoinedFeeds() {
-        return countJoinedFeeds(sourceMessages.stream());
+        return selectJoinedFeeds(sourceMessages.stream()).count();
     }
 
-    long countFeedsJoinedBy(Machine subscriber) {
+    List<Integer> listBaseRangesJoinedBy(Machine subscriber) {
         long subscriberId = subscriber.getDisk().getNodeId();
-        return countJoinedFeeds(sourceMessages.stream().filter(sent -> sent.senderId() == subscriberId));
+        return selectJoinedFeeds(sourceMessages.stream().filter(sent -> sent.senderId() == subscriberId))
+                .map(StreamRequest.FeedStart::baseRange)
+                .toList();
     }
 
-    private static long countJoinedFeeds(Stream<Sent<SourceMessage>> messages) {
+    private static Stream<StreamRequest.FeedStart> selectJoinedFeeds(Stream<Sent<SourceMessage>> messages) {
         return messages.flatMap(sent -> sent.message().requests().stream())
-                .mapToLong(request -> request instanceof StreamRequest.Join join
-                        ? join.feeds().size()
-                        : 0)
-                .sum();
+                .flatMap(
+                        request -> request instanceof StreamRequest.Join join ? join.feeds().stream() : Stream.empty());
     }
 
     List<StreamEvent.Frame> listFrames(FrameKind kind) {
