@@ -32,7 +32,7 @@ public record Job(
         JobTotals earlierTotals,
         @Nullable String failure) {
     public Job {
-        progress = Collections.unmodifiableMap(new TreeMap<>(progress));
+        progress = Collections.unmodifiableSortedMap(new TreeMap<>(progress)); // Copied in linear time.
     }
 
     public JobKind getKind() {

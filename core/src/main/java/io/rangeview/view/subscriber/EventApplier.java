@@ -36,9 +36,11 @@ final class EventApplier {
     private final ArrayDeque<BulkMessage> bulkQueue = new ArrayDeque<>();
     private boolean isStoringBulk;
 
-    /** The events that may change a group's source. */
+    /** The events that may change a group's source, or the gate. */
     interface Listener {
         void handleLiveFeed(SegmentGroup group);
+
+        void handleProof();
 
         void handleRejection(SegmentGroup group, RejectionCause cause);
 
@@ -170,7 +172,7 @@ final class EventApplier {
         boolean isValid = !proof.stamp().isAfter(ProbeStamp.readClock(clock));
         if (isValid) {
             stream.addProof(proof);
-            writer.markProofsChanged();
+            listener.handleProof();
         }
         return isValid;
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.metrics.Counters;
+import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
@@ -35,6 +36,7 @@ final class SubscriptionManager {
     private static final long MIN_URGENT_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
     private static final long URGENT_PROBE_INTERVAL_NANOS_PER_STREAM = TimeUnit.MICROSECONDS.toNanos(500);
     private static final long SYNCHRONIZATION_TIMEOUT_NANOS = 2 * StreamTiming.PROBE_INTERVAL_NANOS;
+    private static final long GATE_DELAY_NANOS_PER_STREAM = TimeUnit.MICROSECONDS.toNanos(200);
     private static final long MIN_WINDOW_BYTES = 64 << 10;
     /** More would wait in the connection's queue, in front of Raft's messages. */
     private static final long MAX_WINDOW_BYTES = 4 << 20;
@@ -46,6 +48,7 @@ final class SubscriptionManager {
     private final ViewWriter writer;
     private final FeedConsumer consumer;
     private final EventApplier applier;
+    private final CoalescedTask delayedGateUpdate;
     private final Map<Long, IncomingStream> streamsBySourceId = new TreeMap<>();
     /** Includes every group that needs a source and is not covered by the proof of its paired one. */
     private final Set<SegmentGroup> monitoredGroups = new LinkedHashSet<>();
@@ -63,6 +66,9 @@ final class SubscriptionManager {
         this.writer = writer;
         this.consumer = consumer;
         this.applier = new EventApplier(runtime.clock(), writer, frameWriter, consumer, new EventListener());
+        this.delayedGateUpdate = new CoalescedTask(
+                task -> runtime.loop().schedule(streamsBySourceId.size() * GATE_DELAY_NANOS_PER_STREAM, task),
+                writer::markProofsChanged);
         this.nextUrgentProbeNanos = runtime.getNowNanos();
         this.lastProofRequestNanos = runtime.getNowNanos() - StreamTiming.PROOF_TIMEOUT_NANOS;
         transport.setHandler(Channel.FEED_SUBSCRIBER, this::handleMessage);
@@ -115,7 +121,7 @@ final class SubscriptionManager {
     void synchronizeCursors(Runnable callback) {
         ProbeStamp stamp = readStamp();
         List<IncomingStream> streams = List.copyOf(streamsBySourceId.values());
-        boolean isUrgent = streams.size() <= Transport.MAX_PEER_COUNT_WITHOUT_DEFERRAL;
+        boolean isUrgent = !hasManySources();
         streams.forEach(stream -> stream.sendProbe(new StreamRequest.Probe(stamp, isUrgent, true)));
         awaitProofs(streams, stamp, callback);
     }
@@ -141,6 +147,10 @@ final class SubscriptionManager {
             StreamRequest probe = new StreamRequest.Probe(readStamp(), true, false);
             streamsBySourceId.values().forEach(stream -> stream.sendRequest(probe));
         });
+    }
+
+    private boolean hasManySources() {
+        return streamsBySourceId.size() > Transport.MAX_PEER_COUNT_WITHOUT_DEFERRAL;
     }
 
     private ProbeStamp readStamp() {
@@ -280,6 +290,16 @@ final class SubscriptionManager {
         public void handleLiveFeed(SegmentGroup group) {
             if (runtime.getNowNanos() - lastProofRequestNanos < StreamTiming.PROOF_TIMEOUT_NANOS) {
                 scheduleUrgentProbes();
+            }
+        }
+
+        @Override
+        public void handleProof() {
+            // A gate state costs one step for each stream, so the proofs of many streams share one.
+            if (hasManySources()) {
+                delayedGateUpdate.requestRun();
+            } else {
+                writer.markProofsChanged();
             }
         }
 
