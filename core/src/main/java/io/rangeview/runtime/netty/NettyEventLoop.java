@@ -88,6 +88,11 @@ public final class NettyEventLoop implements EventLoop {
         pacer.recordMessage();
     }
 
+    /** Sets the size of the cluster by which turns are paced. Call it on the loop. */
+    public void setNodeCount(int nodeCount) {
+        pacer.setNodeCount(nodeCount);
+    }
+
     /** Returns the loop on which to register this shard's channels. */
     public io.netty.channel.EventLoop getNettyLoop() {
         return nettyLoop;

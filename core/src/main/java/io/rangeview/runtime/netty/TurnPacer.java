@@ -6,15 +6,23 @@ import java.util.concurrent.TimeUnit;
  * Chooses the shortest time between two turns of an event loop. A turn costs system calls and thread wake-ups whatever it
  * carries, so under load it pays to let input accumulate. The interval follows the rate of outgoing messages, which
  * pacing hardly changes, and is zero at the rates that a few clients cause. Not thread-safe.
+ *
+ * <p>The same rate on each node of a larger cluster takes more clients, and its messages go to more sockets. So pacing starts
+ * earlier there, and the interval is up to twice as long. See journal/packets-and-turns.md.
  */
 final class TurnPacer {
-    private static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+    private static final long SMALL_CLUSTER_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+    private static final double SMALL_CLUSTER_NODE_COUNT = 6;
+    /** Keeps the start of pacing above the message rate of an idle node. */
+    private static final double MAX_SIZE_FACTOR = 8;
+
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final double UNPACED_MESSAGES_PER_SECOND = 15_000;
     private static final double SATURATED_MESSAGES_PER_SECOND = 45_000;
     /** Shorter waits are below the resolution of the kernel's timers. */
     private static final long MIN_DELAY_NANOS = 60_000;
 
+    private double sizeFactor = 1;
     private long windowStartNanos;
     private long windowMessageCount;
     private long intervalNanos;
@@ -22,6 +30,10 @@ final class TurnPacer {
 
     TurnPacer(long nowNanos) {
         windowStartNanos = nowNanos;
+    }
+
+    void setNodeCount(int nodeCount) {
+        sizeFactor = Math.clamp(Math.pow(nodeCount / SMALL_CLUSTER_NODE_COUNT, 2), 1, MAX_SIZE_FACTOR);
     }
 
     void recordMessage() {
@@ -33,9 +45,9 @@ final class TurnPacer {
         long elapsedNanos = nowNanos - windowStartNanos;
         if (elapsedNanos >= WINDOW_NANOS) {
             double messagesPerSecond = windowMessageCount * 1e9 / elapsedNanos;
-            double load = (messagesPerSecond - UNPACED_MESSAGES_PER_SECOND)
+            double load = (messagesPerSecond * sizeFactor - UNPACED_MESSAGES_PER_SECOND)
                     / (SATURATED_MESSAGES_PER_SECOND - UNPACED_MESSAGES_PER_SECOND);
-            intervalNanos = (long) (Math.clamp(load, 0, 1) * MAX_INTERVAL_NANOS);
+            intervalNanos = (long) (Math.clamp(load, 0, 1) * Math.min(sizeFactor, 2) * SMALL_CLUSTER_INTERVAL_NANOS);
             windowStartNanos = nowNanos;
             windowMessageCount = 0;
         }

@@ -151,6 +151,7 @@ public final class NettyTransport implements Transport {
     void handleTick() {
         connectionManager.handleTick();
         localQueue.shrinkBuffers();
+        loop.setNodeCount(peers.getConnectionCount() + 1);
     }
 
     private void flushConnections() {

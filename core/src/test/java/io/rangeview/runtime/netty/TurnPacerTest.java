@@ -25,6 +25,15 @@ class TurnPacerTest {
         assertThat(pacer.getDelayNanos(2 * WINDOW_NANOS)).isZero();
     }
 
+    @Test
+    void pacesALargeClusterFromALowerRateAndWithABoundedInterval() {
+        pacer.setNodeCount(300);
+        finishWindow(1, 90);
+        assertThat(pacer.getDelayNanos(WINDOW_NANOS)).isZero();
+        finishWindow(2, 1200);
+        assertThat(pacer.getDelayNanos(2 * WINDOW_NANOS)).isEqualTo(1_000_000);
+    }
+
     private void finishWindow(int windowNumber, int messageCount) {
         for (int index = 0; index < messageCount; index++) {
             pacer.recordMessage();
