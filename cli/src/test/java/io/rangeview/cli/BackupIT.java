@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Base64;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -134,6 +135,22 @@ class BackupIT {
                         .assertExitCode(1)
                         .errorOutput())
                 .contains("the backup is damaged");
+    }
+
+    @Test
+    void refusesBackupToLocationOfAnotherClusterAndRestoresFromIt() throws Exception {
+        runCommand("backup", "--to", directory).assertSuccess();
+        Path manifestDirectory = directory.resolve("backups");
+        UUID clusterId = new ClusterDirectory(cluster.getClusterDirectory())
+                .readIdentity()
+                .clusterId();
+        Path ownerFile = manifestDirectory.resolve(clusterId + ".owner");
+        Files.move(ownerFile, manifestDirectory.resolve(new UUID(1, 1) + ".owner"));
+
+        runCommand("backup", "--to", directory).assertFailure(1, "belongs to another cluster");
+
+        assertThat(ownerFile).doesNotExist();
+        runCommand("restore", "--from", directory, "--verify-only").assertSuccess();
     }
 
     private static CommandResult runCommand(Object... arguments) throws IOException, InterruptedException {

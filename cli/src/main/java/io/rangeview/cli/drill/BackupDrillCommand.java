@@ -3,6 +3,7 @@ package io.rangeview.cli.drill;
 import io.rangeview.cli.local.AddressPrefix;
 import io.rangeview.server.directory.ClusterSettings;
 import java.io.IOException;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -38,6 +39,8 @@ final class BackupDrillCommand extends TrafficDrillCommand {
         checkOptionRange("--target-nodes", targetNodeCount, MIN_NODE_COUNT, AddressPrefix.MAX_NODE_NUMBER);
         ClusterSettings targetSettings =
                 parseOptions(() -> new ClusterSettings("restored", targetRangeCount, shardCount, targetNodeCount));
-        return runUnderTraffic(nodeCount, nodeCount, new BackupDrill(targetSettings, location, restoresStaleBackup));
+        // Each run has a new cluster, which an earlier run's locations would refuse.
+        String runLocation = location == null ? null : location + "/" + UUID.randomUUID();
+        return runUnderTraffic(nodeCount, nodeCount, new BackupDrill(targetSettings, runLocation, restoresStaleBackup));
     }
 }

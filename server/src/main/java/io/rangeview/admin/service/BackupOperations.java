@@ -12,6 +12,7 @@ import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.BackupFile;
 import io.rangeview.backup.format.BackupStorage;
 import io.rangeview.backup.format.Manifest;
+import io.rangeview.backup.format.OwnerFile;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.job.JobKind;
@@ -21,6 +22,8 @@ import io.rangeview.query.api.QueryLimits;
 import io.rangeview.schema.Schema;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -50,6 +53,7 @@ final class BackupOperations {
         if (!request.equals(BackupRequest.ofLocation(request.location()))) {
             throw new AdminException(HTTP_BAD_REQUEST, "a backup takes only the field location");
         }
+        reserveLocation(location);
         // A backup that is still running has a name, and no manifest yet.
         Stream<String> startedNames = metadataAccess.readLatest().jobs().stream()
                 .filter(job -> !job.state().isTerminal())
@@ -80,6 +84,26 @@ final class BackupOperations {
             throw new AdminException(HTTP_CONFLICT, String.valueOf(exception.getMessage()));
         }
         return startJob(JobKind.RESTORE, options, request.verifyOnly());
+    }
+
+    private void reserveLocation(String location) {
+        var ownerFile = new OwnerFile(metadataAccess.getLocalCopy().identity().clusterId());
+        checkOwner(location, ownerFile);
+        awaitStorage(storage.writeFile(location, ownerFile.getFileName(), ownerFile.encodeFile()));
+        // Of two clusters that passed the first check concurrently, at least one fails the second.
+        checkOwner(location, ownerFile);
+    }
+
+    private void checkOwner(String location, OwnerFile ownerFile) {
+        Set<String> fileNames =
+                awaitStorage(storage.listFiles(location, Manifest.DIRECTORY)).keySet();
+        Optional<String> conflictingFile = ownerFile.findConflictingFile(fileNames);
+        if (conflictingFile.isPresent()) {
+            throw new AdminException(
+                    HTTP_CONFLICT,
+                    "%s belongs to another cluster (%s); back up to a new location"
+                            .formatted(location, conflictingFile.get()));
+        }
     }
 
     private static void checkLimits(Schema schema) {
