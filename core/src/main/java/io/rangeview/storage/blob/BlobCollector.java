@@ -139,13 +139,7 @@ final class BlobCollector {
     }
 
     private void deleteUnreachableFiles() {
-        for (BlobFile file : files.removeUnreachableFiles()) {
-            try {
-                Files.delete(file.path());
-            } catch (IOException exception) {
-                throw new StorageException("cannot delete " + file.path() + ": " + exception, exception);
-            }
-        }
+        files.removeUnreachableFiles().forEach(file -> file.deleteGradually(pacer));
     }
 
     private final class ReferenceCount {

@@ -1,5 +1,6 @@
 package io.rangeview.storage.blob;
 
+import java.util.function.LongConsumer;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.StorageException;
 import java.io.IOException;
@@ -67,9 +68,9 @@ final class BlobFiles implements AutoCloseable {
     }
 
     /** Starts a file, which readers find after {@link #addFile}. */
-    BlobWriter createWriter() {
+    BlobWriter createWriter(LongConsumer pacer) {
         int number = lastNumber.incrementAndGet();
-        return new BlobWriter(number, getPath(number));
+        return new BlobWriter(number, getPath(number), pacer);
     }
 
     void addFile(BlobFile file) {

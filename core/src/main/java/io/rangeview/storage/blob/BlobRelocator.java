@@ -19,7 +19,7 @@ final class BlobRelocator implements AutoCloseable {
         this.files = files;
         this.index = index;
         this.pacer = pacer;
-        this.writer = files.createWriter();
+        this.writer = files.createWriter(pacer);
     }
 
     void copyLiveRecords(BlobFile file) {
@@ -54,8 +54,8 @@ final class BlobRelocator implements AutoCloseable {
         if (relocations.isEmpty()) {
             index.waitUntilDurable();
         } else {
+            writer.syncFile();
             files.addFile(writer.finishFile());
-            writer.syncFile(pacer);
             index.applyRelocations(relocations);
         }
     }

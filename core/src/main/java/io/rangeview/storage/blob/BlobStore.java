@@ -43,19 +43,24 @@ public final class BlobStore implements AutoCloseable {
     }
 
     /**
-     * Writes what {@code source} passes to its sink, calls {@code onReadable}, and makes the writes durable. A crash keeps
-     * all of them or none. After a failure, every later call fails.
+     * Writes what the sources pass to their sinks, calls {@code onReadable}, and makes the writes durable. A crash keeps all of
+     * them or none. One thread calls this, and not again after a failure.
+     *
+     * @param largeCellSource has the writes of {@link Family#LARGE_CELLS}
+     * @param otherSource has those of all other families
      */
-    public void writeDurably(Consumer<WriteSink> source, Runnable onReadable) {
-        index.runExclusively(() -> {
-            try (SeparatingSink sink = new SeparatingSink(files)) {
-                database.write(databaseSink -> sink.copyWrites(source, databaseSink));
+    public void writeDurably(Consumer<WriteSink> largeCellSource, Consumer<WriteSink> otherSource, Runnable onReadable) {
+        try (SeparatingSink sink = new SeparatingSink(files, pacer::waitForBlobWrite)) {
+            largeCellSource.accept(sink);
+            sink.syncFile();
+            // The collector sees the file only from here on, and so never counts it without its references.
+            index.runExclusively(() -> {
+                database.write(otherSource.andThen(sink::publishReferences));
                 onReadable.run();
-                sink.syncFile(pacer::waitForBlobWrite);
                 database.flush();
                 sink.reportChanges(schedule);
-            }
-        });
+            });
+        }
     }
 
     public byte @Nullable [] get(Family family, byte[] key) {

@@ -10,31 +10,36 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one blob file, on one thread: {@code append} any number of times, {@link #finishFile}, {@link #syncFile}. The
- * records go to the page cache at full speed, so that they are readable early, and only their writeback is paced.
+ * Writes one blob file, on one thread: {@code append} any number of times, {@link #syncFile}, {@link #finishFile}. It keeps at
+ * most two writeback steps in the page cache. The kernel may write all dirty pages at once, and the log's sync would wait for them.
  */
 final class BlobWriter implements AutoCloseable {
     private static final int BUFFER_BYTES = 128 << 10;
-    private static final int WRITEBACK_BYTES = 512 << 10;
+    private static final int WRITEBACK_BYTES = 8 * BUFFER_BYTES;
 
     private final int number;
     private final Path path;
     private final FileChannel channel;
+    private final NativeFile content;
+    private final LongConsumer pacer;
     private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
     private int byteCount;
-    private @Nullable BlobFile finishedFile;
+    private int submittedBytes;
+    private boolean isFinished;
 
-    BlobWriter(int number, Path path) {
+    /** {@code pacer} gets the size of each part before it goes to the disk, and may block. */
+    BlobWriter(int number, Path path, LongConsumer pacer) {
         this.number = number;
         this.path = path;
+        this.pacer = pacer;
         try {
             channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
         } catch (IOException exception) {
             throw createFailure(exception);
         }
+        content = new NativeFile(path);
     }
 
     BlobReference append(byte[] key, byte[] value) {
@@ -55,21 +60,10 @@ final class BlobWriter implements AutoCloseable {
         return byteCount;
     }
 
-    /** Returns the readable file, which the caller owns. */
-    BlobFile finishFile() {
+    /** Makes the records durable. */
+    void syncFile() {
         writeBuffer();
-        finishedFile = new BlobFile(number, path, byteCount, new NativeFile(path));
-        return finishedFile;
-    }
-
-    /** Makes the finished file durable. {@code pacer} gets the size of each part before it is written, and may block. */
-    void syncFile(LongConsumer pacer) {
-        NativeFile content = Objects.requireNonNull(finishedFile).content();
-        for (long offset = 0; offset < byteCount; offset += WRITEBACK_BYTES) {
-            long length = Math.min(WRITEBACK_BYTES, byteCount - offset);
-            pacer.accept(length);
-            content.startWriteback(offset, length);
-        }
+        startWriteback(byteCount - submittedBytes);
         try {
             channel.force(false);
             Directories.sync(Objects.requireNonNull(path.getParent()));
@@ -78,12 +72,19 @@ final class BlobWriter implements AutoCloseable {
         }
     }
 
+    /** Returns the synced file, which the caller owns. */
+    BlobFile finishFile() {
+        isFinished = true;
+        return new BlobFile(number, path, byteCount, content);
+    }
+
     /** Deletes the file unless it is finished. */
     @Override
     public void close() {
         try {
             channel.close();
-            if (finishedFile == null) {
+            if (!isFinished) {
+                content.close();
                 Files.delete(path);
             }
         } catch (IOException exception) {
@@ -92,15 +93,24 @@ final class BlobWriter implements AutoCloseable {
     }
 
     private void appendBytes(byte[] bytes, int length) {
-        byteCount = Math.addExact(byteCount, length);
         for (int offset = 0; offset < length; ) {
             int count = Math.min(buffer.remaining(), length - offset);
             buffer.put(bytes, offset, count);
             offset += count;
+            byteCount = Math.addExact(byteCount, count);
             if (!buffer.hasRemaining()) {
                 writeBuffer();
             }
+            if (byteCount - submittedBytes == WRITEBACK_BYTES) {
+                startWriteback(WRITEBACK_BYTES);
+            }
         }
+    }
+
+    private void startWriteback(int length) {
+        pacer.accept(length);
+        submittedBytes += length;
+        content.startWriteback(submittedBytes);
     }
 
     private void writeBuffer() {

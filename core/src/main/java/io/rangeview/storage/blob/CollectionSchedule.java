@@ -8,14 +8,20 @@ final class CollectionSchedule {
     /** Each cell that is written then costs at most 20 steps of a count, which is about as much as writing it. */
     private static final double MAX_UNCOUNTED_FRACTION = 0.05;
 
-    /** Deletions have no known size. After them, counting takes at most about 2% of a core. */
-    private static final long MIN_INTERVAL_NANOS_PER_REFERENCE = 20_000;
+    /** The size of deleted cells is only estimated, so any change is counted in the end, for 0.2% of a core. */
+    private static final long MIN_INTERVAL_NANOS_PER_REFERENCE = 200_000;
 
     private boolean isCountRequested = true;
     private boolean hasChanges;
     private long writtenBytes;
     private long maxWrittenBytes;
+    private long deletionCount;
+    private long maxDeletionCount;
     private long dueNanos;
+
+    synchronized void recordDeletions(long count) {
+        deletionCount += count;
+    }
 
     synchronized void recordChanges(long byteCount, boolean hasRangeDeletion) {
         hasChanges = true;
@@ -25,18 +31,21 @@ final class CollectionSchedule {
 
     /** Returns whether to count now. If so, later changes belong to the next count. */
     synchronized boolean startCountIfDue(long nowNanos) {
+        boolean hasManyChanges = writtenBytes > maxWrittenBytes || deletionCount > maxDeletionCount;
         boolean isDue =
-                isCountRequested || (hasChanges && (writtenBytes > maxWrittenBytes || nowNanos - dueNanos >= 0));
+                isCountRequested || (hasChanges && (hasManyChanges || nowNanos - dueNanos >= 0));
         if (isDue) {
             isCountRequested = false;
             hasChanges = false;
             writtenBytes = 0;
+            deletionCount = 0;
         }
         return isDue;
     }
 
     synchronized void recordCount(long referenceCount, long liveBytes, long nowNanos) {
         maxWrittenBytes = (long) (MAX_UNCOUNTED_FRACTION * liveBytes);
+        maxDeletionCount = (long) (MAX_UNCOUNTED_FRACTION * referenceCount);
         dueNanos = nowNanos + referenceCount * MIN_INTERVAL_NANOS_PER_REFERENCE;
     }
 }

@@ -25,6 +25,7 @@ final class NativeFile implements AutoCloseable {
     private static final int EINTR = 4;
     private static final int POSIX_FADV_RANDOM = 1;
     private static final int POSIX_FADV_WILLNEED = 3;
+    private static final int SYNC_FILE_RANGE_WAIT_BEFORE = 1;
     private static final int SYNC_FILE_RANGE_WRITE = 2;
 
     private static final Linker.Option CAPTURE_ERRNO = Linker.Option.captureCallState("errno");
@@ -89,9 +90,13 @@ final class NativeFile implements AutoCloseable {
         use(() -> (int) FADVISE.invokeExact(descriptor, offset, length, POSIX_FADV_WILLNEED));
     }
 
-    /** Starts to write the dirty pages of a part of the file. Only a sync makes them durable, or reports a failure. */
-    void startWriteback(long offset, long length) {
-        use(() -> (int) SYNC_FILE_RANGE.invokeExact(descriptor, offset, length, SYNC_FILE_RANGE_WRITE));
+    /**
+     * Waits for the writes in progress, and starts to write the dirty pages before {@code endOffset}. Only a sync makes them
+     * durable, or reports a failure.
+     */
+    void startWriteback(long endOffset) {
+        int flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE;
+        use(() -> (int) SYNC_FILE_RANGE.invokeExact(descriptor, 0L, endOffset, flags));
     }
 
     @Override

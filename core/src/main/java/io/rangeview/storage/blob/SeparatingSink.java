@@ -9,58 +9,58 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Passes one flush to RocksDB's sink, with its large cells in a new blob file. It holds back the operations on large cells
- * until that file is readable.
- */
+/** Writes the large cells of one flush to a new blob file, and holds back the operations on their references. */
 final class SeparatingSink implements WriteSink, AutoCloseable {
     private final BlobFiles files;
-    private final List<Consumer<WriteSink>> largeCellOperations = new ArrayList<>();
-    private @Nullable WriteSink target;
+    private final LongConsumer pacer;
+    private final List<Consumer<WriteSink>> referenceOperations = new ArrayList<>();
     private @Nullable BlobWriter writer;
+    private long deletionCount;
     private boolean hasRangeDeletion;
 
-    SeparatingSink(BlobFiles files) {
+    SeparatingSink(BlobFiles files, LongConsumer pacer) {
         this.files = files;
+        this.pacer = pacer;
     }
 
-    void copyWrites(Consumer<WriteSink> source, WriteSink databaseSink) {
-        target = databaseSink;
-        source.accept(this);
+    void syncFile() {
+        if (writer != null) {
+            writer.syncFile();
+        }
+    }
+
+    /** Makes the synced file readable, and then passes the references to {@code databaseSink}. */
+    void publishReferences(WriteSink databaseSink) {
         if (writer != null) {
             files.addFile(writer.finishFile());
         }
-        largeCellOperations.forEach(operation -> operation.accept(databaseSink));
-    }
-
-    void syncFile(LongConsumer pacer) {
-        if (writer != null) {
-            writer.syncFile(pacer);
-        }
+        referenceOperations.forEach(operation -> operation.accept(databaseSink));
     }
 
     /** Tells {@code schedule} how much garbage these writes may have made. */
     void reportChanges(CollectionSchedule schedule) {
-        if (!largeCellOperations.isEmpty()) {
+        if (!referenceOperations.isEmpty()) {
+            schedule.recordDeletions(deletionCount);
             schedule.recordChanges(writer == null ? 0 : writer.getByteCount(), hasRangeDeletion);
         }
     }
 
     @Override
     public void put(Family family, byte[] key, byte[] value) {
-        byte[] storedValue = family == Family.LARGE_CELLS ? appendBlob(key, value) : value;
-        addOperation(family, sink -> sink.put(family, key, storedValue));
+        byte[] reference = appendBlob(key, value);
+        referenceOperations.add(sink -> sink.put(family, key, reference));
     }
 
     @Override
     public void delete(Family family, byte[] key) {
-        addOperation(family, sink -> sink.delete(family, key));
+        deletionCount++;
+        referenceOperations.add(sink -> sink.delete(family, key));
     }
 
     @Override
     public void deleteRange(Family family, byte[] start, byte[] end) {
-        hasRangeDeletion |= family == Family.LARGE_CELLS;
-        addOperation(family, sink -> sink.deleteRange(family, start, end));
+        hasRangeDeletion = true;
+        referenceOperations.add(sink -> sink.deleteRange(family, start, end));
     }
 
     @Override
@@ -72,16 +72,8 @@ final class SeparatingSink implements WriteSink, AutoCloseable {
 
     private byte[] appendBlob(byte[] key, byte[] value) {
         if (writer == null) {
-            writer = files.createWriter();
+            writer = files.createWriter(pacer);
         }
         return writer.append(key, value).toBytes();
-    }
-
-    private void addOperation(Family family, Consumer<WriteSink> operation) {
-        if (family == Family.LARGE_CELLS) {
-            largeCellOperations.add(operation);
-        } else {
-            operation.accept(Objects.requireNonNull(target));
-        }
     }
 }

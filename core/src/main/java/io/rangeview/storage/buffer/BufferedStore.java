@@ -1,5 +1,6 @@
 package io.rangeview.storage.buffer;
 
+import java.util.EnumSet;
 import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.storage.Backlog;
 import io.rangeview.storage.Family;
@@ -262,7 +263,7 @@ final class BufferedStore implements Store, AutoCloseable {
         ThreadPriority.BACKGROUND.applyToCurrentThread();
         try {
             for (WriteBuffer buffer = takeBuffer(); buffer != null; buffer = takeBuffer()) {
-                database.writeDurably(buffer::copyTo, this::markPreviousInMemtable);
+                flushBuffer(buffer);
                 synchronized (monitor) {
                     layers = new Layers(layers.active(), buffer, FlushStage.DURABLE);
                     durableBufferNumber++;
@@ -276,6 +277,14 @@ final class BufferedStore implements Store, AutoCloseable {
                 monitor.notifyAll();
             }
         }
+    }
+
+    private void flushBuffer(WriteBuffer buffer) {
+        EnumSet<Family> largeCells = EnumSet.of(Family.LARGE_CELLS);
+        database.writeDurably(
+                sink -> buffer.copyTo(largeCells, sink),
+                sink -> buffer.copyTo(EnumSet.complementOf(largeCells), sink),
+                this::markPreviousInMemtable);
     }
 
     private void markPreviousInMemtable() {

@@ -1,5 +1,6 @@
 package io.rangeview.storage.buffer;
 
+import java.util.Set;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Scan;
 import io.rangeview.storage.WriteSet;
@@ -201,9 +202,9 @@ final class WriteBuffer {
         return versions;
     }
 
-    /** Passes the final state to {@code sink}, each family in key order. Nobody may write to the buffer any more. */
-    void copyTo(WriteSink sink) {
-        for (Family family : Family.values()) {
+    /** Passes the final state of {@code copiedFamilies} to {@code sink}, each in key order. Nobody may write to the buffer any more. */
+    void copyTo(Set<Family> copiedFamilies, WriteSink sink) {
+        for (Family family : copiedFamilies) {
             List<RangeDeletion> deletions = listRangeDeletions(family, LATEST);
             deletions.forEach(deletion -> sink.deleteRange(family, deletion.start(), deletion.end()));
             forEachAddress(families[family.ordinal()].keys(), new byte[0], null, address -> {

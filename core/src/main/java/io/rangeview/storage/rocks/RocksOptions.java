@@ -1,5 +1,7 @@
 package io.rangeview.storage.rocks;
 
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.storage.Family;
 import java.nio.charset.StandardCharsets;
@@ -48,6 +50,11 @@ public final class RocksOptions implements AutoCloseable {
     private static final int FLUSH_THREAD_COUNT = 2;
     private static final long MIB = 1 << 20;
     private static final long UNREACHABLE_MEMTABLE_BYTES = 8L << 30;
+    private static final long DELETED_BYTES_PER_SECOND = 1024 * MIB;
+    private static final long DELETION_STEP_BYTES = 4 * MIB;
+
+    /** Table files are deleted at once while this share of all of them waits for deletion. */
+    private static final double MAX_UNDELETED_FRACTION = 0.75;
 
     private final List<AbstractNativeReference> nativeObjects = new ArrayList<>();
     private final Role role;
@@ -73,7 +80,8 @@ public final class RocksOptions implements AutoCloseable {
         CompletableFuture.runAsync(starter, Thread.ofPlatform()::start).join();
     }
 
-    DBOptions createDatabaseOptions(boolean isCreationAllowed, boolean hasOwnBlobFiles) {
+    DBOptions createDatabaseOptions(boolean isCreationAllowed, boolean hasOwnBlobFiles) throws RocksDBException {
+        SstFileManager gradualDeletion = own(new SstFileManager(Env.getDefault(), null, DELETED_BYTES_PER_SECOND, MAX_UNDELETED_FRACTION, DELETION_STEP_BYTES));
         return own(new DBOptions())
                 .setCreateIfMissing(isCreationAllowed)
                 .setCreateMissingColumnFamilies(isCreationAllowed)
@@ -93,8 +101,10 @@ public final class RocksOptions implements AutoCloseable {
                 // The kernel takes random reads of a partly cached file for sequential ones. Scans and compactions
                 // read ahead by themselves, except in RocksDB's own blob files. See journal/beyond-memory.md.
                 .setAdviseRandomOnOpen(!hasOwnBlobFiles)
-                // Gradual writeback keeps a finished table file from delaying the log's next sync.
+                // Gradual writeback and deletion keep a table file from delaying the log's next sync.
                 .setBytesPerSync(MIB)
+                .setStrictBytesPerSync(true)
+                .setSstFileManager(gradualDeletion)
                 .setMaxManifestFileSize(16 * MIB)
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                 .setMaxLogFileSize(4 * MIB)

@@ -74,7 +74,7 @@ final class BlobStoreTest {
     @Test
     void freesAllSpaceAfterRangeDeletion() throws IOException {
         writeCellsInFourFiles();
-        store.writeDurably(sink -> sink.deleteRange(Family.LARGE_CELLS, encodeKey(0), encodeKey(CELL_COUNT)), () -> {});
+        store.writeDurably(sink -> sink.deleteRange(Family.LARGE_CELLS, encodeKey(0), encodeKey(CELL_COUNT)), _ -> {}, () -> {});
         collector.collectGarbage();
 
         assertThat(listBlobFiles()).isEmpty();
@@ -83,7 +83,7 @@ final class BlobStoreTest {
     @Test
     void freesTheShareOfEveryFileAfterOneRangeIsDeleted() throws IOException {
         writeCellsInFourFiles();
-        store.writeDurably(sink -> sink.deleteRange(Family.LARGE_CELLS, encodeKey(0), encodeKey(48)), () -> {});
+        store.writeDurably(sink -> sink.deleteRange(Family.LARGE_CELLS, encodeKey(0), encodeKey(48)), _ -> {}, () -> {});
         expectedCells.headMap(48).clear();
         collector.collectGarbage();
 
@@ -123,6 +123,26 @@ final class BlobStoreTest {
         }
         reopenStore();
         assertCells(store, expectedCells);
+    }
+
+    @Test
+    void freesCellsAfterManyDeletionsWithoutWaitingForTheTimer() throws IOException {
+        writeCellsInFourFiles();
+        deleteCells(_ -> true);
+        collector.collectGarbage();
+
+        assertThat(listBlobFiles()).isEmpty();
+    }
+
+    @Test
+    void deletionKeepsTheContentOfAnotherHardLink() throws IOException {
+        store.writeDurably(sink -> sink.put(Family.LARGE_CELLS, encodeKey(0), new byte[9 << 20]), _ -> {}, () -> {});
+        Path link = Files.createLink(root.resolve("link"), listBlobFiles().getFirst());
+        deleteCells(_ -> true);
+        collector.collectGarbage();
+
+        assertThat(listBlobFiles()).isEmpty();
+        assertThat(Files.size(link)).isGreaterThan(9 << 20);
     }
 
     @Test
@@ -205,7 +225,7 @@ final class BlobStoreTest {
             throw new StorageException("injected failure");
         };
         assertThatThrownBy(() -> store.writeDurably(
-                        sink -> sink.deleteRange(Family.LARGE_CELLS, encodeKey(0), encodeKey(CELL_COUNT)), failingStep))
+                        sink -> sink.deleteRange(Family.LARGE_CELLS, encodeKey(0), encodeKey(CELL_COUNT)), _ -> {}, failingStep))
                 .hasMessage("injected failure");
         assertThatThrownBy(collector::collectGarbage).hasMessage("injected failure");
 
@@ -289,7 +309,7 @@ final class BlobStoreTest {
                 sink -> IntStream.range(0, CELL_COUNT)
                         .filter(isSelected)
                         .forEach(index -> sink.put(Family.LARGE_CELLS, encodeKey(index), createValue(index))),
-                () -> {});
+                _ -> {}, () -> {});
     }
 
     private void deleteCells(IntPredicate isSelected) {
@@ -297,7 +317,7 @@ final class BlobStoreTest {
                 sink -> IntStream.range(0, CELL_COUNT)
                         .filter(isSelected)
                         .forEach(index -> sink.delete(Family.LARGE_CELLS, encodeKey(index))),
-                () -> {});
+                _ -> {}, () -> {});
         expectedCells.keySet().removeIf(isSelected::test);
     }
 
