@@ -23,6 +23,7 @@ import java.util.regex.Pattern;
 final class SegmentFiles implements Closeable {
     private static final Pattern NAME_PATTERN = Pattern.compile("(\\d{12})\\.(segment|spare)");
     private static final int MAX_GROWTH_STEP_BYTES = 512 << 10;
+    private static final int MAX_PAGE_BYTES = 4096;
 
     /** An open file. {@code name} and {@code size} belong to the writer. */
     private static final class Segment {
@@ -94,6 +95,7 @@ final class SegmentFiles implements Closeable {
         Segment segment = segments.lastEntry().getValue();
         ByteWriter buffer = frame.getBuffer();
         SegmentFormat.encodeFrameHeader(buffer.getArray(), buffer.getLength(), salt, number);
+        clearLastPage(segment, frame);
         segment.file.write(frame.getOffset(), buffer.getArray(), buffer.getLength());
         if (frame.getEndOffset() + SegmentFormat.FRAME_HEADER_BYTES > segment.size) {
             segment.file.write(frame.getEndOffset(), zeros, zeros.length);
@@ -158,6 +160,19 @@ final class SegmentFiles implements Closeable {
         }
         for (Segment spare : spares) {
             spare.file.close();
+        }
+    }
+
+    /**
+     * Overwrites the stale page in which {@code frame} and its seal end, if no earlier frame is in it. Before a write to a part
+     * of a page that is not cached, the kernel would read it from the disk.
+     */
+    private void clearLastPage(Segment segment, Frame frame) throws IOException {
+        int pageBytes = Math.min(MAX_PAGE_BYTES, zeros.length);
+        int pageOffset = (frame.getEndOffset() + SegmentFormat.FRAME_HEADER_BYTES - 1) / pageBytes * pageBytes;
+        boolean isStale = pageOffset >= frame.getOffset() + SegmentFormat.FRAME_HEADER_BYTES;
+        if (isStale && pageOffset <= segment.size - pageBytes) {
+            segment.file.write(pageOffset, zeros, pageBytes);
         }
     }
 
