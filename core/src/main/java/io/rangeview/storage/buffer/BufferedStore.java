@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A read consults three layers: the active buffer, the previous one and RocksDB. When the active buffer is full, old
  * or asked to flush, it becomes the previous one, and this store's thread writes it to RocksDB and
- * flushes that atomically. It then stays as a cache for point reads.
+ * flushes that atomically. It then stays as a cache for point reads, which also try the {@link RowCache} before RocksDB.
  *
  * <p>Invariant: RocksDB holds all buffers before the previous one, and nothing of the active one.
  */
@@ -55,6 +55,7 @@ final class BufferedStore implements Store, AutoCloseable {
     private final BlobStore database;
     private final long bufferBytes;
     private final ChunkPool chunkPool;
+    private final RowCache rowCache;
     private final Thread flushThread;
 
     // The monitor guards the changes of all mutable fields.
@@ -69,9 +70,10 @@ final class BufferedStore implements Store, AutoCloseable {
     private long rotatedBytes;
     private int ticksUntilRefresh;
 
-    /** Takes over {@code database}. The two buffers take up to {@code bufferBytes} of heap each. */
-    BufferedStore(BlobStore database, long bufferBytes, String threadName) {
+    /** Takes over {@code database} and {@code rowCache}. The two buffers take up to {@code bufferBytes} of heap each. */
+    BufferedStore(BlobStore database, RowCache rowCache, long bufferBytes, String threadName) {
         this.database = database;
+        this.rowCache = rowCache;
         this.bufferBytes = bufferBytes;
         this.chunkPool = new ChunkPool(bufferBytes);
         this.layers = new Layers(new WriteBuffer(chunkPool), new WriteBuffer(chunkPool), FlushStage.DURABLE);
@@ -105,7 +107,7 @@ final class BufferedStore implements Store, AutoCloseable {
             if (lookup == null) {
                 lookup = currentLayers.previous().findKey(family, key, WriteBuffer.LATEST);
             }
-            byte[] value = lookup == null ? database.get(family, key) : lookup.value();
+            byte[] value = lookup == null ? readFlushedValue(family, key) : lookup.value();
             // After a rotation, a buffer might have been recycled, or partly copied to RocksDB, during the search.
             if (layers.active() == currentLayers.active()) {
                 return value;
@@ -212,7 +214,13 @@ final class BufferedStore implements Store, AutoCloseable {
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
         }
+        rowCache.close();
         database.close();
+    }
+
+    private byte @Nullable [] readFlushedValue(Family family, byte[] key) {
+        byte[] cachedValue = rowCache.findValue(family, key);
+        return cachedValue == null ? database.get(family, key) : cachedValue;
     }
 
     /** Reading them is a large part of an idle node's work, and only a flush can raise the backlog quickly. */
@@ -283,7 +291,7 @@ final class BufferedStore implements Store, AutoCloseable {
         EnumSet<Family> largeCells = EnumSet.of(Family.LARGE_CELLS);
         database.writeDurably(
                 sink -> buffer.copyTo(largeCells, sink),
-                sink -> buffer.copyTo(EnumSet.complementOf(largeCells), sink),
+                sink -> buffer.copyTo(EnumSet.complementOf(largeCells), rowCache.wrapSink(sink)),
                 this::markPreviousInMemtable);
     }
 

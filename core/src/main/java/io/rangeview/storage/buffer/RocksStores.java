@@ -29,6 +29,10 @@ public final class RocksStores implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RocksStores.class);
     private static final long MIN_MEMORY_BYTES = 16 << 20;
     private static final long MAX_BUFFER_BYTES = 256 << 20;
+
+    /** The row cache's index takes up to an eighth of this from the heap. */
+    private static final long MAX_ROW_CACHE_BYTES = 4L << 30;
+
     private static final Duration STATISTICS_INTERVAL = Duration.ofMillis(200);
 
     private final Cache cache;
@@ -55,7 +59,7 @@ public final class RocksStores implements AutoCloseable {
     /**
      * Opens or creates both stores.
      *
-     * @param memoryBytes native memory: half is block cache, and the rest covers flushes and compactions. The write
+     * @param memoryBytes native memory: half is row cache and block cache, and the rest covers flushes and compactions. The write
      *     buffers take up to half as much again of the heap
      * @throws CorruptionException if a file is missing or damaged
      */
@@ -65,14 +69,15 @@ public final class RocksStores implements AutoCloseable {
                     "memoryBytes must be at least " + MIN_MEMORY_BYTES + ", got " + memoryBytes);
         }
         RocksLibrary.load();
-        Cache cache = new LRUCache(memoryBytes / 2, 3, false, 0.5);
+        long rowCacheBytes = Math.min(memoryBytes / 4, MAX_ROW_CACHE_BYTES);
+        Cache cache = new LRUCache(memoryBytes / 2 - rowCacheBytes, 3, false, 0.5);
         long bufferBytes = Math.min(memoryBytes / 8, MAX_BUFFER_BYTES);
         RocksOptions.startBackgroundThreads(bufferBytes);
         FlushPacer pacer = new FlushPacer();
         BufferedStore baseStore = null;
         try {
-            baseStore = openStore(dataDirectory, RocksOptions.Role.BASE, cache, pacer, bufferBytes);
-            BufferedStore viewStore = openStore(dataDirectory, RocksOptions.Role.VIEW, cache, pacer, bufferBytes);
+            baseStore = openStore(dataDirectory, RocksOptions.Role.BASE, cache, new RowCache(rowCacheBytes), pacer, bufferBytes);
+            BufferedStore viewStore = openStore(dataDirectory, RocksOptions.Role.VIEW, cache, new RowCache(0), pacer, bufferBytes);
             return new RocksStores(cache, pacer, baseStore, viewStore);
         } catch (RuntimeException exception) {
             if (baseStore != null) {
@@ -118,11 +123,11 @@ public final class RocksStores implements AutoCloseable {
     }
 
     private static BufferedStore openStore(
-            Path dataDirectory, RocksOptions.Role role, Cache cache, FlushPacer pacer, long bufferBytes) {
+            Path dataDirectory, RocksOptions.Role role, Cache cache, RowCache rowCache, FlushPacer pacer, long bufferBytes) {
         String name = role.name().toLowerCase(Locale.ROOT);
         RocksStore database =
                 new RocksStore(dataDirectory.resolve(name), new RocksOptions(role, cache, pacer, bufferBytes));
-        return new BufferedStore(new BlobStore(database, pacer, bufferBytes), bufferBytes, name + "-flush");
+        return new BufferedStore(new BlobStore(database, pacer, bufferBytes), rowCache, bufferBytes, name + "-flush");
     }
 
     private void tickStores() {

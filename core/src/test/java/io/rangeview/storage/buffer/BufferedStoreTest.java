@@ -223,12 +223,13 @@ final class BufferedStoreTest {
             }
             assertThat(rounds).hasSize(keyCount).containsOnly(rounds.getFirst());
             assertThat(rounds.getFirst()).isGreaterThanOrEqualTo(previousRound);
-            previousRound = rounds.getFirst();
+            previousRound = ByteBuffer.wrap(store.get(Family.ROWS, new byte[] {0})).getInt();
+            assertThat(previousRound).isGreaterThanOrEqualTo(rounds.getFirst());
         }
     }
 
     private BufferedStore openStore(long bufferBytes) {
-        return new BufferedStore(new BlobStore(openDatabase(), pacer, bufferBytes), bufferBytes, "test-flush");
+        return new BufferedStore(new BlobStore(openDatabase(), pacer, bufferBytes), new RowCache(256 << 10), bufferBytes, "test-flush");
     }
 
     private RocksStore openDatabase() {
