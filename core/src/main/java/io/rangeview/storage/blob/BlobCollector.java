@@ -2,12 +2,9 @@ package io.rangeview.storage.blob;
 
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.Family;
-import io.rangeview.storage.StorageException;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.blob.CollectionPolicy.FileUsage;
 import io.rangeview.storage.rocks.RocksStore;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,13 +1,13 @@
 package io.rangeview.storage.blob;
 
-import java.util.function.LongConsumer;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.Files;
-import java.nio.channels.FileChannel;
-import java.io.IOException;
-import io.rangeview.storage.StorageException;
 import io.rangeview.storage.CorruptionException;
+import io.rangeview.storage.StorageException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.function.LongConsumer;
 
 /** A complete, immutable file of {@link BlobRecord}s. Thread-safe. */
 record BlobFile(int number, Path path, long byteCount, NativeFile content) {

@@ -1,6 +1,5 @@
 package io.rangeview.storage.blob;
 
-import java.util.function.LongConsumer;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.StorageException;
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

@@ -49,7 +49,8 @@ public final class BlobStore implements AutoCloseable {
      * @param largeCellSource has the writes of {@link Family#LARGE_CELLS}
      * @param otherSource has those of all other families
      */
-    public void writeDurably(Consumer<WriteSink> largeCellSource, Consumer<WriteSink> otherSource, Runnable onReadable) {
+    public void writeDurably(
+            Consumer<WriteSink> largeCellSource, Consumer<WriteSink> otherSource, Runnable onReadable) {
         try (SeparatingSink sink = new SeparatingSink(files, pacer::waitForBlobWrite)) {
             largeCellSource.accept(sink);
             sink.syncFile();

@@ -32,8 +32,7 @@ final class CollectionSchedule {
     /** Returns whether to count now. If so, later changes belong to the next count. */
     synchronized boolean startCountIfDue(long nowNanos) {
         boolean hasManyChanges = writtenBytes > maxWrittenBytes || deletionCount > maxDeletionCount;
-        boolean isDue =
-                isCountRequested || (hasChanges && (hasManyChanges || nowNanos - dueNanos >= 0));
+        boolean isDue = isCountRequested || (hasChanges && (hasManyChanges || nowNanos - dueNanos >= 0));
         if (isDue) {
             isCountRequested = false;
             hasChanges = false;

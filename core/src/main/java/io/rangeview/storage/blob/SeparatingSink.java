@@ -4,7 +4,6 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSink;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;

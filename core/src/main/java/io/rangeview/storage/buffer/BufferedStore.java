@@ -1,6 +1,5 @@
 package io.rangeview.storage.buffer;
 
-import java.util.EnumSet;
 import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.storage.Backlog;
 import io.rangeview.storage.Family;
@@ -13,6 +12,7 @@ import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.blob.BlobStore;
 import io.rangeview.storage.blob.BlobUsage;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

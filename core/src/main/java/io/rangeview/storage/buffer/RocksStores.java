@@ -76,8 +76,10 @@ public final class RocksStores implements AutoCloseable {
         FlushPacer pacer = new FlushPacer();
         BufferedStore baseStore = null;
         try {
-            baseStore = openStore(dataDirectory, RocksOptions.Role.BASE, cache, new RowCache(rowCacheBytes), pacer, bufferBytes);
-            BufferedStore viewStore = openStore(dataDirectory, RocksOptions.Role.VIEW, cache, new RowCache(0), pacer, bufferBytes);
+            baseStore = openStore(
+                    dataDirectory, RocksOptions.Role.BASE, cache, new RowCache(rowCacheBytes), pacer, bufferBytes);
+            BufferedStore viewStore =
+                    openStore(dataDirectory, RocksOptions.Role.VIEW, cache, new RowCache(0), pacer, bufferBytes);
             return new RocksStores(cache, pacer, baseStore, viewStore);
         } catch (RuntimeException exception) {
             if (baseStore != null) {
@@ -123,7 +125,12 @@ public final class RocksStores implements AutoCloseable {
     }
 
     private static BufferedStore openStore(
-            Path dataDirectory, RocksOptions.Role role, Cache cache, RowCache rowCache, FlushPacer pacer, long bufferBytes) {
+            Path dataDirectory,
+            RocksOptions.Role role,
+            Cache cache,
+            RowCache rowCache,
+            FlushPacer pacer,
+            long bufferBytes) {
         String name = role.name().toLowerCase(Locale.ROOT);
         RocksStore database =
                 new RocksStore(dataDirectory.resolve(name), new RocksOptions(role, cache, pacer, bufferBytes));

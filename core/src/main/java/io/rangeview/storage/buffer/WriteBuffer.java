@@ -1,6 +1,5 @@
 package io.rangeview.storage.buffer;
 
-import java.util.Set;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Scan;
 import io.rangeview.storage.WriteSet;
@@ -8,6 +7,7 @@ import io.rangeview.storage.WriteSink;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.LongConsumer;

@@ -1,7 +1,5 @@
 package io.rangeview.storage.rocks;
 
-import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileManager;
 import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.storage.Family;
 import java.nio.charset.StandardCharsets;
@@ -25,6 +23,8 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.Status;
 import org.rocksdb.TablePropertiesCollectorFactory;
 
@@ -81,7 +81,8 @@ public final class RocksOptions implements AutoCloseable {
     }
 
     DBOptions createDatabaseOptions(boolean isCreationAllowed, boolean hasOwnBlobFiles) throws RocksDBException {
-        SstFileManager gradualDeletion = own(new SstFileManager(Env.getDefault(), null, DELETED_BYTES_PER_SECOND, MAX_UNDELETED_FRACTION, DELETION_STEP_BYTES));
+        SstFileManager gradualDeletion = own(new SstFileManager(
+                Env.getDefault(), null, DELETED_BYTES_PER_SECOND, MAX_UNDELETED_FRACTION, DELETION_STEP_BYTES));
         return own(new DBOptions())
                 .setCreateIfMissing(isCreationAllowed)
                 .setCreateMissingColumnFamilies(isCreationAllowed)

@@ -74,7 +74,8 @@ final class BlobStoreTest {
     @Test
     void freesAllSpaceAfterRangeDeletion() throws IOException {
         writeCellsInFourFiles();
-        store.writeDurably(sink -> sink.deleteRange(Family.LARGE_CELLS, encodeKey(0), encodeKey(CELL_COUNT)), _ -> {}, () -> {});
+        store.writeDurably(
+                sink -> sink.deleteRange(Family.LARGE_CELLS, encodeKey(0), encodeKey(CELL_COUNT)), _ -> {}, () -> {});
         collector.collectGarbage();
 
         assertThat(listBlobFiles()).isEmpty();
@@ -83,7 +84,8 @@ final class BlobStoreTest {
     @Test
     void freesTheShareOfEveryFileAfterOneRangeIsDeleted() throws IOException {
         writeCellsInFourFiles();
-        store.writeDurably(sink -> sink.deleteRange(Family.LARGE_CELLS, encodeKey(0), encodeKey(48)), _ -> {}, () -> {});
+        store.writeDurably(
+                sink -> sink.deleteRange(Family.LARGE_CELLS, encodeKey(0), encodeKey(48)), _ -> {}, () -> {});
         expectedCells.headMap(48).clear();
         collector.collectGarbage();
 
@@ -225,7 +227,9 @@ final class BlobStoreTest {
             throw new StorageException("injected failure");
         };
         assertThatThrownBy(() -> store.writeDurably(
-                        sink -> sink.deleteRange(Family.LARGE_CELLS, encodeKey(0), encodeKey(CELL_COUNT)), _ -> {}, failingStep))
+                        sink -> sink.deleteRange(Family.LARGE_CELLS, encodeKey(0), encodeKey(CELL_COUNT)),
+                        _ -> {},
+                        failingStep))
                 .hasMessage("injected failure");
         assertThatThrownBy(collector::collectGarbage).hasMessage("injected failure");
 
@@ -309,7 +313,8 @@ final class BlobStoreTest {
                 sink -> IntStream.range(0, CELL_COUNT)
                         .filter(isSelected)
                         .forEach(index -> sink.put(Family.LARGE_CELLS, encodeKey(index), createValue(index))),
-                _ -> {}, () -> {});
+                _ -> {},
+                () -> {});
     }
 
     private void deleteCells(IntPredicate isSelected) {
@@ -317,7 +322,8 @@ final class BlobStoreTest {
                 sink -> IntStream.range(0, CELL_COUNT)
                         .filter(isSelected)
                         .forEach(index -> sink.delete(Family.LARGE_CELLS, encodeKey(index))),
-                _ -> {}, () -> {});
+                _ -> {},
+                () -> {});
         expectedCells.keySet().removeIf(isSelected::test);
     }
 

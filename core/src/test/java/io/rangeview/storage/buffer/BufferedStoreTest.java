@@ -223,13 +223,15 @@ final class BufferedStoreTest {
             }
             assertThat(rounds).hasSize(keyCount).containsOnly(rounds.getFirst());
             assertThat(rounds.getFirst()).isGreaterThanOrEqualTo(previousRound);
-            previousRound = ByteBuffer.wrap(store.get(Family.ROWS, new byte[] {0})).getInt();
+            previousRound =
+                    ByteBuffer.wrap(store.get(Family.ROWS, new byte[] {0})).getInt();
             assertThat(previousRound).isGreaterThanOrEqualTo(rounds.getFirst());
         }
     }
 
     private BufferedStore openStore(long bufferBytes) {
-        return new BufferedStore(new BlobStore(openDatabase(), pacer, bufferBytes), new RowCache(256 << 10), bufferBytes, "test-flush");
+        return new BufferedStore(
+                new BlobStore(openDatabase(), pacer, bufferBytes), new RowCache(256 << 10), bufferBytes, "test-flush");
     }
 
     private RocksStore openDatabase() {

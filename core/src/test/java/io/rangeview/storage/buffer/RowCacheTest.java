@@ -74,7 +74,8 @@ final class RowCacheTest {
         }
 
         assertThat(IntStream.range(0, frequentCount).filter(this::isCached)).hasSizeGreaterThan(frequentCount * 9 / 10);
-        assertThat(IntStream.range(frequentCount, 30_000).filter(this::isCached)).isEmpty();
+        assertThat(IntStream.range(frequentCount, 30_000).filter(this::isCached))
+                .isEmpty();
     }
 
     @Test
