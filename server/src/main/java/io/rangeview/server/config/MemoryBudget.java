@@ -98,6 +98,8 @@ public record MemoryBudget(long totalBytes) {
                 "-XX:MaxGCPauseMillis=15",
                 // Without collections, an idle node would in time touch its whole young generation.
                 "-XX:G1PeriodicGCInterval=60000",
+                // Unloading makes each remark pause take 15 ms instead of 1.5, and a node has no classes to unload.
+                "-XX:-ClassUnloadingWithConcurrentMark",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",
                 // The statistics file is memory-mapped, so a busy disk could block a safepoint.
