@@ -8,11 +8,14 @@ import java.util.function.LongConsumer;
 
 /** Copies live values to one new blob file, and then points their keys to it. One thread uses it. */
 final class BlobRelocator implements AutoCloseable {
+    private static final int MAX_UNSYNCED_BYTES = 512 << 10;
+
     private final BlobFiles files;
     private final ReferenceIndex index;
     private final LongConsumer pacer;
     private final BlobWriter writer;
     private final List<Relocation> relocations = new ArrayList<>();
+    private int syncedBytes;
 
     /** {@code pacer} gets the number of bytes that are read or written next, and may block. */
     BlobRelocator(BlobFiles files, ReferenceIndex index, LongConsumer pacer) {
@@ -31,6 +34,7 @@ final class BlobRelocator implements AutoCloseable {
             byte[] key = record.copyKey();
             if (index.hasReference(key, source)) {
                 relocations.add(new Relocation(key, source, writer.append(record)));
+                syncIfDue();
             }
             offset += source.length();
         }
@@ -63,5 +67,13 @@ final class BlobRelocator implements AutoCloseable {
     @Override
     public void close() {
         writer.close();
+    }
+
+    /** A saturated disk still takes writes into its cache at once. Only waiting for syncs makes the collection yield to the log. */
+    private void syncIfDue() {
+        if (writer.getByteCount() - syncedBytes >= MAX_UNSYNCED_BYTES) {
+            writer.syncRecords();
+            syncedBytes = writer.getByteCount();
+        }
     }
 }

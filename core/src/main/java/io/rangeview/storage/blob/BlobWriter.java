@@ -60,13 +60,22 @@ final class BlobWriter implements AutoCloseable {
         return byteCount;
     }
 
-    /** Makes the records durable. */
+    /** Makes the file and its name durable. */
     void syncFile() {
+        syncRecords();
+        try {
+            Directories.sync(Objects.requireNonNull(path.getParent()));
+        } catch (IOException exception) {
+            throw createFailure(exception);
+        }
+    }
+
+    /** Returns once the disk has stored the records so far. */
+    void syncRecords() {
         writeBuffer();
         startWriteback(byteCount - submittedBytes);
         try {
             channel.force(false);
-            Directories.sync(Objects.requireNonNull(path.getParent()));
         } catch (IOException exception) {
             throw createFailure(exception);
         }

@@ -6,11 +6,13 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Chooses the blob files to rewrite: those with the largest share of garbage, which frees the most for each byte that is
- * copied. Tolerating less garbage means more copying for each write, so the limit is low only after the store has shrunk.
+ * Chooses the blob files to rewrite: those that free the most for each byte that is copied. A young file ranks lower, because
+ * more of its records are about to be overwritten anyway.
+ *
+ * <p>Tolerating less garbage means more copying for each write, so the limit is low only after the store has shrunk.
  */
 final class CollectionPolicy {
-    static final double MAX_GARBAGE_PER_LIVE_BYTE = 0.18;
+    static final double MAX_GARBAGE_PER_LIVE_BYTE = 0.22;
     static final double MAX_GARBAGE_PER_LIVE_BYTE_AFTER_SHRINKING = 0.02;
 
     private static final double SHRUNK_FRACTION = 0.9;
@@ -26,12 +28,12 @@ final class CollectionPolicy {
             return file.byteCount() - liveBytes;
         }
 
-        double getLiveFraction() {
-            return (double) liveBytes / file.byteCount();
+        double computePriority(int newestFileNumber) {
+            return Math.sqrt(newestFileNumber - file.number() + 1.0) * getGarbageBytes() / liveBytes;
         }
     }
 
-    /** Returns the files to rewrite, most garbage first. All of {@code usages} have live records. */
+    /** Returns the files to rewrite, highest priority first. All of {@code usages} have live records. */
     List<BlobFile> selectFiles(List<FileUsage> usages, long targetFileBytes) {
         List<BlobFile> files = usages.stream().map(FileUsage::file).toList();
         return Stream.concat(selectSparseFiles(usages).stream(), selectSmallFiles(files, targetFileBytes).stream())
@@ -48,7 +50,9 @@ final class CollectionPolicy {
         double maxGarbageBytes =
                 liveBytes * (hasShrunk ? MAX_GARBAGE_PER_LIVE_BYTE_AFTER_SHRINKING : MAX_GARBAGE_PER_LIVE_BYTE);
         List<FileUsage> sortedUsages = new ArrayList<>(usages);
-        sortedUsages.sort(Comparator.comparingDouble(FileUsage::getLiveFraction));
+        int newestFileNumber =
+                usages.stream().mapToInt(usage -> usage.file().number()).max().orElse(0);
+        sortedUsages.sort(Comparator.comparingDouble(usage -> -usage.computePriority(newestFileNumber)));
         List<BlobFile> selectedFiles = new ArrayList<>();
         for (FileUsage usage : sortedUsages) {
             if (garbageBytes > maxGarbageBytes) {
