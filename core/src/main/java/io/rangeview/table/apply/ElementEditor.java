@@ -2,6 +2,7 @@ package io.rangeview.table.apply;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.codec.ByteWriter;
 import io.rangeview.request.ElementUpdate;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
@@ -15,12 +16,14 @@ import io.rangeview.table.row.ElementLayout;
 import io.rangeview.table.row.ElementStamps;
 import io.rangeview.table.row.Stamp;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,14 +31,21 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The key of a field is its index, and that of a list element its index before the entry. Appended elements continue
  * those indexes and prepended ones count down from -1, so the log orders a list, not a clock.
+ *
+ * <p>The elements of a collection stay in {@link StoredElements} until an operation concerns them.
  */
 final class ElementEditor {
-    private static final byte[] SET_MEMBER_VALUE = new byte[0];
+    static final byte[] SET_MEMBER_VALUE = new byte[0];
 
     private final Column column;
     private final boolean isList;
+    private final Comparator<byte[]> keyOrder;
+
+    /** The loaded and new elements. Each replaces the one with its key in {@link #storedElements}. */
     private final NavigableMap<byte[], Element> elements;
-    private final List<byte[]> oldListValues = new ArrayList<>(0);
+
+    private @Nullable StoredElements storedElements;
+    private List<byte[]> oldListValues = new ArrayList<>(0);
     private @Nullable Stamp deletion;
     private int appendedCount;
     private int prependedCount;
@@ -52,7 +62,8 @@ final class ElementEditor {
         this.column = column;
         this.isList = column.type() instanceof CollectionType type && type.kind() == CollectionType.Kind.LIST;
         CqlType keyType = column.type() instanceof CollectionType type && !isList ? type.getKeyType() : ScalarType.INT;
-        this.elements = new TreeMap<>(keyType::compare);
+        this.keyOrder = keyType::compare;
+        this.elements = new TreeMap<>(keyOrder);
     }
 
     /** Loads the stored column. Expired values become tombstones, and expired tombstones are dropped. */
@@ -62,7 +73,18 @@ final class ElementEditor {
         for (ElementStamps.Tombstone tombstone : stamps.tombstones()) {
             loadTombstone(tombstone.key(), tombstone.stamp(), leaderTimeMicros);
         }
-        List<Entry> entries = value == null ? List.of() : decodeEntries(value);
+        if (value != null
+                && column.type() instanceof CollectionType type
+                && stamps.valueStamps().stream()
+                        .allMatch(stamp -> stamp != null && !stamp.isExpired(leaderTimeMicros))) {
+            storedElements = new StoredElements(type, value, stamps.valueStamps());
+            oldListValues = isList ? storedElements.listValues() : List.of();
+        } else if (value != null) {
+            loadEntries(decodeEntries(value), stamps, leaderTimeMicros);
+        }
+    }
+
+    private void loadEntries(List<Entry> entries, ElementStamps stamps, long leaderTimeMicros) {
         for (int index = 0; index < entries.size(); index++) {
             byte[] elementValue = entries.get(index).value();
             if (elementValue == null) {
@@ -93,6 +115,7 @@ final class ElementEditor {
      * microsecond before the new elements.
      */
     void assignValue(byte @Nullable [] value, WriteOrder order, Stamp valueStamp) {
+        loadAllElements();
         Stamp tombstone = order.createTombstoneStamp();
         if (value == null) {
             deletion = order.overrides(deletion) ? tombstone : deletion;
@@ -109,6 +132,7 @@ final class ElementEditor {
 
     /** Applies a row or range delete, which holds the tombstone. */
     void removeElements(WriteOrder order) {
+        loadAllElements();
         deletion = order.overrides(deletion) ? null : deletion;
         elements.values().removeIf(element -> order.overrides(element.stamp()));
     }
@@ -140,29 +164,25 @@ final class ElementEditor {
     /** Returns null if the column has neither elements nor tombstones. */
     @Nullable
     Result buildResult() {
-        List<Entry> liveEntries = new ArrayList<>(elements.size());
-        List<@Nullable Stamp> valueStamps = new ArrayList<>(elements.size());
+        boolean hasValue = false;
         List<ElementStamps.Tombstone> tombstones = new ArrayList<>(0);
         for (Map.Entry<byte[], Element> entry : elements.entrySet()) {
             Element element = entry.getValue();
-            if (element.value() != null) {
-                liveEntries.add(new Entry(entry.getKey(), element.value()));
-                valueStamps.add(element.stamp());
-            } else if (!isList) {
+            hasValue |= element.value() != null;
+            if (element.value() == null && !isList) {
                 tombstones.add(new ElementStamps.Tombstone(entry.getKey(), element.stamp()));
             }
         }
-        if (liveEntries.isEmpty()) {
-            return deletion == null && tombstones.isEmpty()
-                    ? null
-                    : new Result(null, new ElementStamps(getLayout(), deletion, valueStamps, tombstones));
-        }
+        List<@Nullable Stamp> valueStamps = new ArrayList<>();
+        byte[] value = null;
         if (column.type() instanceof CollectionType type) {
-            return new Result(
-                    encodeCollection(type, liveEntries),
-                    new ElementStamps(getLayout(), deletion, valueStamps, tombstones));
+            value = encodeCollection(type, valueStamps);
+        } else if (hasValue) {
+            return buildFields(tombstones);
         }
-        return buildFields(tombstones);
+        return value == null && deletion == null && tombstones.isEmpty()
+                ? null
+                : new Result(value, new ElementStamps(getLayout(), deletion, valueStamps, tombstones));
     }
 
     private Result buildFields(List<ElementStamps.Tombstone> tombstones) {
@@ -201,6 +221,10 @@ final class ElementEditor {
     }
 
     private void putElement(byte[] key, byte @Nullable [] value, WriteOrder order, Stamp valueStamp) {
+        int storedIndex = searchStoredKey(key);
+        if (storedIndex >= 0) {
+            loadElement(storedIndex);
+        }
         Element stored = elements.get(key);
         boolean overridesElement =
                 stored == null || order.overridesCell(stored.stamp(), stored::value, value, valueStamp);
@@ -229,17 +253,51 @@ final class ElementEditor {
         return entries;
     }
 
-    private static byte[] encodeCollection(CollectionType type, List<Entry> liveEntries) {
-        List<byte[]> values = new ArrayList<>(2 * liveEntries.size());
-        for (Entry entry : liveEntries) {
-            if (type.kind() != CollectionType.Kind.LIST) {
-                values.add(entry.key());
-            }
-            if (type.kind() != CollectionType.Kind.SET) {
-                values.add(requireNonNull(entry.value()));
+    private int searchStoredKey(byte[] key) {
+        return storedElements == null ? -1 : storedElements.searchKey(key, keyOrder);
+    }
+
+    private void loadElement(int index) {
+        StoredElements stored = requireNonNull(storedElements);
+        elements.putIfAbsent(stored.getKey(index), new Element(stored.getValue(index), stored.getStamp(index)));
+    }
+
+    private void loadAllElements() {
+        if (storedElements != null) {
+            IntStream.range(0, storedElements.getCount()).forEach(this::loadElement);
+            storedElements = null;
+        }
+    }
+
+    /** Returns the value of the live elements, or null without any, and adds their stamps to {@code valueStamps}. */
+    private byte @Nullable [] encodeCollection(CollectionType type, List<@Nullable Stamp> valueStamps) {
+        StoredElements stored =
+                storedElements == null ? new StoredElements(type, Values.encodeInt(0), List.of()) : storedElements;
+        ByteWriter output = new ByteWriter().writeInt(0);
+        int nextIndex = 0;
+        for (Map.Entry<byte[], Element> entry : elements.entrySet()) {
+            int index = stored.searchKey(entry.getKey(), keyOrder);
+            int endIndex = index >= 0 ? index : -index - 1;
+            stored.copyElements(nextIndex, endIndex, output, valueStamps);
+            nextIndex = index >= 0 ? index + 1 : endIndex;
+            byte[] value = entry.getValue().value();
+            if (value != null) {
+                appendEntry(type, entry.getKey(), value, output);
+                valueStamps.add(entry.getValue().stamp());
             }
         }
-        return type.encodeElements(values);
+        stored.copyElements(nextIndex, stored.getCount(), output, valueStamps);
+        output.setInt(0, valueStamps.size());
+        return valueStamps.isEmpty() ? null : output.finishArray();
+    }
+
+    private static void appendEntry(CollectionType type, byte[] key, byte[] value, ByteWriter output) {
+        if (type.kind() != CollectionType.Kind.LIST) {
+            output.writeInt(key.length).writeRaw(key);
+        }
+        if (type.kind() != CollectionType.Kind.SET) {
+            output.writeInt(value.length).writeRaw(value);
+        }
     }
 
     private ElementLayout getLayout() {

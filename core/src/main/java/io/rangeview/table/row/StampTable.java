@@ -19,6 +19,9 @@ final class StampTable {
     private static final int MAX_UNFILTERED_STAMPS = 12;
     private static final int FILTER_BIT_COUNT = 1024;
 
+    /** The filter is rebuilt after this many stamps, because a large collection would set all its bits. */
+    private static final int STAMPS_PER_FILTER = 128;
+
     private final List<Stamp> stamps = new ArrayList<>();
 
     /** In a record with many stamps, the low bits of their times. Most are unique, and this saves their search. */
@@ -63,11 +66,11 @@ final class StampTable {
 
     private void addStamp(Stamp stamp) {
         stamps.add(stamp);
-        if (timeFilter != null) {
+        if (timeFilter != null && stamps.size() % STAMPS_PER_FILTER != 0) {
             timeFilter.set(getFilterIndex(stamp));
         } else if (stamps.size() > MAX_UNFILTERED_STAMPS) {
             timeFilter = new BitSet(FILTER_BIT_COUNT);
-            for (Stamp knownStamp : stamps) {
+            for (Stamp knownStamp : stamps.subList(Math.max(0, stamps.size() - MAX_SEARCHED_STAMPS), stamps.size())) {
                 timeFilter.set(getFilterIndex(knownStamp));
             }
         }
