@@ -162,7 +162,8 @@ final class RequestHandler {
             ReadThrottle.Read throttledRead = readThrottle.createRead(read, deadlineNanos, callback);
             replica.readSnapshot(
                     throttledRead,
-                    snapshot -> checkBaseResult(throttledRead.readRows(snapshot, read, List.of())),
+                    snapshot -> checkBaseResult(throttledRead.readRows(
+                            replica.getDeletedSpans().skipDeletedRows(snapshot), read, List.of())),
                     result -> {
                         if (result == null) {
                             callback.accept(Reply.createUnavailable("its replica stopped serving during the read"));

@@ -20,6 +20,7 @@ import io.rangeview.table.FaultInjector;
 import io.rangeview.table.apply.AppliedBatch;
 import io.rangeview.table.apply.BatchApplier;
 import io.rangeview.table.apply.Command;
+import io.rangeview.table.apply.RangeSchema;
 import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.RangeKeyspace;
@@ -57,7 +58,7 @@ final class AppliedRange {
     }
 
     void applySchema(Schema schema) {
-        applyCommand(Command.encodeSetSchema(nowMicros, schema));
+        applyCommand(Command.encodeSetSchema(nowMicros, new RangeSchema(schema)));
         while (state.getPendingWork().getSummary().hasSweeps()) {
             applyCommand(Command.encodeContinueSweep(nowMicros));
         }

@@ -114,9 +114,9 @@ public final class BatchApplier {
     }
 
     /** A malformed entry is not drift: every replica has it, so no snapshot can help. */
-    private static Command decodeCommand(Entry entry) {
+    private Command decodeCommand(Entry entry) {
         try {
-            return Command.decode(entry.payload());
+            return Command.decode(entry.payload(), state.getSchemaCache());
         } catch (DecodingException exception) {
             throw new IllegalStateException("entry " + entry.index() + " is malformed", exception);
         }
@@ -140,7 +140,8 @@ public final class BatchApplier {
         return outcome;
     }
 
-    private void applySchema(Schema schema) {
+    private void applySchema(RangeSchema newSchema) {
+        Schema schema = newSchema.getSchema();
         RangeSchema oldSchema = state.getSchema();
         if (schema.version() <= oldSchema.getSchema().version()) {
             return;
@@ -150,7 +151,7 @@ public final class BatchApplier {
                 RowStorage.deleteRows(state.getKeyspace().getRowKeys(tableId), buffer.getWrites());
             }
         }
-        state.setSchema(schema);
+        state.setSchema(newSchema);
         for (int tableId : oldSchema.listSchemaTableIds()) {
             BaseTable table = state.getSchema().findBaseTable(tableId);
             int oldDroppedCount =

@@ -3,12 +3,10 @@ package io.rangeview.table.apply;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
-import io.rangeview.codec.Json;
 import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.LoggedBatch;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.WriteKind;
-import io.rangeview.schema.Schema;
 import io.rangeview.table.changelog.WriteId;
 import java.util.BitSet;
 import java.util.List;
@@ -54,7 +52,7 @@ public sealed interface Command {
     record FinishBatch(long leaderTimeMicros, long batchIndex) implements Command {}
 
     /** Makes {@code schema} the range's schema from this index on, unless it already has a later one. */
-    record SetSchema(long leaderTimeMicros, Schema schema) implements Command {}
+    record SetSchema(long leaderTimeMicros, RangeSchema schema) implements Command {}
 
     /** The next step of the oldest unfinished range delete. */
     record ContinueDelete(long leaderTimeMicros) implements Command {}
@@ -95,9 +93,9 @@ public sealed interface Command {
                 .toByteArray();
     }
 
-    static byte[] encodeSetSchema(long leaderTimeMicros, Schema schema) {
+    static byte[] encodeSetSchema(long leaderTimeMicros, RangeSchema schema) {
         return startCommand(SET_SCHEMA_TAG, leaderTimeMicros)
-                .writeBytes(Json.encode(schema))
+                .writeBytes(schema.getEncodedSchema())
                 .toByteArray();
     }
 
@@ -119,7 +117,7 @@ public sealed interface Command {
                 .toByteArray();
     }
 
-    static Command decode(byte[] payload) {
+    static Command decode(byte[] payload, SchemaCache schemaCache) {
         ByteReader reader = new ByteReader(payload);
         int tag = reader.readByte();
         long leaderTimeMicros = reader.readLong();
@@ -127,7 +125,7 @@ public sealed interface Command {
             case WRITE_TAG -> decodeWrite(leaderTimeMicros, null, reader);
             case RESTRICTED_WRITE_TAG -> decodeWrite(leaderTimeMicros, BitSet.valueOf(reader.readBytes()), reader);
             case FINISH_BATCH_TAG -> new FinishBatch(leaderTimeMicros, reader.readVarLong());
-            case SET_SCHEMA_TAG -> new SetSchema(leaderTimeMicros, Json.decode(reader.readBytes(), Schema.class));
+            case SET_SCHEMA_TAG -> new SetSchema(leaderTimeMicros, schemaCache.decodeSchema(reader.readBytes()));
             case CONTINUE_DELETE_TAG -> new ContinueDelete(leaderTimeMicros);
             case CONTINUE_SWEEP_TAG -> new ContinueSweep(leaderTimeMicros);
             case EXPIRE_TAG -> new ExpireRows(leaderTimeMicros);

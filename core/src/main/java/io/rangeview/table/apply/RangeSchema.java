@@ -19,6 +19,9 @@ public final class RangeSchema {
     private final Int2ObjectHashMap<ViewFunction> viewsById = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<BaseTable> baseTablesById = new Int2ObjectHashMap<>();
 
+    /** Computed at the first use. Threads that race compute equal bytes. */
+    private volatile byte @Nullable [] encodedSchema;
+
     public RangeSchema(Schema schema) {
         this.schema = schema;
         for (Table view : schema.getViews()) {
@@ -38,6 +41,22 @@ public final class RangeSchema {
                         table.id(), new BaseTable(table, schema.getPlanVersion(table.id()), getViewsOf(table.id())));
             }
         }
+    }
+
+    static RangeSchema decodeSchema(byte[] encodedSchema) {
+        RangeSchema rangeSchema = new RangeSchema(SchemaCodec.decodeSchema(encodedSchema));
+        rangeSchema.encodedSchema = encodedSchema;
+        return rangeSchema;
+    }
+
+    /** Returns the schema in the form of {@link SchemaCodec}. The caller must not change the array. */
+    byte[] getEncodedSchema() {
+        byte[] bytes = encodedSchema;
+        if (bytes == null) {
+            bytes = SchemaCodec.encodeSchema(schema);
+            encodedSchema = bytes;
+        }
+        return bytes;
     }
 
     public Schema getSchema() {

@@ -2,7 +2,6 @@ package io.rangeview.table.apply;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
-import io.rangeview.codec.Json;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
@@ -60,11 +59,11 @@ public final class RangeState {
     /** Returns the state that {@code store} holds for the range, or null if it holds none or only a partial snapshot. */
     public static @Nullable RangeState load(StoreReader store, RangeKeyspace keyspace) {
         byte[] checkpoint = store.get(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.CHECKPOINT));
-        byte[] schemaJson = store.get(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.SCHEMA));
-        if (checkpoint == null || schemaJson == null) {
+        byte[] encodedSchema = store.get(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.SCHEMA));
+        if (checkpoint == null || encodedSchema == null) {
             return null;
         }
-        RangeState state = decode(keyspace, checkpoint, schemaJson);
+        RangeState state = decode(keyspace, checkpoint, encodedSchema);
         state.needsCheckpoint = false;
         state.isSchemaStored = true;
         try (StoreIterator records = new ChangeLog(store, keyspace).openIterator(state.checkpointIndex + 1, false)) {
@@ -76,7 +75,7 @@ public final class RangeState {
     }
 
     /** Decodes {@link #encodeCheckpoint} and {@link #encodeSchema}, as a state that is not stored yet. */
-    public static RangeState decode(RangeKeyspace keyspace, byte[] checkpoint, byte[] schemaJson) {
+    public static RangeState decode(RangeKeyspace keyspace, byte[] checkpoint, byte[] encodedSchema) {
         ByteReader reader = new ByteReader(checkpoint);
         RangeState state = new RangeState(keyspace, reader.readVarInt(), readPosition(reader));
         state.checkpointIndex = state.position.index();
@@ -87,7 +86,7 @@ public final class RangeState {
         state.largeColumns.readColumns(reader);
         state.sessions = SessionTable.readFrom(reader);
         state.pendingWork = PendingWork.readFrom(reader);
-        state.schema = new RangeSchema(Json.decode(schemaJson, Schema.class));
+        state.schema = RangeSchema.decodeSchema(encodedSchema);
         return state;
     }
 
@@ -103,7 +102,7 @@ public final class RangeState {
     }
 
     public byte[] encodeSchema() {
-        return Json.encode(schema.getSchema());
+        return schema.getEncodedSchema();
     }
 
     public static void writePosition(AppliedPosition position, ByteWriter writer) {
@@ -145,6 +144,10 @@ public final class RangeState {
     public void useSchemaCache(SchemaCache cache) {
         schemaCache = cache;
         schema = cache.getRangeSchema(schema.getSchema());
+    }
+
+    public SchemaCache getSchemaCache() {
+        return schemaCache;
     }
 
     public RangeKeyspace getKeyspace() {
@@ -226,8 +229,9 @@ public final class RangeState {
         return pendingWork.pollDelete();
     }
 
-    void setSchema(Schema newSchema) {
-        schema = schemaCache.getRangeSchema(newSchema);
+    void setSchema(RangeSchema rangeSchema) {
+        schema = rangeSchema;
+        Schema newSchema = rangeSchema.getSchema();
         tableDigests.removeDroppedTables(newSchema);
         pendingWork.removeDroppedTables(newSchema);
         largeColumns.removeDroppedTables(newSchema);

@@ -13,9 +13,11 @@ import io.rangeview.table.apply.BatchApplier;
 import io.rangeview.table.apply.PendingWork;
 import io.rangeview.table.apply.RangeSchema;
 import io.rangeview.table.apply.RangeState;
+import io.rangeview.table.apply.SchemaCache;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.read.DeletedSpans;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -45,6 +47,7 @@ public final class BaseReplica {
     private final WriteProposer proposer;
     private final ChainVerifier verifier;
     private final ApplyCost applyCost;
+    private final DeletedSpans deletedSpans;
     private final IndexWaiters appliedWaiters = new IndexWaiters();
     private final long[] chainHistory = new long[CHAIN_HISTORY_LENGTH];
     private final long openingIndex;
@@ -71,6 +74,7 @@ public final class BaseReplica {
         this.state = state;
         this.observer = observer;
         this.epoch = state.getEpoch();
+        this.deletedSpans = new DeletedSpans(state.getKeyspace());
         this.position = state.getPosition();
         this.openingIndex = position.index();
         this.schema = state.getSchema();
@@ -132,6 +136,10 @@ public final class BaseReplica {
 
     public WriteProposer getProposer() {
         return proposer;
+    }
+
+    public DeletedSpans getDeletedSpans() {
+        return deletedSpans;
     }
 
     public ChainVerifier getVerifier() {
@@ -231,6 +239,10 @@ public final class BaseReplica {
 
     RaftGroup getRaftGroup() {
         return member.getRaftGroup();
+    }
+
+    SchemaCache getSchemaCache() {
+        return state.getSchemaCache();
     }
 
     RangeMember getMember() {

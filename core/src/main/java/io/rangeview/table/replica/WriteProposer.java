@@ -189,7 +189,9 @@ public final class WriteProposer {
     private void proposeSchema() {
         Schema schema = environment.schemaSupplier().get();
         if (schema.version() > getSchemaVersion()
-                && propose(Command.encodeSetSchema(getLeaderTimeMicros(), schema)) >= 0) {
+                && propose(Command.encodeSetSchema(
+                                getLeaderTimeMicros(), replica.getSchemaCache().getRangeSchema(schema)))
+                        >= 0) {
             proposedSchemaVersion = schema.version();
         }
     }

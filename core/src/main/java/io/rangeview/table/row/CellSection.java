@@ -68,6 +68,11 @@ public record CellSection(boolean isStatic, @Nullable RowExpiry expiry, List<Cel
         return readFrom(reader).cells();
     }
 
+    /** Returns whether the header at {@code reader}, which it does not advance, is 0. */
+    public static boolean isEmpty(ByteReader reader) {
+        return reader.hasRemaining() && reader.getArray()[reader.getPosition()] == 0;
+    }
+
     public static int getCellCount(int header) {
         return header >>> FLAG_BITS;
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Part of a base range. A transfer has the rows that the receiver lacks, then the change log, then the changed rows among
- * those that it has. The last chunk, and no other, has the range's state: a {@code checkpoint} and a {@code schemaJson}.
+ * those that it has. The last chunk, and no other, has the range's state: a {@code checkpoint} and a {@code encodedSchema}.
  *
  * @param progress what a receiver holds that has installed the chunks up to this one; null in an incremental transfer
  */
@@ -20,7 +20,7 @@ public record SnapshotChunk(
         List<RowMutation> rows,
         List<byte[]> changeLogRecords,
         byte @Nullable [] checkpoint,
-        byte @Nullable [] schemaJson,
+        byte @Nullable [] encodedSchema,
         @Nullable SnapshotBase progress)
         implements Encodable {
     private static final Mode[] MODES = Mode.values();
@@ -46,7 +46,7 @@ public record SnapshotChunk(
     }
 
     public boolean isLast() {
-        return checkpoint != null && schemaJson != null;
+        return checkpoint != null && encodedSchema != null;
     }
 
     public boolean isEmpty() {
@@ -55,14 +55,16 @@ public record SnapshotChunk(
 
     /** Returns the state in the last chunk, or null. */
     public @Nullable RangeState decodeState(RangeKeyspace keyspace) {
-        return checkpoint == null || schemaJson == null ? null : RangeState.decode(keyspace, checkpoint, schemaJson);
+        return checkpoint == null || encodedSchema == null
+                ? null
+                : RangeState.decode(keyspace, checkpoint, encodedSchema);
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeByte(FORMAT_TWO_TAG).writeEnum(mode).writeList(rows, RowMutation::writeTo);
         writer.writeList(changeLogRecords, (record, output) -> output.writeBytes(record));
-        writer.writeNullableBytes(checkpoint).writeNullableBytes(schemaJson);
+        writer.writeNullableBytes(checkpoint).writeNullableBytes(encodedSchema);
         SnapshotBase.writeNullable(progress, writer);
     }
 

@@ -87,8 +87,8 @@ public final class SnapshotChunker {
         }
         boolean isLast = stage == Stage.LAST_CHANGED_ROWS && changedRows.isEmpty();
         byte[] checkpoint = isLast ? scan.getState().encodeCheckpoint() : null;
-        byte[] schemaJson = isLast ? scan.getState().encodeSchema() : null;
-        return new SnapshotChunk(mode, rows, records, checkpoint, schemaJson, getProgress());
+        byte[] encodedSchema = isLast ? scan.getState().encodeSchema() : null;
+        return new SnapshotChunk(mode, rows, records, checkpoint, encodedSchema, getProgress());
     }
 
     private static boolean isContinuable(RangeScan scan, @Nullable SnapshotBase base) {

@@ -84,7 +84,7 @@ final class ApplyBenchmark implements StoreReader {
         for (int range = 0; range < RANGE_COUNT; range++) {
             states.add(new RangeState(new RangeKeyspace(layout, range), 0, AppliedPosition.EMPTY));
             states.getLast().useSchemaCache(schemaCache);
-            applyProposal(new Proposal(range, Command.encodeSetSchema(nowMicros, schema)));
+            applyProposal(new Proposal(range, Command.encodeSetSchema(nowMicros, new RangeSchema(schema))));
         }
         for (int row = 0; row < ROW_COUNT; row++) {
             applyProposal(createUpdate(row, IntStream.range(1, COLUMN_COUNT).toArray()));

@@ -139,7 +139,8 @@ final class ExpiryTest {
     @Test
     void droppingATableRemovesItsIndex() {
         range.write(withTtl(5, insert(1)));
-        range.range.apply(Command.encodeSetSchema(range.getNowMicros(), new Schema(9, List.of(), List.of(), 3)));
+        range.range.apply(
+                Command.encodeSetSchema(range.getNowMicros(), new RangeSchema(new Schema(9, List.of(), List.of(), 3))));
 
         assertThat(range.listRecords(INDEX_ID)).isEmpty();
     }

@@ -223,7 +223,7 @@ final class ExtendedRange {
     private void setColumns(List<Column> columns) {
         table = table.withColumns(columns);
         Schema schema = range.state.getSchema().getSchema().withTables(List.of(table, TestRange.VIEW));
-        range.apply(Command.encodeSetSchema(nowMicros, schema));
+        range.apply(Command.encodeSetSchema(nowMicros, new RangeSchema(schema)));
     }
 
     private static String formatValue(byte[] value, CqlType type, ReadRequest.Selector.Kind kind) {

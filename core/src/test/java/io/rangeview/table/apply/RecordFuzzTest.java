@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
+import io.rangeview.codec.Json;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Membership;
 import io.rangeview.schema.RowKeys;
@@ -66,9 +67,10 @@ final class RecordFuzzTest {
 
     @Test
     void refusesDamagedCommands() {
-        commands.add(Command.encodeSetSchema(0, range.state.getSchema().getSchema()));
+        commands.add(Command.encodeSetSchema(
+                0, new RangeSchema(range.state.getSchema().getSchema())));
         commands.add(Command.encodePurgeTombstones(0, List.of(TestRange.getRowKey(1))));
-        fuzzDecoder(commands, Command::decode);
+        fuzzDecoder(commands, command -> Command.decode(command, new SchemaCache()));
     }
 
     @Test
@@ -76,6 +78,8 @@ final class RecordFuzzTest {
         byte[] checkpoint = range.state.encodeCheckpoint();
         byte[] schema = range.state.encodeSchema();
         fuzzDecoder(List.of(checkpoint), record -> RangeState.decode(TestRange.KEYSPACE, record, schema));
+        byte[] plainSchema = Json.encode(range.state.getSchema().getSchema());
+        fuzzDecoder(List.of(plainSchema), record -> RangeState.decode(TestRange.KEYSPACE, checkpoint, record));
         fuzzDecoder(List.of(schema), record -> RangeState.decode(TestRange.KEYSPACE, checkpoint, record));
     }
 

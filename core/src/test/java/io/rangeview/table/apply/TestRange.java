@@ -87,7 +87,7 @@ public final class TestRange {
     private long writeCount;
 
     public TestRange() {
-        apply(Command.encodeSetSchema(NOW_MICROS, new Schema(1, List.of(), List.of(TABLE, VIEW), 3)));
+        apply(Command.encodeSetSchema(NOW_MICROS, new RangeSchema(new Schema(1, List.of(), List.of(TABLE, VIEW), 3))));
     }
 
     public long getAppliedIndex() {
@@ -150,7 +150,7 @@ public final class TestRange {
         return new RowOperation.Upsert(List.of(Values.encodeInt(stop)), false, List.of(assignment));
     }
 
-    static RowOperation deleteRow(int stop) {
+    public static RowOperation deleteRow(int stop) {
         return new RowOperation.DeleteRow(List.of(Values.encodeInt(stop)));
     }
 

@@ -118,7 +118,7 @@ final class SnapshotWriterTest {
 
         assertThat(chunk.mode()).isEqualTo(SnapshotChunk.Mode.INCREMENTAL);
         assertThat(chunk.countBytes()).isEqualTo(9);
-        assertThat(chunk.schemaJson()).hasSize(2);
+        assertThat(chunk.encodedSchema()).hasSize(2);
     }
 
     /** Stores up to {@code maxChunkCount} chunks of a transfer that starts from the progress in {@code store}. */
