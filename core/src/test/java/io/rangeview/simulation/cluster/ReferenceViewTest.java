@@ -2,6 +2,7 @@ package io.rangeview.simulation.cluster;
 
 import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.job.JobKind;
@@ -98,6 +99,7 @@ final class ReferenceViewTest {
         Table view = createStaleView(bucketCount);
         writeRows(5, 6, HOT_DRIVER, _ -> 1_000, MANIFEST_BYTES);
         writeRows(6, 7, HOT_DRIVER, _ -> -1, 10);
+        cluster.runFor(Duration.ofSeconds(1));
 
         List<ModelRow> rows = ModelRow.decodeRows(view, readPage(view, 1_000));
 
@@ -113,6 +115,7 @@ final class ReferenceViewTest {
         Table view = createStaleView(bucketCount);
         writeRows(0, 45, HOT_DRIVER + 1, id -> -id - 1, MANIFEST_BYTES);
         writeRows(55, ROW_COUNT, HOT_DRIVER + 1, id -> -id - 1, MANIFEST_BYTES);
+        cluster.runFor(Duration.ofSeconds(1));
         List<ModelRow> expectedRows = IntStream.range(45, 55)
                 .mapToObj(id -> createRow(id, id, MANIFEST_BYTES))
                 .toList();
@@ -152,6 +155,18 @@ final class ReferenceViewTest {
                 .isEqualTo(IntStream.range(0, 20)
                         .mapToObj(id -> createRow(id, id + 20, MANIFEST_BYTES))
                         .toList());
+    }
+
+    @Test
+    void needsAMajorityOfTheBaseRangeOnlyForAChangedManifest() {
+        Table view = createStaleView(1);
+        writeRows(ROW_COUNT - 1, ROW_COUNT, HOT_DRIVER, _ -> 1_000, MANIFEST_BYTES);
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.getCluster().getNetwork().blockChannel(Channel.RAFT);
+
+        assertThat(readPage(view, ROW_COUNT - 1).rowCount()).isEqualTo(ROW_COUNT - 1);
+        assertThatThrownBy(() -> readPage(view, ROW_COUNT))
+                .hasMessageContaining("of table freight.shipments is not available");
     }
 
     /** Returns a view of rows whose versions equal their ids. No later write reaches it. */
