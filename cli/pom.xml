@@ -76,7 +76,20 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <overWriteSnapshots>true</overWriteSnapshots>
+              <excludeGroupIds>software.amazon</excludeGroupIds>
               <outputDirectory>${distribution.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+          <!-- Off the class path, because they would slow every start. S3ClassLoader opens them on first use. -->
+          <execution>
+            <id>copy-s3-libraries</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeGroupIds>software.amazon</includeGroupIds>
+              <outputDirectory>${distribution.directory}/lib/s3</outputDirectory>
             </configuration>
           </execution>
           <!-- Otherwise each node extracts the library into the temporary directory, and a killed node leaks it. -->

@@ -153,6 +153,11 @@ class BackupIT {
         runCommand("restore", "--from", directory, "--verify-only").assertSuccess();
     }
 
+    @Test
+    void loadsS3ClientFromDistributionAndRequiresItsEndpoint() throws Exception {
+        runCommand("backup", "--to", "s3://bucket").assertFailure(1, "needs AWS_ENDPOINT_URL");
+    }
+
     private static CommandResult runCommand(Object... arguments) throws IOException, InterruptedException {
         String login = "--cluster-directory=" + cluster.getClusterDirectory();
         return cluster.runCommand(

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.Map;
 
 /** The blocking form of {@link io.rangeview.backup.format.BackupStorage}, for one kind of location. Thread-safe. */
-interface FileStore {
+public interface FileStore {
     /** @throws java.nio.file.NoSuchFileException if the file does not exist */
     byte[] readFile(String location, String name) throws IOException;
 

@@ -65,9 +65,9 @@ public final class LocationStorage implements BackupStorage {
     }
 
     /** A node that uses no S3 location loads no class of the client. */
-    private synchronized FileStore getS3Store() {
+    private synchronized FileStore getS3Store() throws IOException {
         if (s3Store == null) {
-            s3Store = new S3Store(environment);
+            s3Store = S3ClassLoader.createStore(environment);
         }
         return s3Store;
     }

@@ -14,7 +14,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** Backups in an S3-compatible store, with one object for each file. */
-final class S3Store implements FileStore {
+public final class S3Store implements FileStore {
     static final String SCHEME = "s3://";
 
     private final S3Client client;
@@ -27,7 +27,7 @@ final class S3Store implements FileStore {
         }
     }
 
-    S3Store(Map<String, String> environment) {
+    public S3Store(Map<String, String> environment) {
         this.client = S3Clients.createClient(environment);
     }
 
