@@ -1,0 +1,62 @@
+# Backup and restore
+
+## The problem
+
+A cluster could not survive the loss of all its disks, undo a `DELETE` or change its range count. Copying the data directories needed
+a full outage, and copies taken one node at a time did not start, because old-disk detection rightly rejects them.
+
+## The design
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| What is copied | The rows of one replica of each range | RocksDB's files: three copies, tied to the range count, and compaction changes files whose rows have not changed |
+| Whole logged batches | Snapshots opened while all batch logs are empty, and a check afterwards that none was logged meanwhile | An archive of the Raft logs with a logical clock. It would also give point-in-time restore, but changes every write's entry |
+| Who runs the job | The metadata leader, with one task for each range | Every member its own part, as in a repair. The job would wait for a dead node |
+| How rows are restored | Through the Raft logs into hidden tables, so node loss and moves need no new code | Installing snapshots. It would halve the bytes written, but a snapshot replaces a whole range, with its other tables |
+| Old backups | The operator deletes whole locations | Deleting unreferenced files, which races with running backups and needs the right to delete |
+| S3 client | The AWS SDK with the JDK's HTTP client, configured from environment variables alone | Its default provider chain, which contacts addresses that the operator has not named. So instance roles do not work |
+
+Coordinators hold logged batches back only so that the check succeeds. With the hold removed, two simulated runs at 500 batches a second
+had not finished after six times the usual time. With the check removed too, one of the two default seeds of `BackupFaultTest` restores partial batches.
+
+## What the first version got wrong
+
+| Fault | Fix |
+| --- | --- |
+| Only the change log named changed rows. It lasts three hours, so a daily backup copied everything | Compare the snapshot with the earlier records. Record files without the large cells let it skip the 6.4 KB of each 6.7 KB `nilo` row |
+| Restoring one table read the whole backup twice | Each layer records which files hold which tables |
+| Ten seconds of storage failures ended a job, however much it had done | A job that has made progress tolerates two minutes |
+| A second cluster could back up to an occupied location, and a restore then returned its rows | The first cluster reserves the location |
+| The S3 client was created lazily, and assumed to cost nothing. But both JVMs of a node's start opened its 30 jars: a median of 4.08 s against 3.78 s without them, in nine alternating starts on two busy cores. Memory was equal | The jars are in `lib/s3`, with a class loader of their own |
+
+## Checks
+
+`BackupFaultTest` passed 218 further seeds. `drill backup` passed with a directory and with SeaweedFS 4.18; with
+`--restore-stale-backup` it reported 3,461 wrong rows.
+
+## Speed
+
+Four nodes of 4 cores and 4 GB on one machine, `projected`, 10,000 writes/s, one run each. Cells are MB/s a node, and write p99 in ms.
+
+| `drill backup` | No job | First backup | Backup through a kill | Restore without views | With views, three idle nodes |
+| --- | --- | --- | --- | --- | --- |
+| 2.0 GB, all on one disk, restore paced like a read | 27 | 71; 117 | 64; 101 | 24; 126 | 26 |
+| 1.4 GB, location in memory | 7.5 | 54; 229 | 85; 68 | 23; 107 | 26 |
+| 1.4 GB, data and location in memory | 4.8 | 95; 104 | 104; 123 | 37; 135 | 21 |
+
+The disk writes 700 MB/s for all nodes. A restore writes each byte six times, to three logs and three stores, which allows 29 MB/s a node.
+After the first run, restored rows were made to wait for the store's flushes. The longest write fell from 600 to 246 ms, but a fix of
+garbage collection pauses came in between, so the gain of this change alone is not known.
+
+The next guess was that four tasks a node are too many, or that fresh pages of the location are slow. Both were wrong. Jobs in a row on one
+cluster, all in memory:
+
+| Job | Tasks a node | MB/s a node | Write p99 of the worst second |
+| --- | --- | --- | --- |
+| Another process writes as many files | | 99 | 27 |
+| The process's first backup | 4 | 66 | 294 |
+| Later full backups | 1; 2; 4; 2 | 140; 265; 310; 264 | 25; 32; 45; 32 |
+| Restores | 1; 4; 2 | 41; 39; 40 | 246; 303; 235 |
+
+So only a process's first seconds of backing up are slow, probably from class loading and compilation. Four tasks stay, because an object
+store has a longer round trip than memory.
