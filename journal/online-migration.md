@@ -51,6 +51,24 @@ time. Now every column is followed to its end.
 A fix with the source's write times would lose to a value or tombstone that only the target has. So it has the time of the read,
 and write times are not compared.
 
+## Against Cassandra 5.0.9
+
+`scripts/test-migration --rows 8000`, with one node of each kind and all clients on two cores. Two parts were copied at once.
+
+| Scenario | Rows that differed, `USING TIMESTAMP` | With driver timestamps | After `--fix` |
+| --- | --- | --- | --- |
+| The procedure | 0 | 0 | Not run |
+| 2% of the writes skip Rangeview | 95 | 124 | 0 |
+| Without `--keep-writetime` | 3,083 | 3,065 | 0 |
+
+One earlier run of the procedure ended with 2 different rows. Each was the last write of a writer thread that then stopped: the script
+did not retry errors, and its own failure hid theirs. On another freshly started node, the two imports caused 14 `Overloaded` answers to the
+writers; with retries that run had no difference. So an import at its default concurrency can crowd out the application on a small
+cluster.
+
+The page's own commands also moved 200,000 rows, with logins and with TLS to Rangeview, beside 6,385 dual writes of the Java driver
+that included conditional ones. No row differed, and the comparison took 17 s.
+
 ## Spreadsheets
 
 LibreOffice 7.4 converts quoted fields too, so quoting does not keep `00150`. An apostrophe stays visible. `="00150"` kept all
