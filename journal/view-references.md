@@ -26,8 +26,11 @@ read index after the view row was read, so it is never the older one. The newer 
 
 - Omitting every newer row whose key differs would be wrong. A row that moves within the keys of one page would be in
   neither position, which matches no state that it ever had. So it is sorted into its new position.
-- A result counts referenced bytes toward its limit of 1 MiB, and ends before its 33rd changed row. The query layer already
-  continues after a short or empty result, so paging, `LIMIT`, filters and aggregates needed no change.
+- A result counts referenced bytes toward its limit of 1 MiB, and ends once its changed rows take as much again.
+- A result first ended before its 33rd changed row, and stayed short when a row had left it. The query layer then continued in a
+  later snapshot of the view. On three nodes, while writes moved the 200 rows of a partition, 46 of 318 unpaged reads returned a
+  row twice or missed one, and none of 358 with copies. Changed rows are now read 32 at a time, and a result that is short of
+  its row limit is read again with twice as many view rows.
 - A read that meets no selected reference takes the same path as with copies. Otherwise the replica starts again and returns
   stored records, so that the coordinator can apply TTLs to the fetched elements of a collection.
 

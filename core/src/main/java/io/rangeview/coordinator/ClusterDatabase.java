@@ -245,17 +245,14 @@ public final class ClusterDatabase implements Database {
         if (view == null) {
             return startRead(range, new RangeRequest.BaseRead(request));
         }
-        RangeRequest viewRead = new RangeRequest.ViewRead(request, false);
         if (!view.referencesLargeCells()) {
-            return startRead(range, viewRead);
+            return startRead(range, new RangeRequest.ViewRead(request, false));
         }
         Table baseTable = getMetadata().schema().findTable(view.baseTableId());
         if (baseTable == null) {
             return CompletableFuture.failedFuture(RequestException.createStaleSchema(table.id()));
         }
-        return startRead(range, viewRead)
-                .thenCompose(result -> ReferenceResolver.resolveResult(
-                        getCoordinator(range), this::startRead, baseTable, request, requireNonNull(result)));
+        return new ReferenceResolver(getCoordinator(range), this::startRead, layout, baseTable, request).readRows();
     }
 
     private static ReadResult addLaterRanges(ReadResult result, KeyRange readKeys, KeyRange requestedKeys) {

@@ -21,27 +21,28 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Completes one result of a view that references large cells. It runs on the loop of the shard that read the view.
+ * Performs one read of a view that references large cells. It resolves them on the loop of the shard that read the view.
  *
  * <ol>
  *   <li>It fetches the referenced values by their hashes, with one request to each node. That needs no Raft read index, and
  *       gives exactly the rows that a view with copies would hold.
  *   <li>If a value is gone, its row is derived again from a linearizable read of the base row. That read starts after the view
  *       row was read, so it is never the older of the two.
+ *   <li>If newer rows have left the result, so that it is short of {@code rowLimit}, the read starts again with twice as many view
+ *       rows. Continuing in a later snapshot of the view instead could return a moved row twice, or miss it.
  * </ol>
  *
  * <p>A request of step 1 belongs to the range of its first cell. If it is repeated on another replica of that range, the cells
  * that this node does not hold go to step 2.
  */
 final class ReferenceResolver {
-    /** Bounds the requests and the memory of step 2. The result ends before any further such row. */
+    /** Bounds the concurrent requests of step 2. */
     private static final int MAX_CURRENT_ROW_READS = 32;
 
     private final ShardCoordinator coordinator;
     private final RangeReader rangeReader;
     private final ReadRequest request;
-    private final int baseTableId;
-    private final ReferencingResult result;
+    private final Table baseTable;
     private final RangeLayout layout;
 
     /** Sends a request to the replicas of a range. */
@@ -52,45 +53,57 @@ final class ReferenceResolver {
 
     private record PendingCell(ReferencingRow row, ReferencedCell cell) {}
 
-    private ReferenceResolver(
+    ReferenceResolver(
             ShardCoordinator coordinator,
             RangeReader rangeReader,
+            RangeLayout layout,
             Table baseTable,
-            ReadRequest request,
-            ReadResult viewResult) {
+            ReadRequest request) {
         this.coordinator = coordinator;
         this.rangeReader = rangeReader;
+        this.layout = layout;
+        this.baseTable = baseTable;
         this.request = request;
-        this.baseTableId = baseTable.id();
-        this.result = new ReferencingResult(baseTable, request, viewResult);
-        this.layout = coordinator.getEnvironment().metadata().get().getLayout();
     }
 
-    /** Returns {@code viewResult} without base references. Any thread may call this. */
-    static CompletableFuture<@Nullable ReadResult> resolveResult(
-            ShardCoordinator coordinator,
-            RangeReader rangeReader,
-            Table baseTable,
-            ReadRequest request,
-            ReadResult viewResult) {
-        if (!viewResult.hasBaseReferences()) {
-            return CompletableFuture.completedFuture(viewResult);
+    /** Returns the result of the request, without base references. Any thread may call this. */
+    CompletableFuture<@Nullable ReadResult> readRows() {
+        return readView(request.rowLimit());
+    }
+
+    private CompletableFuture<@Nullable ReadResult> readView(int viewRowLimit) {
+        int viewRange = layout.getRange(RowKeys.getToken(request.keys().start()));
+        return rangeReader
+                .startRead(viewRange, new RangeRequest.ViewRead(request.withRowLimit(viewRowLimit), false))
+                .thenCompose(viewResult -> handleViewResult(requireNonNull(viewResult), viewRowLimit));
+    }
+
+    private CompletableFuture<@Nullable ReadResult> handleViewResult(ReadResult viewResult, int viewRowLimit) {
+        if (viewResult.hasBaseReferences()) {
+            return CompletableFuture.completedFuture(viewResult)
+                    .thenComposeAsync(result -> resolveRows(result, viewRowLimit), getLoop());
         }
-        return CompletableFuture.supplyAsync(
-                        () -> new ReferenceResolver(coordinator, rangeReader, baseTable, request, viewResult),
-                        getLoop(coordinator))
-                .thenComposeAsync(ReferenceResolver::resolveRows, getLoop(coordinator));
+        // In step 3, the view may have lost its references meanwhile. Such a result has no keys at which to truncate
+        // it.
+        return viewResult.rowCount() > request.rowLimit() ? readRows() : CompletableFuture.completedFuture(viewResult);
     }
 
-    private static Executor getLoop(ShardCoordinator coordinator) {
+    private Executor getLoop() {
         return coordinator.getEnvironment().runtime().loop();
     }
 
-    private CompletableFuture<@Nullable ReadResult> resolveRows() {
-        return fetchValues().thenCompose(_ -> readCurrentRows()).thenApply(_ -> result.buildResult());
+    private CompletableFuture<@Nullable ReadResult> resolveRows(ReadResult viewResult, int viewRowLimit) {
+        ReferencingResult result = new ReferencingResult(baseTable, request, viewResult);
+        boolean endsAtRowLimit = viewResult.rowCount() == viewRowLimit && viewResult.remainingKeys() != null;
+        return fetchValues(result).thenCompose(_ -> readCurrentRows(result)).thenCompose(_ -> {
+            ReadResult resolvedResult = result.buildResult();
+            boolean needsMoreRows =
+                    endsAtRowLimit && resolvedResult.rowCount() < request.rowLimit() && result.isResolved();
+            return needsMoreRows ? readView(2 * viewRowLimit) : CompletableFuture.completedFuture(resolvedResult);
+        });
     }
 
-    private CompletableFuture<Void> fetchValues() {
+    private CompletableFuture<Void> fetchValues(ReferencingResult result) {
         Map<Long, List<PendingCell>> cellsByNodeId = new LinkedHashMap<>();
         for (ReferencingRow row : result.getRows()) {
             for (ReferencedCell cell : row.getCells()) {
@@ -106,7 +119,7 @@ final class ReferenceResolver {
     private CompletableFuture<Void> fetchBatch(long nodeId, List<PendingCell> batch) {
         List<ReferencedCell> cells = batch.stream().map(PendingCell::cell).toList();
         return sendRequest(
-                batch.getFirst().row(), new RangeRequest.CellRead(baseTableId, request, nodeId, cells), reply -> {
+                batch.getFirst().row(), new RangeRequest.CellRead(baseTable.id(), request, nodeId, cells), reply -> {
                     List<byte @Nullable []> values = Values.decodeFields(reply.rows());
                     for (int index = 0; index < batch.size(); index++) {
                         batch.get(index).row().setValue(cells.get(index), values.get(index));
@@ -114,22 +127,23 @@ final class ReferenceResolver {
                 });
     }
 
-    private CompletableFuture<Void> readCurrentRows() {
-        return CompletableFuture.allOf(result.getRows().stream()
-                .filter(row -> !row.isResolved())
-                .limit(MAX_CURRENT_ROW_READS)
-                .map(row -> sendRequest(
-                        row,
-                        new RangeRequest.CurrentRowRead(baseTableId, request, row.getBaseKey()),
-                        row::setCurrentRow))
-                .toArray(CompletableFuture<?>[]::new));
+    private CompletableFuture<Void> readCurrentRows(ReferencingResult result) {
+        List<ReferencingRow> rows = result.listUnresolvedRows(MAX_CURRENT_ROW_READS);
+        CompletableFuture<Void> reads =
+                CompletableFuture.allOf(rows.stream().map(this::readCurrentRow).toArray(CompletableFuture<?>[]::new));
+        return rows.size() < MAX_CURRENT_ROW_READS ? reads : reads.thenCompose(_ -> readCurrentRows(result));
+    }
+
+    private CompletableFuture<Void> readCurrentRow(ReferencingRow row) {
+        return sendRequest(
+                row, new RangeRequest.CurrentRowRead(baseTable.id(), request, row.getBaseKey()), row::setCurrentRow);
     }
 
     private CompletableFuture<Void> sendRequest(
             ReferencingRow row, RangeRequest baseRequest, Consumer<ReadResult> replyHandler) {
         return rangeReader
                 .startRead(getBaseRange(row), baseRequest)
-                .thenAcceptAsync(reply -> replyHandler.accept(requireNonNull(reply)), getLoop(coordinator));
+                .thenAcceptAsync(reply -> replyHandler.accept(requireNonNull(reply)), getLoop());
     }
 
     private int getBaseRange(ReferencingRow row) {

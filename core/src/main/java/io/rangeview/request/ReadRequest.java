@@ -93,6 +93,10 @@ public record ReadRequest(
         return copyRequest(newKeys, rowLimit, bucketCount, includesStaticOnlyRows, nowSeconds);
     }
 
+    public ReadRequest withRowLimit(int newRowLimit) {
+        return copyRequest(keys, newRowLimit, bucketCount, includesStaticOnlyRows, nowSeconds);
+    }
+
     public ReadRequest withStaticOnlyRows() {
         return copyRequest(keys, rowLimit, bucketCount, true, nowSeconds);
     }

@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * A view replica's result that {@linkplain ReadResult#hasBaseReferences has base references}, while the coordinator resolves
  * them. Not thread-safe.
  *
- * <p>The final result covers the keys up to the first unresolved row. A row that was replaced by a newer one moves to its new
- * key if the result covers that, and is left out otherwise. So the result may be short or empty and still have remaining keys.
+ * <p>The final result covers the keys up to the first unresolved row, and has at most the request's {@code rowLimit}, which the
+ * replica's result may exceed. A row that was replaced by a newer one moves to its new key if the result covers that, and is left
+ * out otherwise. So the result may be short or empty and still have remaining keys.
  */
 public final class ReferencingResult {
     private final ReadRequest request;
@@ -36,16 +37,27 @@ public final class ReferencingResult {
         return rows;
     }
 
+    /** Returns the next rows that need their current base row. There are none once those fill a result. */
+    public List<ReferencingRow> listUnresolvedRows(int maxCount) {
+        long byteCount =
+                rows.stream().mapToLong(ReferencingRow::getCurrentRowBytes).sum();
+        if (byteCount >= RowReader.MAX_RESULT_BYTES / request.bucketCount()) {
+            return List.of();
+        }
+        return rows.stream().filter(row -> !row.isResolved()).limit(maxCount).toList();
+    }
+
+    public boolean isResolved() {
+        return rows.stream().allMatch(ReferencingRow::isResolved);
+    }
+
     /** Returns the result in the form that a view with copies gives. */
     public ReadResult buildResult() {
-        KeyRange keys = request.keys();
         KeyRange remainingKeys = result.remainingKeys();
         List<ProjectedRow> projectedRows = new ArrayList<>(rows.size());
         for (ReferencingRow row : rows) {
             if (!row.isResolved()) {
-                remainingKeys = request.isReversed()
-                        ? keys.withEnd(KeyRange.getSuccessor(row.getKey()))
-                        : keys.withStart(row.getKey());
+                remainingKeys = getKeysFrom(row.getKey());
                 break;
             }
             ProjectedRow projectedRow = row.projectRow();
@@ -62,6 +74,21 @@ public final class ReferencingResult {
                 .filter(row -> remainingKeys == null || !remainingKeys.contains(row.key()))
                 .sorted(request.isReversed() ? order.reversed() : order)
                 .toList();
+        if (coveredRows.size() > request.rowLimit()) {
+            byte[] nextKey = coveredRows.get(request.rowLimit()).key();
+            return createResult(coveredRows.subList(0, request.rowLimit()), getKeysFrom(nextKey));
+        }
+        return createResult(coveredRows, remainingKeys);
+    }
+
+    /** Returns the requested keys from {@code key} on, in the order of the read. */
+    private KeyRange getKeysFrom(byte[] key) {
+        return request.isReversed()
+                ? request.keys().withEnd(KeyRange.getSuccessor(key))
+                : request.keys().withStart(key);
+    }
+
+    private ReadResult createResult(List<ProjectedRow> coveredRows, @Nullable KeyRange remainingKeys) {
         byte[] encodedRows = ProjectedRow.encodeRows(coveredRows, request.bucketCount() > 1);
         return new ReadResult(coveredRows.size(), encodedRows, remainingKeys, result.warnings());
     }

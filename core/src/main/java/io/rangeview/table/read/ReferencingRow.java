@@ -110,6 +110,10 @@ public final class ReferencingRow {
         return currentRow != null || valuesByColumnId.size() == cells.size();
     }
 
+    int getCurrentRowBytes() {
+        return currentRow == null ? 0 : currentRow.rows().length;
+    }
+
     byte[] getKey() {
         return key;
     }

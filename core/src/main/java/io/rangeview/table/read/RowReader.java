@@ -11,7 +11,7 @@ import java.util.List;
 
 /** Answers a {@link ReadRequest} from a snapshot of a base or view store. It blocks on the disk. */
 public final class RowReader {
-    private static final int MAX_RESULT_BYTES = 1 << 20;
+    static final int MAX_RESULT_BYTES = 1 << 20;
     private static final int MAX_EXAMINED_RECORDS = 50_000;
 
     private RowReader() {}

@@ -109,6 +109,39 @@ final class ReferenceViewTest {
                 .endsWith(createRow(5, 1_000, MANIFEST_BYTES));
     }
 
+    /** A second result would come from a later snapshot of the view, in which a returned row may be at an unread key. */
+    @Test
+    void returnsAllRowsInOneResultAlthoughEachHasChanged() {
+        Table view = createStaleView(1);
+        writeRows(0, ROW_COUNT, HOT_DRIVER, id -> ROW_COUNT + id, MANIFEST_BYTES);
+
+        assertThat(ModelRow.decodeRows(view, readPage(view, 1_000)))
+                .isEqualTo(IntStream.range(0, ROW_COUNT)
+                        .mapToObj(id -> createRow(id, ROW_COUNT + id, MANIFEST_BYTES))
+                        .toList());
+    }
+
+    @Test
+    void fillsTheRowLimitAfterARowHasMovedBeyondIt() {
+        Table view = createStaleView(1);
+        writeRows(0, 1, HOT_DRIVER, _ -> 1_000, MANIFEST_BYTES);
+        List<ModelRow> unchangedRows = IntStream.range(1, ROW_COUNT)
+                .mapToObj(id -> createRow(id, id, MANIFEST_BYTES))
+                .toList();
+
+        assertThat(ModelRow.decodeRows(view, readPage(view, 10))).isEqualTo(unchangedRows.subList(0, 10));
+        assertThat(readPages(view, false, 10)).isEqualTo(unchangedRows);
+    }
+
+    @Test
+    void endsAResultWhoseChangedRowsHaveGrownBeyondTheByteLimit() {
+        Table view = createStaleView(1);
+        writeRows(0, 40, HOT_DRIVER, id -> id, 40_000);
+
+        assertThat(readPage(view, ROW_COUNT).rowCount()).isBetween(1, 39);
+        assertThat(readPages(view, false, ROW_COUNT)).hasSize(ROW_COUNT);
+    }
+
     @ParameterizedTest(name = "{0} buckets")
     @ValueSource(ints = {1, 3})
     void continuesAfterRowsThatHaveLeftThePartition(int bucketCount) {
