@@ -69,6 +69,41 @@ buffer, because the table is younger than a minute, and the server is not satura
 Encoding compared each cell's stamp with the 32 before it. A filter of 1,024 bits, which only records with over 12 stamps
 get, cut that from 6.9% to 3.4% of the server's CPU (one profile each). The rest is proportional to the row. To avoid it,
 apply would have to patch encoded records and keep a hash for each cell, which changes the digests; that was not tried.
+A later profile of apply alone, with 100 cells and two views, found no single cause either. Of its time, a third derives
+view rows, 22% encodes the row, 17% decodes it and 9% hashes.
+
+## Deleted rows, schema changes and large collections
+
+Three nodes with `2g` and 64 ranges shared two busy CPUs with a Python client that sent one request at a time. Three
+alternating runs; ms, median (range). CPU is that of all nodes without their compilers, on code that was barely warm.
+
+| Request | Latency before | After | CPU before | After |
+| --- | --- | --- | --- | --- |
+| One more delete, then `LIMIT 1` behind 200,000 deleted rows | 56 (55-63) | 18 (16-20) | 52 (51-54) | 13 (13-14) |
+| `ALTER TABLE` among 200 tables | 410 (401-502) | 110 (98-125) | 551 (541-667) | 93 (80-118) |
+| Adding one element to a set of 100,000 | 225 (196-239) | 47 (46-81) | 404 (325-408) | 85 (81-109) |
+
+**Deleted rows** keep their records for 10 days, and every read scanned them. In one warm run the read alone now took 2.5 ms,
+against 2.3 ms in a partition without deleted rows.
+
+| Option | Verdict |
+| --- | --- |
+| Move the tombstones to keys of their own | Not built. Each insert would need a second lookup, RocksDB would keep its own tombstones until a compaction, and the stored format would change |
+| Remember runs of deleted rows, and let writes invalidate them | Not built. It costs every write, and races with reads of older snapshots |
+| **Remember each run with its log index, and check it against the change log when it is read** | Chosen (`DeletedSpans`). Writes do nothing |
+
+A replica remembers 64 runs. It scans a run again after a restart, or if its range has applied 32,768 entries since the last
+read. `DeletedSpansTest` fails without each of the checks for changed keys, older snapshots and a trimmed change log.
+
+**A schema change** is an entry with the whole schema in every range's log. Each leader encoded the JSON, and each replica
+decoded it and encoded it again for its store. A shard now does that once, and the JSON is compressed. Creating the 200 tables
+took 16 s (14-18) instead of 44 (39-47), and the data directories ended at 145 MiB instead of 1,145. The two changes were not
+measured apart. The cost still grows with the schema; logging only the difference would need each range's previous version.
+
+**An update of a collection** put all its elements into a tree. It now finds its own by binary search and copies the others as
+bytes (`StoredElements`). The stamp filter is also renewed, because a large collection set all its bits. On 40,000 random writes
+the old and the new code gave the same delta chain. **The cost is still proportional to the collection:** its value is one
+stored cell, and all its stamps are decoded and encoded. Only a format with several records for each collection would change that.
 
 ## Not changed
 
@@ -77,3 +112,5 @@ apply would have to patch encoded records and keep a hash for each cell, which c
   could then wait for the disk.
 - **`rows-100kb`** had 805 failed and repeated requests in one 14 s run, on nodes whose write path was not yet compiled.
   The other runs had none. The cause was not identified.
+- **Import** of a million rows of six columns took 91 s on the same two CPUs. The nodes used 127 s of CPU time and
+  the client 43 s, of which parsing was 15%. So it costs what a million single writes cost, and only a bulk write path would help.

@@ -8,8 +8,8 @@ another view key, which reads, sends and stores the manifest on three replicas. 
 ## Options
 
 A view with `large_cells = 'reference'` stores what the base record already holds for a large cell, its XXH3 hash and length,
-and one more byte that marks the kind. Feeds, digests, builds, repairs and peer copies see an ordinary small cell, and needed
-no change. The question was how a read gets the value.
+and one more byte that marks the kind. Feeds, digests, builds, repairs and peer copies see an ordinary small cell.
+The question was how a read gets the value.
 
 | Option | Verdict |
 | --- | --- |
