@@ -169,7 +169,7 @@ class AlterTest {
             ALTER TABLE loans RENAME note TO other                   | not in the primary key
             ALTER TABLE loans RENAME day TO note                     | already exists
             ALTER MATERIALIZED VIEW by_reader WITH buckets = 3       | cannot change
-            ALTER MATERIALIZED VIEW by_reader WITH large_cells = 'copy' | cannot change
+            ALTER MATERIALIZED VIEW by_reader WITH large_cells = 'reference' | cannot change
             ALTER MATERIALIZED VIEW by_reader WITH default_time_to_live = 1 | must be 0
             CREATE TABLE t (a int PRIMARY KEY, b int STATIC)         | without clustering columns
             CREATE TABLE t (a int, b int STATIC, PRIMARY KEY (a, b)) | cannot be static

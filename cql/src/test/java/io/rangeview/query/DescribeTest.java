@@ -32,7 +32,7 @@ class DescribeTest {
                     + " AND default_time_to_live = 60 AND caching = {'rows_per_partition': 10, 'keys': 'NONE'}",
             "CREATE MATERIALIZED VIEW by_reader AS SELECT place FROM loans WHERE reader IS NOT NULL"
                     + " PRIMARY KEY (reader, day, book) WITH max_staleness = 1500ms AND buckets = 4"
-                    + " AND large_cells = 'copy'");
+                    + " AND large_cells = 'reference'");
 
     @Test
     void writesEachObjectAfterThoseThatItUses() {
@@ -65,7 +65,7 @@ class DescribeTest {
                     PRIMARY KEY (reader, day, book)
                     WITH CLUSTERING ORDER BY (day DESC, book ASC)
                     AND buckets = 4
-                    AND large_cells = 'copy'
+                    AND large_cells = 'reference'
                     AND max_staleness = '1500ms';""");
         assertDumpLoadsBack(fixture);
     }

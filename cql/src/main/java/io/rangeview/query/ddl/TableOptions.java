@@ -47,7 +47,7 @@ public final class TableOptions {
         if (view != null && view.bucketCount() != 1) {
             options.put(BUCKETS, String.valueOf(view.bucketCount()));
         }
-        if (view != null && !view.referencesLargeCells()) {
+        if (view != null && view.referencesLargeCells()) {
             options.put(LARGE_CELLS, OptionText.quoteText(formatLargeCells(view)));
         }
         return options;
@@ -80,14 +80,19 @@ public final class TableOptions {
         return 1;
     }
 
-    /** Returns whether a new view references large cells. Its rows depend on it, so {@link #applyOptions} cannot change it. */
+    /**
+     * Returns whether a new view references large cells. Its rows depend on it, so {@link #applyOptions} cannot change it.
+     *
+     * <p>References save the disk space and the writes of the copies. They are off by default, because a read that meets a changed
+     * value no longer shows one snapshot of the view. They suit large values that seldom change. See journal/view-references.md.
+     */
     static boolean parseLargeCells(List<Property> properties) {
         for (Property property : properties) {
             if (property.name().equals(LARGE_CELLS)) {
                 return isReference(property);
             }
         }
-        return true;
+        return false;
     }
 
     static List<String> getWarnings(List<Property> properties) {
