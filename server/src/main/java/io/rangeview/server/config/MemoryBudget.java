@@ -110,6 +110,9 @@ public record MemoryBudget(long totalBytes) {
             options.add("-XX:G1HeapRegionSize=4m");
             // The queues' survivors exceed the default tenth, and a failed evacuation ends in a full collection.
             options.add("-XX:G1ReservePercent=25");
+        } else {
+            // Collections are seconds apart, so what survives two is long-lived. See journal/garbage-collection.md.
+            options.add("-XX:MaxTenuringThreshold=1");
         }
         if (usesHugePages()) {
             options.add("-XX:+UseTransparentHugePages");
