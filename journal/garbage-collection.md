@@ -26,6 +26,31 @@ is recycled, and so is never copied again. The rule for this code: whatever a no
 | Pages for each range | A range with few writes would lose its newest deltas with its oldest, and 768 open pages waste a third of the limit |
 | Encoding on the apply worker, and frames that refer to those bytes | One slow subscriber's queue would hold every batch of which it has a single row |
 
+Three alternating runs on a quiet machine, 1,000,000 rows. The new build also shares view records ([speed.md](speed.md#after-release-010)).
+
+| | Release 0.1.0 | Deltas as bytes |
+| --- | --- | --- |
+| Write p99 at 40,000 writes/s, ms | 18.4, 20.9, 19.7 | 21.6, 29.0, 22.6 |
+| Write p99 at half of the peak, ms | 11.0, 12.2, 12.1 | 11.1, 15.8, 11.6 |
+| CPU per write at 40,000 writes/s, µs | 225, 235, 239 | 241, 249, 247 |
+| Median pause there, ms | 5.2, 5.0, 5.2 | 7.4, 7.2, 7.9 |
+| Peak, writes/s | 60,653; 63,038; 55,850 | 56,775; 57,149; 59,586 |
+
+## Tenuring
+
+Pauses were still longer than the release's. In one age table, 30 of the 31 MB that a pause copied had been copied before: G1 promotes an
+object only after 15 collections. Heaps above 2 GiB now have `MaxTenuringThreshold=1`. Smaller ones collect so often that queued requests
+would be promoted, and were not measured. Three alternating runs, which also differ by a cheaper stall check:
+
+| At 30,000 writes/s | Threshold 15 | Threshold 1 |
+| --- | --- | --- |
+| Median pause, ms | 9.2, 7.4, 9.1 | 4.5, 3.6, 4.7 |
+| Write p99, ms | 16.2, 19.6, 17.4 | 11.6, 14.6, 15.5 |
+| View lag p99, ms | 22.6, 41.9, 29.6 | 18.6, 20.0, 27.5 |
+
+At 44,000 writes/s the median pause fell from 7.2-7.4 to 4.9-6.5 ms, and write p99 showed no gain: 31-34 against 24-47 ms. One node with
+the parallel collector used as much CPU in its event loop and workers as the five with G1.
+
 ## What remains
 
 Pauses of 40 to 130 ms occur while the heap is first touched, and nearly all their time is system time: on this virtual machine the host

@@ -67,3 +67,42 @@ the peak unchanged; they came with the chain exchange after each batch, whose ow
 38 ms, where the run with 200,000 rows had shown 16. Tuning on the small table was a mistake: the tail probably comes from
 flushes and compactions, which that table hardly has. What followed is in [write-buffer.md](write-buffer.md),
 [flush-pacing.md](flush-pacing.md) and [thread-priorities.md](thread-priorities.md).
+
+## After release 0.1.0
+
+The target is 84,000 writes/s on 12 cores with a write p99 of 20 ms. That limit holds up to about two thirds of the peak, so the peak would
+have to cost about 95 µs a write. It costs about twice that. Shares of one node's CPU over 150 s at the peak, with 2,000,000 rows, on a busy
+machine and before the [row cache](beyond-memory.md). Most loaded manifests were cut to 1 KiB, so that a copy of the loaded cluster fitted the disk.
+
+| Share | Work |
+| --- | --- |
+| 27% | The event loop (up to 35% on nodes that were not the slowest). Sockets are about a third of it, and no other part reaches 3% |
+| 19% | View pages, 7% of it seeks in the 4 to 11 files of level 0 and the levels below |
+| 17% | Compactions, flushes and blob collection |
+| 11% | Base rows read from RocksDB |
+| 8% | Searches and inserts in the write buffers |
+| 5% | The Raft log |
+| 4% | Encoding base rows, deriving view rows, hashing |
+
+Storage is over half. The event loop and the log alone take 63 to 68 µs at the peak of a quiet machine, which would allow 180,000 writes/s.
+A page row costs about 4 µs under this load, not 1, and three quarters of that is RocksDB's merge of sorted runs. So the target needs another
+store for view rows, and not a faster request path.
+
+Where only CPU mattered, each node of one cluster got another variant. Equal nodes differ by about 3% in CPU per write, but by up to 15% in
+pages, because partitions differ in load. One run each:
+
+| Variant | Result | Kept |
+| --- | --- | --- |
+| [Deltas as bytes, and early tenuring](garbage-collection.md) | GC threads fell from 11-26 µs a write to under 1 | Yes |
+| Views with equal cells share one record and its hash | Encoding and deriving fell from 5.1% to 4.5% of the CPU, in separate runs | Yes |
+| Workers' `/proc` files stay open | The stall check was 0.7% of the CPU, most of it reading those files. Its gain by itself was not measured | Yes |
+| Less inlining (`InlineSmallCode=1000` and two more) | A fifth less compilation, of 27 CPU seconds a node, and no gain afterwards | No |
+| Write buffers of twice the size | Storage took 6% less | No: the memory budget has no room |
+| The same, twice the block cache, and unpartitioned indexes and filters | Storage took 18% less, on the node with the fewest pages | No: 1 GiB over the budget |
+| `mmap` reads | Pages 15% less; base reads 6% less in one run, and twice as much in another | No |
+| `HyperClockCache`; view blocks of 8 KiB; an unpartitioned view index; a larger `malloc` thread cache | Within the noise | No |
+| Turns of at least 0.6, 1 and 1.5 ms | CPU 2, 2 and 5% less; a leader's median write took 5.3, 6.6 and 8.1 ms instead of 4.6 | No |
+
+We had guessed that CPU per write is so much higher below the peak because of system calls and wake-ups. But turns five times as long
+saved only 5%, and pure computation, such as deriving view rows, was slower by the same factor. The likely cause is that a virtual CPU
+which idles loses its caches; the machine has no counters to confirm it.

@@ -61,3 +61,23 @@ the tail more than its short pauses shortened it. Huge pages, which had shown no
 - Maintenance gets less of a busy node: with these priorities and its [pacer](maintenance-pacing.md), a restore under load fell
   from 112-121 to 59-77 MB/s on virtual machines.
 - The run that should have measured `Urgency` by itself was spoiled by a contended host.
+
+## A second search
+
+Six runs of six nodes on a quiet machine at 44,000 writes/s, with 1,000,000 rows. The variant changed every second in random order. A cell
+is the median of the runs, and their range, for the p99 of a run's median second.
+
+| Variant | Write, ms | View lag, ms |
+| --- | --- | --- |
+| Unchanged | 27 (19-41) | 54 (37-77) |
+| Storage threads under `SCHED_IDLE` | 17 (12-31) | 29 (19-56) |
+| A thread at nice 0 for leaders' apply, and follower tasks of 32 entries | 21 (16-32) | 46 (18-65) |
+| Syncs every 1 ms | 24 (15-48) | 54 (20-93) |
+| The optimizing compiler at nice 10 | 26 (18-36) | 42 (33-109) |
+
+`SCHED_IDLE` beat the unchanged priorities in all six runs, and is the most promising next step. It is not used, because one second does not show
+its cost: at a sustained peak, level 0 already grows to 11 files at nice 12, and a thread cannot leave that class again. The thread for leaders
+was also ahead in all six, but not in a run on a busy machine, and a leader's own p99 from proposal to answer did not fall consistently.
+
+On the busy machine, none of these helped: applying on the event loop, time slices from 0.1 to 3 ms, nice 19 for storage, nice 0 for workers,
+pinning the loop and one worker, and 5 ms of slack for followers. Of a leader's p99 of 14 ms, about 10 pass before the commit, and a sync's own p99 is 4.
