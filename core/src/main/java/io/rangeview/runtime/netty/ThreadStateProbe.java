@@ -1,9 +1,11 @@
 package io.rangeview.runtime.netty;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,25 +13,34 @@ import org.jspecify.annotations.Nullable;
  * thread in native code always counts as runnable. Thread-safe.
  */
 final class ThreadStateProbe {
-    private volatile @Nullable Path statusFile;
+    /** Covers the thread's id, its name of at most 15 bytes, and its state. */
+    private static final int STATUS_PREFIX_BYTES = 40;
+
+    private volatile @Nullable FileChannel statusFile;
 
     /** Attaches the probe to the calling thread. Without Linux's /proc, the thread will always count as blocked. */
     void attachToCurrentThread() {
         try {
-            statusFile = Path.of("/proc/thread-self").toRealPath().resolve("stat");
+            statusFile = FileChannel.open(Path.of("/proc/thread-self/stat"));
         } catch (IOException _) {
             statusFile = null;
         }
     }
 
+    void detachFromThread() {
+        CloseHelper.quietClose(statusFile);
+    }
+
     boolean isRunnable() {
-        Path file = statusFile;
+        FileChannel file = statusFile;
         if (file == null) {
             return false;
         }
         try {
+            byte[] status = new byte[STATUS_PREFIX_BYTES];
+            file.read(ByteBuffer.wrap(status), 0);
             // The state follows the thread's name, which is in parentheses.
-            return Files.readString(file, StandardCharsets.ISO_8859_1).contains(") R ");
+            return new String(status, StandardCharsets.ISO_8859_1).contains(") R ");
         } catch (IOException _) {
             return false;
         }

@@ -240,6 +240,7 @@ final class ThreadWorkerPool implements WorkerPool {
                     LockSupport.park(this);
                 }
             }
+            stateProbe.detachFromThread();
         }
 
         private void runQueuedTasks() {
