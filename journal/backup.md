@@ -27,7 +27,7 @@ had not finished after six times the usual time. With the check removed too, one
 | Restoring one table read the whole backup twice | Each layer records which files hold which tables |
 | Ten seconds of storage failures ended a job, however much it had done | A job that has made progress tolerates two minutes |
 | A second cluster could back up to an occupied location, and a restore then returned its rows | The first cluster reserves the location |
-| The S3 client was created lazily, and assumed to cost nothing. But both JVMs of a node's start opened its 30 jars: a median of 4.08 s against 3.78 s without them, in nine alternating starts on two busy cores. Memory was equal | The jars are in `lib/s3`, with a class loader of their own |
+| The S3 client was created lazily, and assumed to cost nothing. But both JVMs of a node's start opened its 30 jars: a median of 4.08 s against 3.78 s without them, in nine alternating starts on two busy cores. Memory was equal | The jars are in `lib/s3`, with a class loader of their own, and a starting node opens none. A second series gave 4.23 s against 4.33 s, within its noise |
 
 ## Checks
 
@@ -60,3 +60,18 @@ cluster, all in memory:
 
 So only a process's first seconds of backing up are slow, probably from class loading and compilation. Four tasks stay, because an object
 store has a longer round trip than memory.
+
+The worst gap was then the restore's latency. Its budget probes only the sender, while the queues are at the receivers. Seven restores in
+turn on one cluster, whose write p99 without a job was 17 to 25 ms:
+
+| Variant | MB/s a node | Write p99 of the worst second | Of the median second |
+| --- | --- | --- | --- |
+| A task sends a chunk's four entries at once | 29; 37 | 518; 275 | 91; 62 |
+| An entry that takes over 40 ms halves the rate | 29; 36 | 89; 100 | 46; 62 |
+| One entry at a time | 42 | 186 | 40 |
+| Both, chosen | 34; 39 | 107; 83 | 41; 54 |
+
+The cost: a cluster that serves clients, and whose commits always take 40 ms, restores at the budget's minimum, about 5 MB/s a node.
+
+The restore misses its targets of 100 MB/s a node and 50 ms. At 40 MB/s each node already logs and stores 120 MB/s, and the number of tasks
+makes no difference. Reaching 100 probably needs rows that bypass the logs.

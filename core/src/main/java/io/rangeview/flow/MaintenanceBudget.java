@@ -17,16 +17,19 @@ public final class MaintenanceBudget {
     private static final int ROW_OVERHEAD_BYTES = 1024;
 
     private static final long PROBE_INTERVAL_NANOS = ServiceLimits.WRITE_LATENCY_NANOS;
+    private static final long SLOW_WRITE_NANOS = 2 * ServiceLimits.WRITE_LATENCY_NANOS;
 
     private final MaintenanceBucket bucket;
     private final ShardRuntime runtime;
     private final QueueProbe probe;
     private long lastChunkNanos;
+    private long lastSlowWriteNanos;
     private boolean isProbing;
 
     public MaintenanceBudget(MaintenanceBucket bucket, ShardRuntime runtime, RaftLog raftLog) {
         this.bucket = bucket;
         this.runtime = runtime;
+        this.lastSlowWriteNanos = runtime.getNowNanos();
         this.probe = new QueueProbe(runtime, raftLog);
     }
 
@@ -53,6 +56,18 @@ public final class MaintenanceBudget {
     /** As {@link #paceRead}, for the cleanup that a store does on a thread of its own. Thread-safe. */
     public void paceStoreWork(long byteCount, Runnable next) {
         runtime.loop().execute(() -> paceRead(MaintenancePriority.SCRUB, byteCount, 0, next));
+    }
+
+    /**
+     * Records the end of a maintenance write to a range, whose queues on other nodes no probe passes. A slow one counts as a
+     * slow probe, unless it started before the previous slow one ended. See journal/backup.md.
+     */
+    public void recordReplicatedWrite(long startNanos) {
+        long nowNanos = runtime.getNowNanos();
+        if (nowNanos - startNanos > SLOW_WRITE_NANOS && startNanos - lastSlowWriteNanos >= 0) {
+            lastSlowWriteNanos = nowNanos;
+            bucket.recordProbe(nowNanos - startNanos);
+        }
     }
 
     private void addChunk(MaintenancePriority priority, long costBytes, boolean isAtMinRate, Runnable next) {

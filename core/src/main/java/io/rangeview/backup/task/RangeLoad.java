@@ -52,13 +52,14 @@ final class RangeLoad {
                 .thenApply(_ -> new TaskResult(null, List.of(), byteCount, rowCount));
     }
 
-    /** Reads a chunk while the previous one is being written. */
+    /** Reads a chunk while the previous one is being written, one entry at a time. */
     private CompletableFuture<Boolean> loadChunk() {
         return reader.readRows()
                 .thenCompose(rows -> steps.runOnWorker(() -> encodeEntries(rows)))
                 .thenCombine(previousChunk, (entries, _) -> {
-                    previousChunk = Steps.collectResults(
-                            entries.stream().map(this::writeEntry).toList());
+                    for (Entry entry : entries) {
+                        previousChunk = previousChunk.thenCompose(_ -> writeEntry(entry));
+                    }
                     return reader.hasMoreRows();
                 });
     }
@@ -110,8 +111,12 @@ final class RangeLoad {
 
     /** Yields whether the write must be repeated. */
     private CompletableFuture<Boolean> attemptWrite(Entry entry) {
+        long startNanos = environment.runtime().getNowNanos();
         return steps.awaitResult(environment.database().writeRestoredRows(entry.range(), entry.write()))
-                .thenApply(_ -> false)
+                .thenApply(_ -> {
+                    environment.budget().recordReplicatedWrite(startNanos);
+                    return false;
+                })
                 .exceptionallyCompose(
                         failure -> BackupException.fromFailure(failure).getKind() == BackupException.Kind.UNAVAILABLE
                                 ? steps.awaitDelay(RETRY_DELAY_NANOS)
