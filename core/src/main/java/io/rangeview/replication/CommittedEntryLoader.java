@@ -9,13 +9,16 @@ final class CommittedEntryLoader {
     private static final int MAX_LOAD_ENTRIES = 4096;
 
     private final GroupLog log;
+    private final EntryBudget budget;
     private final WorkerPool workers;
     private final Runnable loadListener;
     private List<Entry> loadedEntries = List.of();
     private boolean isLoading;
+    private int reservedBytes;
 
-    CommittedEntryLoader(GroupLog log, WorkerPool workers, Runnable loadListener) {
+    CommittedEntryLoader(GroupLog log, EntryBudget budget, WorkerPool workers, Runnable loadListener) {
         this.log = log;
+        this.budget = budget;
         this.workers = workers;
         this.loadListener = loadListener;
     }
@@ -28,15 +31,25 @@ final class CommittedEntryLoader {
             int entryCount = countEntriesWithin(entries, maxBytes);
             if (entryCount < entries.size()) {
                 loadedEntries = entries.subList(entryCount, entries.size());
+            } else {
+                releaseBudget();
             }
             return List.copyOf(entries.subList(0, entryCount));
         }
         if (!isLoading) {
             isLoading = true;
+            releaseBudget();
+            int loadBytes = budget.reserveLoadBytes(maxBytes);
+            reservedBytes = loadBytes;
             long boundedLastIndex = Math.min(lastIndex, firstIndex + MAX_LOAD_ENTRIES - 1);
-            workers.submit(() -> log.readEntries(firstIndex, boundedLastIndex, maxBytes), this::handleLoadedEntries);
+            workers.submit(() -> log.readEntries(firstIndex, boundedLastIndex, loadBytes), this::handleLoadedEntries);
         }
         return List.of();
+    }
+
+    void releaseBudget() {
+        budget.releaseLoadBytes(reservedBytes);
+        reservedBytes = 0;
     }
 
     private void handleLoadedEntries(List<Entry> entries) {

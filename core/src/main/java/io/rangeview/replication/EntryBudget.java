@@ -1,5 +1,6 @@
 package io.rangeview.replication;
 
+import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.log.RaftLog;
 import java.util.Collection;
 
@@ -11,15 +12,15 @@ final class EntryBudget {
     /** Followers stop before leaders, because a majority can commit without them. */
     private static final double MAX_FOLLOWER_BACKLOG_FRACTION = 0.5;
 
+    private final ShardRuntime runtime;
     private final RaftLog raftLog;
-    private final int shardCount;
     private long maxBytes = Long.MAX_VALUE;
     private long equalShareBytes = Long.MAX_VALUE;
+    private long loadBytes;
 
-    /** {@code shardCount} shards write to {@code raftLog}. */
-    EntryBudget(RaftLog raftLog, int shardCount) {
+    EntryBudget(ShardRuntime runtime, RaftLog raftLog) {
+        this.runtime = runtime;
         this.raftLog = raftLog;
-        this.shardCount = shardCount;
     }
 
     void setMaxBytes(long byteCount) {
@@ -38,9 +39,18 @@ final class EntryBudget {
         }
     }
 
-    /** Returns how many of {@code requestedBytes} one group may read from the log for its state machine. */
-    int limitLoadBytes(int requestedBytes) {
-        return (int) Math.min(requestedBytes, equalShareBytes);
+    /**
+     * Reserves and returns the size of one group's read from the log for its state machine: {@code requestedBytes} while any of
+     * the budget is free, and otherwise at most an equal share.
+     */
+    int reserveLoadBytes(int requestedBytes) {
+        int byteCount = loadBytes < maxBytes ? requestedBytes : (int) Math.min(requestedBytes, equalShareBytes);
+        loadBytes += byteCount;
+        return byteCount;
+    }
+
+    void releaseLoadBytes(int byteCount) {
+        loadBytes -= byteCount;
     }
 
     /** Returns whether so many bytes wait for the log's sync that followers must not append. */
@@ -48,11 +58,22 @@ final class EntryBudget {
         return getBacklogFraction() >= MAX_FOLLOWER_BACKLOG_FRACTION;
     }
 
+    /** Runs {@code action} on the shard's loop, after the first sync that leaves the log with space for followers. */
+    void runWhenFollowersMayAppend(Runnable action) {
+        raftLog.requestSync(runtime.loop(), () -> {
+            if (isLogFullForFollowers()) {
+                runWhenFollowersMayAppend(action);
+            } else {
+                action.run();
+            }
+        });
+    }
+
     boolean isLogFullForLeaders() {
         return getBacklogFraction() >= 1;
     }
 
     private double getBacklogFraction() {
-        return (double) raftLog.getUnsyncedBytes() / shardCount / maxBytes;
+        return (double) raftLog.getUnsyncedBytes() / runtime.shardCount() / maxBytes;
     }
 }

@@ -13,6 +13,7 @@ import io.rangeview.raft.RecoveredState;
 import io.rangeview.raft.SyncPoint;
 import io.rangeview.runtime.ShardRuntime;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -36,7 +37,10 @@ final class HostedGroup implements RaftGroup {
     private long durableIndex;
     private long announcedTerm;
     private boolean isScheduled;
+    private @Nullable PendingResend pendingResend;
     private boolean isOpen = true;
+
+    private record PendingResend(long leaderId, Message.Append emptyAppend) {}
 
     HostedGroup(
             HostContext host,
@@ -51,7 +55,8 @@ final class HostedGroup implements RaftGroup {
         this.log = log;
         ShardRuntime runtime = host.runtime();
         notifier = new StateMachineNotifier(stateMachine, reads, () -> isOpen);
-        loader = new CommittedEntryLoader(log, runtime.foregroundWorkers(), this::handleLoadedCommits);
+        loader = new CommittedEntryLoader(
+                log, host.entryBudget(), runtime.foregroundWorkers(), this::handleLoadedCommits);
         RecoveredState state = log.recoverState(epoch);
         quorumWait = new QuorumWait(groupId, state.hardState().term() == 0, host.transport(), host.diskEvidence());
         node = new RaftNode(
@@ -143,7 +148,7 @@ final class HostedGroup implements RaftGroup {
             return List.of(); // maintainLog requires a snapshot.
         }
         long lastIndex = Math.min(node.getCommitIndex(), node.getFirstCachedIndex() - 1);
-        return loader.takeEntries(afterIndex + 1, lastIndex, host.entryBudget().limitLoadBytes(maxBytes));
+        return loader.takeEntries(afterIndex + 1, lastIndex, maxBytes);
     }
 
     @Override
@@ -202,9 +207,14 @@ final class HostedGroup implements RaftGroup {
     }
 
     void handleMessage(long senderId, int messageEpoch, Message message) {
-        boolean isDropped =
-                message instanceof Message.Append && host.entryBudget().isLogFullForFollowers();
-        if (messageEpoch == epoch && !isDropped) {
+        if (messageEpoch != epoch) {
+            return;
+        }
+        if (message instanceof Message.Append append
+                && !append.entries().isEmpty()
+                && host.entryBudget().isLogFullForFollowers()) {
+            dropEntries(senderId, append);
+        } else {
             node.handleMessage(senderId, message);
             scheduleFlush();
         }
@@ -290,8 +300,31 @@ final class HostedGroup implements RaftGroup {
     void close() {
         node.prepareToClose();
         isOpen = false;
+        loader.releaseBudget();
         reads.failReads();
         scheduleFlush();
+    }
+
+    /**
+     * Once the log has space, handles an empty append that follows the dropped one. Its rejection makes the leader send the
+     * entries again without waiting for a heartbeat.
+     */
+    private void dropEntries(long leaderId, Message.Append append) {
+        if (pendingResend == null) {
+            host.entryBudget().runWhenFollowersMayAppend(this::requestResend);
+        }
+        Entry lastEntry = append.entries().getLast();
+        LogPosition end = new LogPosition(lastEntry.index(), lastEntry.term());
+        pendingResend = new PendingResend(
+                leaderId, new Message.Append(append.term(), append.generation(), end, append.commitIndex(), List.of()));
+    }
+
+    private void requestResend() {
+        PendingResend resend = Objects.requireNonNull(pendingResend);
+        pendingResend = null;
+        if (isOpen) {
+            handleMessage(resend.leaderId(), epoch, resend.emptyAppend());
+        }
     }
 
     private void handleLoadedCommits() {
@@ -305,7 +338,7 @@ final class HostedGroup implements RaftGroup {
     private final class Output implements RaftOutput {
         @Override
         public void sendMessage(long recipientId, Message message) {
-            // A rejection makes the leader send the dropped entries again. Each heartbeat causes another.
+            // A rejection would make the leader send entries that are dropped again.
             if (!(message instanceof Message.Rejection && host.entryBudget().isLogFullForFollowers())) {
                 host.outbox().addMessage(recipientId, groupId, epoch, message);
             }

@@ -74,7 +74,7 @@ public final class RaftHost {
         audit = new DiskAudit(runtime, raftLog);
         outbox = new Outbox(transport, audit);
         scheduler = new TurnScheduler(runtime.loop(), raftLog, outbox, audit);
-        entryBudget = new EntryBudget(raftLog, runtime.shardCount());
+        entryBudget = new EntryBudget(runtime, raftLog);
         context = new HostContext(
                 runtime,
                 transport,

@@ -101,6 +101,17 @@ class RaftHostTest {
     }
 
     @Test
+    void requestsDroppedEntriesWithoutWaitingForHeartbeat() {
+        third.getHost(0).setMaxEntryBytes(100);
+        third.process.getDisk().setLatencyNanos(Duration.ofMillis(10).toNanos());
+        for (int attempt = 0; attempt < 10; attempt++) {
+            cluster.commitCommands(0, 2);
+            assertThat(cluster.measureDuration(() -> cluster.waitUntilApplied(0)))
+                    .isLessThan(Duration.ofMillis(50));
+        }
+    }
+
+    @Test
     void reportsFullLogWhileLeadersDiskStalls() {
         first.getHost(0).setMaxEntryBytes(10_000);
         first.process.getDisk().setLatencyNanos(Duration.ofSeconds(2).toNanos());
