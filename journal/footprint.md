@@ -49,7 +49,7 @@ the minimum is `512m`; accounting for each of these owners would have been more 
 
 A node with `1g` exited while 2,000,000 rows were loaded into six nodes, and its log was lost. The same load, repeated, ended no
 node, but each had 2 to 9 full collections of about 120 ms. Pausing a node or taking its CPU ended none either. Delaying the log's
-`fdatasync` by 1, 2, 4 and 8 s (`strace -e inject`) on one of three nodes did, at `768m`. The heap dump held log entries in the
+`fdatasync` by 1, 2, 4 and 8 s (`strace -e inject`) on one of three nodes did, in two of two runs at `768m`. The first heap dump held log entries in the
 groups' caches (38 MiB), the unsynced frame (32) and the reads for apply (14). Each had a limit for each group and none for the node,
 and a leader went on proposing while its followers committed without it. That the first exit had this cause is an inference.
 
@@ -64,6 +64,11 @@ leader send them again, and a leader refuses writes. One run each, of a load wit
 | Before | `1g` | No | 20 | 338 of 504 |
 | With both | `1g` | No | 17 | 312 |
 | And `G1ReservePercent=25` | `1g` | No | 6 | 305 |
+| And the lower limits | `512m`; `768m`; `1g` | No | 24; 11; 2 | 150 of 216; 237; 289 |
+
+The first version made a follower with a slow disk catch up ten times more slowly, which `ViewMaintenanceFaultsTest` found. We blamed
+its wait for a heartbeat, and it now asks for dropped entries as soon as the log has space. That was not enough: each group also read only
+an equal share of the budget for an apply task. It now gets a whole read while any of the budget is free.
 
 ## Start
 
