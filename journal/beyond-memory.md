@@ -64,3 +64,6 @@ Three nodes on six cores in 3.75 GiB, three alternating runs of 40 s at the peak
 **The target is missed by a factor of two.** Compactions lag at the peak; at 8,000 writes/s the figure is 17 to 21 KiB. Write p99 was
 50 to 56 ms at that rate. At 5,000 it was 18 ms before and 23 after, in one run each, the second while the disk was 70% slower. So no gain
 within the service limits is shown. Compressing the views' last level might halve their bytes; our run ended before that level was rewritten.
+
+The six nodes with whole manifests, run once more with `scripts/benchmark --cgroup`, peaked at 15,652 writes/s, against 16,722 in the first run.
+At half of that, write p99 was 40 ms. Other work kept the machine busy, and the two runs were not alternated, but **they do not confirm the gain**.
