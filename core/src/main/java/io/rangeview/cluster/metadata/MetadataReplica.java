@@ -28,9 +28,6 @@ final class MetadataReplica implements StateMachine {
     /** The pause after a write, which limits rewrites of a large file to 10 MB/s. */
     private static final long WRITE_PAUSE_NANOS_PER_BYTE = 100;
 
-    /** More members make more changes, and each visible change costs every shard a pass over the range map. */
-    private static final long WRITE_PAUSE_NANOS_PER_MEMBER = 300_000;
-
     private final ShardRuntime runtime;
     private final RaftHost raftHost;
     private final DurableFile file;
@@ -180,8 +177,7 @@ final class MetadataReplica implements StateMachine {
             group.setDurableIndex(snapshot.position().index());
         }
         changeListeners.forEach(Runnable::run);
-        long pauseNanos = content.length * WRITE_PAUSE_NANOS_PER_BYTE
-                + snapshot.getMetadata().members().size() * WRITE_PAUSE_NANOS_PER_MEMBER;
+        long pauseNanos = content.length * WRITE_PAUSE_NANOS_PER_BYTE;
         runtime.loop().schedule(pauseNanos, () -> {
             isWriting = false;
             writeState();

@@ -54,8 +54,11 @@ final class CopyTask {
 
     /** Forgets the feeds that have finished or closed, and returns whether the task has ended. */
     boolean removeFinishedFeeds() {
+        if (isBusy) {
+            return false; // Every acknowledgement leads here, and a task has a feed for each node of a rack.
+        }
         feeds.removeIf(feed -> feed.getStage() != OutgoingFeed.Stage.COPYING);
-        return feeds.isEmpty() && !isBusy;
+        return feeds.isEmpty();
     }
 
     /** Returns whether the task waits for slow feeds only. */
@@ -70,12 +73,15 @@ final class CopyTask {
     }
 
     void readChunkIfReady() {
-        List<OutgoingFeed> activeFeeds = feeds.stream()
-                .filter(feed -> !feed.hasLackedCreditFor(SLOW_FEED_NANOS))
-                .toList();
-        if (isBusy || activeFeeds.isEmpty() || !activeFeeds.stream().allMatch(OutgoingFeed::hasCredit)) {
+        if (isBusy || feeds.stream().anyMatch(feed -> !feed.hasCredit() && !feed.hasLackedCreditFor(SLOW_FEED_NANOS))) {
             return;
         }
+        List<OutgoingFeed> activeFeeds =
+                feeds.stream().filter(OutgoingFeed::hasCredit).toList();
+        if (activeFeeds.isEmpty()) {
+            return;
+        }
+
         isBusy = true;
         List<CopyReader.Destination> destinations =
                 activeFeeds.stream().map(this::createDestination).toList();

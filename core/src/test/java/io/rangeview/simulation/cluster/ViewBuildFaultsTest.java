@@ -10,6 +10,7 @@ import io.rangeview.simulation.SimulatedStore;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.WriteSet;
+import io.rangeview.view.subscriber.IncomingFeed;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +44,10 @@ final class ViewBuildFaultsTest {
                 Values.encodeInt(DRIVER_VIEW.id() + 1),
                 false,
                 false)) {
-            assertThat(records.next()).isTrue();
+            // One range waits for its turn, and has no progress to lose.
+            do {
+                assertThat(records.next()).isTrue();
+            } while (!hasProgress(records));
             writes.put(Family.STATE, records.getKey(), new byte[] {-1, -1});
         }
         store.write(writes);
@@ -71,6 +75,14 @@ final class ViewBuildFaultsTest {
 
         cluster.assertConvergence(stopCount);
         assertThat(writeSizes).allMatch(byteCount -> byteCount < rowBytes * stopCount / 4);
+    }
+
+    private boolean hasProgress(StoreIterator feedRecords) {
+        IncomingFeed feed = IncomingFeed.decode(
+                feedRecords.getKey(),
+                feedRecords.getValue(),
+                machine.getMetadata().getLayout());
+        return feed.findPosition(0).cursor() > 0;
     }
 
     /** Cuts the power of all nodes after the build's first checkpoints, when more than half of the rows are copied. */
