@@ -1,0 +1,82 @@
+# What a build, a restore and a repair cost a large cluster
+
+## Problem
+
+At 300 nodes, writes failed in the first 20 s of a restore and of a build, and near the end of a repair. At 60 none did. The
+census measured only steady state, and only the mean node. It now runs the three events, and also reports the busiest node:
+`scripts/simulate census 90 2048 2 build restore repair`.
+
+**The 300 nodes were not run again.** The costs below are real and are gone, but their share in those failures is unknown.
+
+## Causes and changes
+
+| Cost | Change | By itself |
+| --- | --- | --- |
+| Every node is a learner of the metadata group, and reports its progress. Each report cost the leader an append, an acknowledgement and a commit for every node. At 300 nodes and 50 reports a second, that is 45,000 messages a second on one event loop, by calculation | The leader proposes in rounds, 1 ms apart for each member. A lone command does not wait | Raft messages for each member when all report: 31 to 5 at 12 nodes, and 95 to 5 at 36 |
+| A peer copy sent four rounds of urgent probes, and each took a read index of every range in the cluster | With more than 12 sources, those probes wait for the periodic rounds | Raft messages above idle while one of 42 nodes is removed: 9,058 to 725, together with the row above |
+| After any change of a feed, the next proof made the gate read all R feeds again, and a node gets 2N/3 proofs a second | `GateSummary` reads only the changed feeds | It was 12% of all CPU time in a restore at 90 nodes |
+| Every node read all feeds after each metadata change, and a move's target every 50 ms, to find the ranges that await a copy | `ViewFeeds` keeps the candidates | It was 7% |
+| A 1 MiB chunk of a build went to N/3 nodes: a few rows each, a store write and an immediate acknowledgement | Chunks grow with the destinations, up to 8 MiB, and their acknowledgements are deferrable | An eighth of the frames from 192 nodes on, by calculation |
+
+Messages that a node sends in a second of the event, at 100 writes a second, with two views. One run each. "After" also has the changes of
+[packets and turns](packets-and-turns.md). The tables are nearly empty, so each event takes 0.6 to 2 s and shows its fixed costs.
+
+| | 30 nodes, 512 ranges: median, busiest | After | 90 nodes, 2,048 ranges | After |
+| --- | --- | --- | --- | --- |
+| Writes only | 2,336, 2,557 | 1,836, 2,124 | 2,433, 3,117 | 1,935, 2,215 |
+| Build | 4,665, 8,365 | 3,218, 3,673 | 8,037, 17,964 | 7,489, 8,755 |
+| Restore | 7,689, 8,345 | 2,419, 3,058 | 4,589, 18,158 | 2,034, 3,118 |
+| Repair | 2,455, 9,872 | 1,980, 2,827 | 2,683, 23,649 | 2,119, 3,547 |
+
+The empty restore at 90 nodes now takes 2.0 s instead of 1.0. A build still needs a last frame and its acknowledgement for each node
+and base range.
+
+## The JIT compiler
+
+Real processes show a cost that the simulation cannot. The first build or restore of a JVM takes new branches, and much of the hot code is compiled
+again. One run each, on loopback:
+
+| Cluster | Event | Optimizing compiler, CPU for each node | Clients |
+| --- | --- | --- | --- |
+| 15 nodes on 20 CPUs, 15,000 writes/s | A build of 100,000 rows | 1.8 s within 9 s | Write p99 874 ms for 3 s; no error |
+| 6 nodes on 2 CPUs each, at 60% of a peak measured on cold JVMs | A wiped node returns, 300,000 rows | 5.5 s within 12 s on each survivor, whose background workers used about 1 s | Write p99 up to 173 ms; **no refusal** |
+
+So the refusals of a wiped node among six were not reproduced, but the compiler took a survivor from 67% to 95% of its CPUs, and those
+machines were 80% busy before. Its threads also run at nice 0, above the workers that apply writes. A lower priority was not tried: it
+would also keep slow code running for longer.
+
+## 1,000 nodes
+
+`scripts/simulate census 1000 4096 1` acknowledged 200,084 writes in 2 s, at 100 a second and node, and none failed. It took 24 minutes on one
+shared core, and 20 GB of heap. Tasks take no simulated time in the census, so this shows that the protocols work at that size, and not that the CPUs suffice.
+
+| Slow in the profile | Change |
+| --- | --- |
+| After each change of the members, every shard searched them once for each peer, and resolved their addresses: 34% while the cluster formed | One pass |
+| Each proof recomputed the gate from all 333 streams: 77% of an idle cluster | The proofs of many streams share one update, 0.2 ms later for each stream |
+| Each progress report sorted all reports of its job again: 36% at the end of the build | A copy in linear time |
+| Each acknowledgement of a copy frame visited every feed of three tasks: 19% of the build | A busy task is not visited. The run above predates this |
+| The simulator polled every node's status and every connection, and wrote a record of every peer into each tiny log segment | Not in the census |
+
+What remains at that size: an idle node sends 1,586 messages a second besides keep-alives, 1,300 of them probes and proofs, and the metadata leader sends
+8,500. While the cluster forms, each new member makes every node without a cluster time ask all peers for their clocks.
+
+## Feeds that moved under overload
+
+`FeedStreamTest` requires that no feed moves while all nodes lag by up to 3 s. It began to fail after unrelated changes, and then failed for 7 of 10
+seeds: its seed had been lucky. A range's proofs come in bursts, one for each applied batch, and a gap of 2 s moved its feeds.
+
+| Attempt | Seeds that fail |
+| --- | --- |
+| Count proofs that are up to 3 s late, instead of 1.5 s | 12 of 20 |
+| 2 s more while another replica, or the subscriber, reports a backlog | 3 of 30 |
+| In that case, stay until the proof is 6 s old | 0 of 30 |
+
+## Limiters
+
+Of the 42 mechanisms that delayed, limited or refused work in release 0.1.0, nine are gone: the cluster-wide write delay and refusal, the
+maintenance and cleanup pacers, the scrub pause, the subscription window, the moves of feeds in a pass, the stretched tick, and dropped view frames.
+
+Twelve are new, so there are **45**: `MaintenanceBudget`, `StepScheduler`, `RetryBudget`, `ViewLagCheck`, the bulk queue, stream credit, the limit on
+catch-up readers, the staging pool, the digest queue, `EntryBudget`, `BatchGate` and the proposal rounds. The gate's delay had been deleted, and is
+back for more than 12 streams. The proposal rounds replaced one constant, the pause for each member after a write of the metadata file.
