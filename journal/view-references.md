@@ -73,14 +73,15 @@ half of a page's values are local and the rest take up to five requests. On 60 n
 
 ## Decision
 
-New views reference. That was no worse in any measured case, and needs 39% of the disk. Existing views keep their copies, and
-`'copy'` remains for two things that references give up:
+Copies stay the default. References were no slower in any measured case and need 39% of the disk, so they were the default at
+first. That was reverted, because their answers are weaker while a selected value changes:
 
+- With copies, the rows that one result takes from one base range are from one moment. A row answered from the base is newer,
+  so a batch can show in part.
+- A newer row that has moved beyond its page is on no later page until the view has caught up.
+- The 1 MiB of a result counts whole records, so a read can need a second snapshot where copies would not.
 - A view with a raised `max_staleness` answers while a base range has no majority. With references, a read of a large value is
   then refused if no reachable replica still has that value.
-- With copies, the rows that one result takes from one base range are from one moment. A row answered from the base is newer.
-
-`bench` and `chaos` ask for copies unless told otherwise, so that `full` stays comparable with Cassandra.
 
 ## Checks
 
@@ -91,3 +92,6 @@ moment lets a row of such a view differ only if the row was current during the r
 | --- | --- | --- | --- |
 | The comparison of the fetched value with its hash | 28 fail | 5 of 9 fail | Fails |
 | The read index before reading a changed base row | 7 fail | 1 of 9 fails | Passes: none of its replicas lags enough |
+
+The simulation checks each result by itself, and the concurrent case of `ViewEqualityTest` has eight rows. So neither found the
+wrong pages described under the options, which consisted of several correct results.

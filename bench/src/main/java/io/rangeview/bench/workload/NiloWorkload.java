@@ -113,17 +113,9 @@ public final class NiloWorkload implements Workload {
     @Override
     public void createView(ShipmentView view) {
         LargeCellMode largeCells = workloadOptions.largeCells();
-        boolean needsOption = largeCells != LargeCellMode.COPY || hasLargeCellsOption();
+        boolean needsOption = largeCells != LargeCellMode.COPY; // Cassandra lacks the option.
         changeSchema(schema.formatCreateView(view) + (needsOption ? " WITH " + largeCells.formatOption() : ""));
         clients.forEach(client -> client.prepareViewStatements(view));
-    }
-
-    /** A server without the option, such as Cassandra, always copies. */
-    private boolean hasLargeCellsOption() {
-        return Retries.callWithRetries(
-                        "read the schema", () -> getSession().execute("SELECT * FROM system_schema.views LIMIT 1"))
-                .getColumnDefinitions()
-                .contains("large_cells");
     }
 
     @Override
