@@ -69,8 +69,8 @@ showed in the logs of the same schedule, run again.
 
 On an overloaded machine, seed 770202 failed with "repair found the damaged rows: false". Editing the stopped node's files had taken
 longer than the 25 s of `node_down_timeout`, so its replicas were replaced before the repair began. A 45 s sleep before the restart
-gives the same message, followed by a clean dry run and an exact final scan. The check now applies only if the node was back within
-the timeout, and prints `SKIPPED` otherwise. The dry run and the final scan apply in both cases.
+gives the same message, followed by a clean dry run and an exact final scan. The check now prints `SKIPPED` if the node was down for longer than
+the timeout and its replicas began to move. A first version looked only at the time, which a review found too loose. The dry run and the final scan apply in both cases.
 
 In the failed run, peer copies had logged that their two sources differ. `repair` does not count such a difference once the damaged
 replica is gone; only the `drifted_segments` metric does.

@@ -1,6 +1,7 @@
 package io.rangeview.cli.chaos;
 
 import io.rangeview.admin.AdminClient;
+import io.rangeview.admin.ClusterStatus;
 import io.rangeview.bench.history.ShipmentView;
 import io.rangeview.bench.workload.Workload;
 import io.rangeview.cli.local.Directories;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Faults that replace, fill or damage one node's files. Each method leaves the node running. */
@@ -158,6 +160,8 @@ final class DiskFaults {
 
     /** Changes stored rows without their checksums or digests noticing, so that only a repair can find them. */
     void injectDrift() throws IOException, InterruptedException {
+        long nodeId = readVictimId();
+        List<Integer> heldRanges = listStableRanges();
         long stopNanos = System.nanoTime();
         cluster.stopNode(victim);
         try (StoppedNode files = StoppedNode.openDirectory(dataDirectory)) {
@@ -172,11 +176,21 @@ final class DiskFaults {
         restartVictim("damaged " + damagedRowCount + " rows");
         Duration nodeDownTimeout = ConfigurationFile.readConfiguration(victim.getConfigurationFile())
                 .nodeDownTimeout();
-        if (System.nanoTime() - stopNanos >= nodeDownTimeout.toNanos()) {
+        boolean hasTimedOut = System.nanoTime() - stopNanos >= nodeDownTimeout.toNanos();
+        if (hasTimedOut && (readVictimId() != nodeId || !listStableRanges().containsAll(heldRanges))) {
             damagedRowCount = 0;
             timeline.recordEvent(
-                    "SKIPPED: the node was down beyond node_down_timeout, so its damaged replicas may have moved away");
+                    "SKIPPED: the node was down beyond node_down_timeout, and its damaged replicas began to move away");
         }
+    }
+
+    /** Returns the ranges of the victim that have no replica move under way. */
+    private List<Integer> listStableRanges() throws InterruptedException {
+        return cluster.waitForStatus("a node answers", _ -> Optional.empty()).ranges().stream()
+                .filter(range -> range.replicas().contains(victim.address()))
+                .filter(range -> range.moveTarget().isEmpty())
+                .map(ClusterStatus.RangeSummary::range)
+                .toList();
     }
 
     private boolean limitFileSize(ProcessHandle process) throws InterruptedException {
