@@ -70,8 +70,8 @@ flushes and compactions, which that table hardly has. What followed is in [write
 
 ## After release 0.1.0
 
-The target is 84,000 writes/s on 12 cores with a write p99 of 20 ms. That limit holds up to about two thirds of the peak, so the peak would
-have to cost about 95 µs a write. It costs about twice that. Shares of one node's CPU over 150 s at the peak, with 2,000,000 rows, on a busy
+The target is 84,000 writes/s on 12 cores with a write p99 of 20 ms. That limit holds at half of the peak and at best at two thirds, so the peak would
+have to cost 70 to 95 µs a write. It costs about 200. Shares of one node's CPU over 150 s at the peak, with 2,000,000 rows, on a busy
 machine and before the [row cache](beyond-memory.md). Most loaded manifests were cut to 1 KiB, so that a copy of the loaded cluster fitted the disk.
 
 | Share | Work |
@@ -85,7 +85,7 @@ machine and before the [row cache](beyond-memory.md). Most loaded manifests were
 | 4% | Encoding base rows, deriving view rows, hashing |
 
 Storage is over half. The event loop and the log alone take 63 to 68 µs at the peak of a quiet machine, which would allow 180,000 writes/s.
-A page row costs about 4 µs under this load, not 1, and three quarters of that is RocksDB's merge of sorted runs. So the target needs another
+At an estimated 120 rows a page, a row costs about 4 µs under this load, not 1, and three quarters of that is RocksDB's merge of sorted runs. So the target needs another
 store for view rows, and not a faster request path.
 
 Where only CPU mattered, each node of one cluster got another variant. Equal nodes differ by about 3% in CPU per write, but by up to 15% in
@@ -94,7 +94,7 @@ pages, because partitions differ in load. One run each:
 | Variant | Result | Kept |
 | --- | --- | --- |
 | [Deltas as bytes, and early tenuring](garbage-collection.md) | GC threads fell from 11-26 µs a write to under 1 | Yes |
-| Views with equal cells share one record and its hash | Encoding and deriving fell from 5.1% to 4.5% of the CPU, in separate runs | Yes |
+| Views with equal cells share one record and its hash | Encoding and deriving took 4.1-4.6% of the CPU, against 4.6-5.1% in earlier runs | Yes |
 | Workers' `/proc` files stay open | The stall check was 0.7% of the CPU, most of it reading those files. Its gain by itself was not measured | Yes |
 | Less inlining (`InlineSmallCode=1000` and two more) | A fifth less compilation, of 27 CPU seconds a node, and no gain afterwards | No |
 | Write buffers of twice the size | Storage took 6% less | No: the memory budget has no room |
@@ -104,5 +104,24 @@ pages, because partitions differ in load. One run each:
 | Turns of at least 0.6, 1 and 1.5 ms | CPU 2, 2 and 5% less; a leader's median write took 5.3, 6.6 and 8.1 ms instead of 4.6 | No |
 
 We had guessed that CPU per write is so much higher below the peak because of system calls and wake-ups. But turns five times as long
-saved only 5%, and pure computation, such as deriving view rows, was slower by the same factor. The likely cause is that a virtual CPU
+saved only 5%, and pure computation, such as deriving view rows, was slower by nearly the same factor. The likely cause is that a virtual CPU
 which idles loses its caches; the machine has no counters to confirm it.
+
+### The result at 2,000,000 rows
+
+Three alternating runs with full manifests and `SERIAL` reads: 25 s of warm-up, then 15 s at the peak, 20 s at 35,000 writes/s and 15 s at half of
+the peak. The new build includes the row cache. No run had a violation; there was no final check. The host took 0.2 to 0.9 cores from the runs
+marked *, and that of the release also had 264 write timeouts at its peak.
+
+| | Release 0.1.0 | New |
+| --- | --- | --- |
+| Peak, writes/s | 49,498; 32,613*; 51,752 | 43,189*; 50,018; 58,482 |
+| 35,000 writes/s: write p99, ms | 17.9; 31.1*; 34.3 | 291*; 26.6; 21.3 |
+| 35,000 writes/s: CPU per write, µs | 274; 293*; 287 | 320*; 297; 301 |
+| Half of the peak: write p99, ms | 13.1; 14.8*; 13.2 | 28.4*; 13.8; 14.8 |
+| Half of the peak: view lag p99, ms | 18.3; 12.3*; 12.2 | 79.7*; 26.7; 35.6 |
+| Half of the peak: `SERIAL` read p99, ms | 47; 20*; 31 | 155*; 71; 154 |
+
+Writes are about level with the release. **View lag and `SERIAL` reads at half of the peak are still worse**, and the cause is not known. Compactions
+get less CPU during the peak (11 to 13 µs a write against 20 to 36), so the later phases may inherit a backlog; that was not tested. The event
+loop also takes about 10 µs more a write at 35,000 writes/s.
