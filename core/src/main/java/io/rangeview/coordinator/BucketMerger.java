@@ -4,6 +4,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
+import io.rangeview.request.SnapshotId;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.ViewBuckets;
@@ -143,6 +144,9 @@ final class BucketMerger {
         }
         List<String> warnings =
                 results.stream().flatMap(result -> result.warnings().stream()).toList();
-        return new ReadResult(rowCount, rows.toByteArray(), remainingKeys, warnings);
+        List<SnapshotId> snapshotIds = results.stream()
+                .flatMap(result -> result.snapshotIds().stream())
+                .toList();
+        return new ReadResult(rowCount, rows.toByteArray(), remainingKeys, warnings, false, snapshotIds);
     }
 }

@@ -44,6 +44,11 @@ final class Call {
             return ShardRuntime.NO_NODE;
         }
 
+        /** Returns the node that has the request's snapshot, and gets every attempt while it is reachable, or 0. */
+        default long getSnapshotNodeId() {
+            return ShardRuntime.NO_NODE;
+        }
+
         /** Returns what the call counts against the coordinator's queue limit. */
         int getWeightBytes();
 

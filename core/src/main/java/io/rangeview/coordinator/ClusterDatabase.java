@@ -13,6 +13,8 @@ import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
+import io.rangeview.request.SnapshotId;
+import io.rangeview.request.SnapshotRetention;
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.schema.KeyRange;
@@ -33,6 +35,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -184,8 +187,33 @@ public final class ClusterDatabase implements Database {
         KeyRange keys = request.keys();
         int range = layout.getRange(RowKeys.getToken(keys.start()));
         ReadRequest rangeRead = request.withKeys(keys.intersect(RowKeys.getKeyRange(table.id(), layout, range)));
-        return readRange(table, rangeRead)
+        return readWithRetention(rangeRead, read -> readRange(table, read))
                 .thenApply(result -> addLaterRanges(requireNonNull(result), rangeRead.keys(), keys));
+    }
+
+    @Override
+    public void releaseSnapshots(List<SnapshotId> snapshotIds) {
+        for (SnapshotId snapshotId : snapshotIds) {
+            var _ = startRead(snapshotId.viewRange(), new RangeRequest.SnapshotRelease(snapshotId));
+        }
+    }
+
+    /**
+     * A replica cannot know that the coordinator will end a result early when it merges buckets or resolves references. If that
+     * result needs snapshots, the read is repeated with unconditional retention.
+     */
+    private static CompletableFuture<@Nullable ReadResult> readWithRetention(
+            ReadRequest request, Function<ReadRequest, CompletableFuture<@Nullable ReadResult>> reader) {
+        if (request.retention() == SnapshotRetention.NEVER) {
+            return reader.apply(request);
+        }
+        return reader.apply(request).thenCompose(result -> {
+            boolean lacksSnapshots =
+                    requireNonNull(result).snapshotIds().isEmpty() && request.requiresRetention(result);
+            return lacksSnapshots
+                    ? reader.apply(request.withSnapshots(SnapshotRetention.ALWAYS, List.of()))
+                    : CompletableFuture.completedFuture(result);
+        });
     }
 
     @Override
@@ -221,20 +249,31 @@ public final class ClusterDatabase implements Database {
             return CompletableFuture.completedFuture(new ReadResult(0, new byte[0], null, List.of()));
         }
         ReadRequest mergedRead = request.withKeys(buckets.limitToOneRange(keys, layout));
+        return readWithRetention(mergedRead, read -> mergeBuckets(view, buckets, read))
+                .thenApply(result -> addLaterRanges(requireNonNull(result), mergedRead.keys(), keys));
+    }
+
+    /** All buckets retain their snapshots or none does, because the next read continues in each of them. */
+    private CompletableFuture<@Nullable ReadResult> mergeBuckets(Table view, ViewBuckets buckets, ReadRequest request) {
         int bucketCount = buckets.getBucketCount();
         int rowLimit = BucketMerger.computeBucketRowLimit(request.rowLimit(), bucketCount);
+        SnapshotRetention retention =
+                request.retention() == SnapshotRetention.ALWAYS ? SnapshotRetention.ALWAYS : SnapshotRetention.NEVER;
         List<CompletableFuture<@Nullable ReadResult>> reads = new ArrayList<>(bucketCount);
         for (int bucket = 0; bucket < bucketCount; bucket++) {
-            KeyRange storedKeys = buckets.toStoredKeys(mergedRead.keys(), bucket);
-            reads.add(readRange(view, request.createBucketRead(storedKeys, rowLimit, bucketCount)));
+            KeyRange storedKeys = buckets.toStoredKeys(request.keys(), bucket);
+            List<SnapshotId> snapshotIds = request.snapshotIds().isEmpty()
+                    ? List.of()
+                    : List.of(request.snapshotIds().get(bucket));
+            ReadRequest bucketRead = request.createBucketRead(storedKeys, rowLimit, bucketCount);
+            reads.add(readRange(view, bucketRead.withSnapshots(retention, snapshotIds)));
         }
         return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> {
                     List<ReadResult> results = reads.stream()
                             .map(read -> requireNonNull(read.join()))
                             .toList();
-                    ReadResult merged = new BucketMerger(mergedRead, results).mergeResults();
-                    return addLaterRanges(merged, mergedRead.keys(), keys);
+                    return new BucketMerger(request, results).mergeResults();
                 });
     }
 
@@ -255,14 +294,20 @@ public final class ClusterDatabase implements Database {
         return new ReferenceResolver(getCoordinator(range), this::startRead, layout, baseTable, request).readRows();
     }
 
-    private static ReadResult addLaterRanges(ReadResult result, KeyRange readKeys, KeyRange requestedKeys) {
+    private ReadResult addLaterRanges(ReadResult result, KeyRange readKeys, KeyRange requestedKeys) {
         if (Arrays.equals(readKeys.end(), requestedKeys.end())) {
             return result;
         }
-        byte[] start = result.remainingKeys() == null
-                ? readKeys.end()
-                : result.remainingKeys().start();
-        return new ReadResult(result.rowCount(), result.rows(), requestedKeys.withStart(start), result.warnings());
+        KeyRange remainingKeys = result.remainingKeys();
+        byte[] start = remainingKeys == null ? readKeys.end() : remainingKeys.start();
+        ReadResult extendedResult =
+                new ReadResult(result.rowCount(), result.rows(), requestedKeys.withStart(start), result.warnings());
+        if (remainingKeys != null) {
+            return extendedResult.withSnapshotIds(result.snapshotIds());
+        }
+        // The next read starts in another range, and so in another partition.
+        releaseSnapshots(result.snapshotIds());
+        return extendedResult;
     }
 
     /** Waits until every range from {@code firstRange} on has committed {@code schemaVersion}. */

@@ -7,6 +7,7 @@ import io.rangeview.request.ConditionResult;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
+import io.rangeview.request.SnapshotId;
 import io.rangeview.schema.Schema;
 import java.util.List;
 import java.util.OptionalLong;
@@ -66,6 +67,9 @@ public interface Database {
      * and returns a bounded number of bytes, so the result may be short, even empty, while more rows remain.
      */
     CompletableFuture<ReadResult> read(ReadRequest request);
+
+    /** Releases the {@link ReadResult#snapshotIds} of a result, without waiting. If that fails, they expire. */
+    default void releaseSnapshots(List<SnapshotId> snapshotIds) {}
 
     /**
      * Commits {@code change} of the latest schema, and calls it again if another change commits first. It returns its

@@ -6,6 +6,7 @@ import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
 import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.ReadRequest;
+import io.rangeview.request.SnapshotId;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.read.ReferencedCell;
 import java.util.List;
@@ -19,6 +20,7 @@ sealed interface RangeRequest extends Encodable {
     int LARGE_COLUMNS_TAG = 9;
     int CELL_READ_TAG = 10;
     int CURRENT_ROW_READ_TAG = 11;
+    int SNAPSHOT_RELEASE_TAG = 12;
 
     /**
      * A write for the leader.
@@ -47,6 +49,14 @@ sealed interface RangeRequest extends Encodable {
         public void writeTo(ByteWriter writer) {
             read.writeTo(writer.writeByte(VIEW_READ_TAG));
             writer.writeBoolean(isRecentProofRequired);
+        }
+    }
+
+    /** Closes a view snapshot that the replica has retained, if it still exists. */
+    record SnapshotRelease(SnapshotId snapshotId) implements RangeRequest {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            snapshotId.writeTo(writer.writeByte(SNAPSHOT_RELEASE_TAG));
         }
     }
 
@@ -98,6 +108,7 @@ sealed interface RangeRequest extends Encodable {
             case WRITE_TAG -> new Write(WriteId.readFrom(reader), reader.readVarLong(), EncodedWrite.readFrom(reader));
             case BASE_READ_TAG -> new BaseRead(ReadRequest.readFrom(reader));
             case VIEW_READ_TAG -> new ViewRead(ReadRequest.readFrom(reader), reader.readBoolean());
+            case SNAPSHOT_RELEASE_TAG -> new SnapshotRelease(SnapshotId.readFrom(reader));
             case SCHEMA_BARRIER_TAG -> new SchemaBarrier(reader.readVarLong());
             case LARGE_COLUMNS_TAG -> new LargeColumnsRead(reader.readVarInt());
             case CELL_READ_TAG ->

@@ -22,10 +22,10 @@ record ReadOperation(RangeRequest request, CompletableFuture<@Nullable ReadResul
         return read != null && read.isScan();
     }
 
-    /** The reads of a view's buckets share the weight of one read. A schema barrier returns no rows, so it has none. */
+    /** The reads of a view's buckets share the weight of one read. A request that returns no rows has none. */
     @Override
     public int getWeightBytes() {
-        if (request instanceof RangeRequest.SchemaBarrier) {
+        if (request instanceof RangeRequest.SchemaBarrier || request instanceof RangeRequest.SnapshotRelease) {
             return 0;
         }
         ReadRequest read = findRead();
@@ -35,6 +35,17 @@ record ReadOperation(RangeRequest request, CompletableFuture<@Nullable ReadResul
     @Override
     public long getPreferredNodeId() {
         return request instanceof RangeRequest.CellRead cellRead ? cellRead.nodeId() : ShardRuntime.NO_NODE;
+    }
+
+    @Override
+    public long getSnapshotNodeId() {
+        if (request instanceof RangeRequest.ViewRead viewRead
+                && !viewRead.read().snapshotIds().isEmpty()) {
+            return viewRead.read().snapshotIds().getFirst().nodeId();
+        }
+        return request instanceof RangeRequest.SnapshotRelease release
+                ? release.snapshotId().nodeId()
+                : ShardRuntime.NO_NODE;
     }
 
     @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
+import io.rangeview.request.SnapshotRetention;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>If a value is gone, its row is derived again from a linearizable read of the base row. That read starts after the view
  *       row was read, so it is never the older of the two.
  *   <li>If newer rows have left the result, so that it is short of {@code rowLimit}, the read starts again with twice as many view
- *       rows. Continuing in a later snapshot of the view instead could return a moved row twice, or miss it.
+ *       rows. Continuing in a later snapshot of the view instead could return a moved row twice, or miss it. With a retained
+ *       snapshot, the caller continues in that.
  * </ol>
  *
  * <p>A request of step 1 belongs to the range of its first cell. If it is repeated on another replica of that range, the cells
@@ -73,8 +75,11 @@ final class ReferenceResolver {
 
     private CompletableFuture<@Nullable ReadResult> readView(int viewRowLimit) {
         int viewRange = layout.getRange(RowKeys.getToken(request.keys().start()));
+        ReadRequest viewRead = viewRowLimit == request.rowLimit()
+                ? request
+                : request.withRowLimit(viewRowLimit).withSnapshots(SnapshotRetention.NEVER, List.of());
         return rangeReader
-                .startRead(viewRange, new RangeRequest.ViewRead(request.withRowLimit(viewRowLimit), false))
+                .startRead(viewRange, new RangeRequest.ViewRead(viewRead, false))
                 .thenCompose(viewResult -> handleViewResult(requireNonNull(viewResult), viewRowLimit));
     }
 
@@ -97,8 +102,10 @@ final class ReferenceResolver {
         boolean endsAtRowLimit = viewResult.rowCount() == viewRowLimit && viewResult.remainingKeys() != null;
         return fetchValues(result).thenCompose(_ -> readCurrentRows(result)).thenCompose(_ -> {
             ReadResult resolvedResult = result.buildResult();
-            boolean needsMoreRows =
-                    endsAtRowLimit && resolvedResult.rowCount() < request.rowLimit() && result.isResolved();
+            boolean needsMoreRows = endsAtRowLimit
+                    && resolvedResult.rowCount() < request.rowLimit()
+                    && result.isResolved()
+                    && viewResult.snapshotIds().isEmpty();
             return needsMoreRows ? readView(2 * viewRowLimit) : CompletableFuture.completedFuture(resolvedResult);
         });
     }
@@ -129,14 +136,15 @@ final class ReferenceResolver {
 
     private CompletableFuture<Void> readCurrentRows(ReferencingResult result) {
         List<ReferencingRow> rows = result.listUnresolvedRows(MAX_CURRENT_ROW_READS);
-        CompletableFuture<Void> reads =
-                CompletableFuture.allOf(rows.stream().map(this::readCurrentRow).toArray(CompletableFuture<?>[]::new));
+        CompletableFuture<Void> reads = CompletableFuture.allOf(rows.stream()
+                .map(row -> readCurrentRow(row, result.createCurrentRowRead(row)))
+                .toArray(CompletableFuture<?>[]::new));
         return rows.size() < MAX_CURRENT_ROW_READS ? reads : reads.thenCompose(_ -> readCurrentRows(result));
     }
 
-    private CompletableFuture<Void> readCurrentRow(ReferencingRow row) {
+    private CompletableFuture<Void> readCurrentRow(ReferencingRow row, ReadRequest viewRead) {
         return sendRequest(
-                row, new RangeRequest.CurrentRowRead(baseTable.id(), request, row.getBaseKey()), row::setCurrentRow);
+                row, new RangeRequest.CurrentRowRead(baseTable.id(), viewRead, row.getBaseKey()), row::setCurrentRow);
     }
 
     private CompletableFuture<Void> sendRequest(

@@ -73,6 +73,10 @@ final class RequestHandler {
                                 isRecentProofRequired,
                                 deadlineNanos,
                                 reply -> done.accept(checkViewPlan(read, reply))));
+            case RangeRequest.SnapshotRelease release -> {
+                viewReader.releaseSnapshot(release.snapshotId());
+                callback.accept(Reply.DONE);
+            }
             case RangeRequest.ReferenceRead read ->
                 admitRead(
                         callback,

@@ -33,7 +33,7 @@ final class RequestValidator {
             case RangeRequest.ViewRead viewRead -> validateRead(viewRead.read(), range, layout);
             case RangeRequest.CellRead read -> read.cells().forEach(cell -> validateBaseKey(read, cell.baseKey()));
             case RangeRequest.CurrentRowRead read -> validateCurrentRowRead(read, range, layout, schema);
-            case RangeRequest.SchemaBarrier _, RangeRequest.LargeColumnsRead _ -> {}
+            case RangeRequest.SchemaBarrier _, RangeRequest.LargeColumnsRead _, RangeRequest.SnapshotRelease _ -> {}
         }
     }
 

@@ -187,6 +187,12 @@ public final class ShardCoordinator {
     }
 
     private void startAttempt(Call call) {
+        long snapshotNodeId = call.getOperation().getSnapshotNodeId();
+        // If that node is unreachable, another replica answers that the snapshot is lost.
+        if (snapshotNodeId != ShardRuntime.NO_NODE && environment.transport().isReachable(snapshotNodeId)) {
+            startAttempt(call, snapshotNodeId);
+            return;
+        }
         long leaderId = call.getOperation().isWrite()
                 ? leaders.findLeader(call.getRange(), call.getAttemptCount())
                 : ShardRuntime.NO_NODE;

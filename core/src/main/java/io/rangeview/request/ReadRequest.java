@@ -20,6 +20,8 @@ import java.util.List;
  * @param includesStaticOnlyRows whether a partition with static cells and no live row yields one row, whose clustering
  *     and regular columns are null, if {@code keys} includes the partition's start
  * @param nowSeconds the Unix time at which values are tested for expiry; the coordinator sets it
+ * @param retention after which results a view read keeps its snapshots
+ * @param snapshotIds the {@link ReadResult#snapshotIds} of the read that this one continues, or empty for new snapshots
  */
 public record ReadRequest(
         int tableId,
@@ -31,8 +33,11 @@ public record ReadRequest(
         boolean isSerial,
         int bucketCount,
         boolean includesStaticOnlyRows,
-        long nowSeconds)
+        long nowSeconds,
+        SnapshotRetention retention,
+        List<SnapshotId> snapshotIds)
         implements Encodable {
+    private static final SnapshotRetention[] RETENTIONS = SnapshotRetention.values();
 
     /** Creates a request whose result is not merged with others, and has no static-only rows. */
     public ReadRequest(
@@ -43,7 +48,19 @@ public record ReadRequest(
             List<Selector> selectors,
             int rowLimit,
             boolean isSerial) {
-        this(tableId, schemaVersion, keys, isReversed, selectors, rowLimit, isSerial, 1, false, 0);
+        this(
+                tableId,
+                schemaVersion,
+                keys,
+                isReversed,
+                selectors,
+                rowLimit,
+                isSerial,
+                1,
+                false,
+                0,
+                SnapshotRetention.NEVER,
+                List.of());
     }
 
     /**
@@ -105,6 +122,27 @@ public record ReadRequest(
         return copyRequest(keys, rowLimit, bucketCount, includesStaticOnlyRows, newNowSeconds);
     }
 
+    public ReadRequest withSnapshots(SnapshotRetention newRetention, List<SnapshotId> newSnapshotIds) {
+        return new ReadRequest(
+                tableId,
+                schemaVersion,
+                keys,
+                isReversed,
+                selectors,
+                rowLimit,
+                isSerial,
+                bucketCount,
+                includesStaticOnlyRows,
+                nowSeconds,
+                newRetention,
+                newSnapshotIds);
+    }
+
+    /** Returns whether the snapshots from which {@code result} was read must be retained. */
+    public boolean requiresRetention(ReadResult result) {
+        return retention.appliesTo(result, rowLimit);
+    }
+
     /** Returns the read of {@code storedKeys} in one of {@code newBucketCount} buckets. */
     public ReadRequest createBucketRead(KeyRange storedKeys, int newRowLimit, int newBucketCount) {
         return copyRequest(storedKeys, newRowLimit, newBucketCount, includesStaticOnlyRows, nowSeconds);
@@ -117,6 +155,7 @@ public record ReadRequest(
         writer.writeBoolean(isReversed).writeList(selectors, Selector::writeTo);
         writer.writeVarLong(rowLimit).writeBoolean(isSerial).writeVarLong(bucketCount);
         writer.writeBoolean(includesStaticOnlyRows).writeVarLong(nowSeconds);
+        writer.writeEnum(retention).writeList(snapshotIds, SnapshotId::writeTo);
     }
 
     public static ReadRequest readFrom(ByteReader reader) {
@@ -130,7 +169,9 @@ public record ReadRequest(
                 reader.readBoolean(),
                 reader.readVarInt(),
                 reader.readBoolean(),
-                reader.readVarLong());
+                reader.readVarLong(),
+                reader.readEnum(RETENTIONS),
+                reader.readList(SnapshotId::readFrom));
     }
 
     private ReadRequest copyRequest(
@@ -145,6 +186,8 @@ public record ReadRequest(
                 isSerial,
                 newBucketCount,
                 hasStaticOnlyRows,
-                newNowSeconds);
+                newNowSeconds,
+                retention,
+                snapshotIds);
     }
 }

@@ -15,13 +15,23 @@ import org.jspecify.annotations.Nullable;
  * @param warnings text for the client
  * @param hasBaseReferences whether a selected value is in the base table. {@code rows} then holds the stored key and record
  *     of each view row, each with its length, and the coordinator resolves them
+ * @param snapshotIds the retained snapshots from which the rows were read, one for each bucket, or empty. The caller releases them
  */
 public record ReadResult(
-        int rowCount, byte[] rows, @Nullable KeyRange remainingKeys, List<String> warnings, boolean hasBaseReferences)
+        int rowCount,
+        byte[] rows,
+        @Nullable KeyRange remainingKeys,
+        List<String> warnings,
+        boolean hasBaseReferences,
+        List<SnapshotId> snapshotIds)
         implements Encodable {
     /** Creates a result that holds all its values. */
     public ReadResult(int rowCount, byte[] rows, @Nullable KeyRange remainingKeys, List<String> warnings) {
-        this(rowCount, rows, remainingKeys, warnings, false);
+        this(rowCount, rows, remainingKeys, warnings, false, List.of());
+    }
+
+    public ReadResult withSnapshotIds(List<SnapshotId> newSnapshotIds) {
+        return new ReadResult(rowCount, rows, remainingKeys, warnings, hasBaseReferences, newSnapshotIds);
     }
 
     @Override
@@ -31,7 +41,8 @@ public record ReadResult(
             remainingKeys.writeTo(writer);
         }
         writer.writeList(warnings, (warning, output) -> output.writeString(warning))
-                .writeBoolean(hasBaseReferences);
+                .writeBoolean(hasBaseReferences)
+                .writeList(snapshotIds, SnapshotId::writeTo);
     }
 
     public static ReadResult readFrom(ByteReader reader) {
@@ -40,6 +51,7 @@ public record ReadResult(
                 reader.readBytes(),
                 reader.readBoolean() ? KeyRange.readFrom(reader) : null,
                 reader.readList(ByteReader::readString),
-                reader.readBoolean());
+                reader.readBoolean(),
+                reader.readList(SnapshotId::readFrom));
     }
 }

@@ -12,6 +12,11 @@ public interface StoreSnapshot extends StoreReader, AutoCloseable {
      */
     default void narrowTo(Map<Family, List<KeyRange>> rangesByFamily) {}
 
+    /** Returns whether the snapshot holds a write buffer that the store no longer needs. Never blocks. */
+    default boolean pinsObsoleteMemory() {
+        return false;
+    }
+
     @Override
     void close();
 }

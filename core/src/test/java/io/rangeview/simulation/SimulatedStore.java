@@ -189,6 +189,12 @@ public final class SimulatedStore implements Store {
             this.snapshotTrees = snapshotTrees;
         }
 
+        /** Always true, so that every snapshot that is retained for long is also narrowed. */
+        @Override
+        public boolean pinsObsoleteMemory() {
+            return true;
+        }
+
         /** Drops all other keys, so that a read outside the declared ranges gives a wrong result. */
         @Override
         public void narrowTo(Map<Family, List<KeyRange>> rangesByFamily) {

@@ -9,6 +9,7 @@ import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
+import io.rangeview.request.SnapshotId;
 import io.rangeview.request.WriteKind;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.Schema;
@@ -36,7 +37,10 @@ import io.rangeview.table.row.ValueLoader;
 import io.rangeview.table.row.ViewFunction;
 import io.rangeview.table.row.ViewRow;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /** All base rows in one range, changed and read by the production code, without Raft. Each read computes its view. */
@@ -45,6 +49,8 @@ final class AppliedRange {
 
     private final SortedMapStore store = new SortedMapStore();
     private final RangeState state = new RangeState(KEYSPACE, 0, AppliedPosition.EMPTY);
+    private final Map<SnapshotId, StoreReader> snapshotsById = new HashMap<>();
+    private long nextSnapshotNumber;
     private long nowMicros = QueryFixture.NOW.toEpochMilli() * 1000;
     private long viewDeltaCount;
     private long writeCount;
@@ -84,11 +90,28 @@ final class AppliedRange {
                         request.keys(), Math.min(request.rowLimit(), maxRowCount), 1)
                 .withNowSeconds(TimeUnit.MICROSECONDS.toSeconds(nowMicros));
         try {
-            ReadResult result = RowReader.readRows(view == null ? store : computeView(view), shortRequest, warnings);
-            return view != null && result.hasBaseReferences() ? resolveReferences(view, shortRequest, result) : result;
+            List<SnapshotId> snapshotIds = request.snapshotIds();
+            StoreReader snapshot = view == null ? store : getViewSnapshot(view, snapshotIds);
+            ReadResult result = RowReader.readRows(snapshot, shortRequest, warnings);
+            if (view != null && result.hasBaseReferences()) {
+                result = resolveReferences(view, shortRequest, result);
+            }
+            if (snapshotIds.isEmpty() && request.requiresRetention(result)) {
+                snapshotIds = List.of(new SnapshotId(1, 0, nextSnapshotNumber++));
+                snapshotsById.put(snapshotIds.getFirst(), snapshot);
+            }
+            return result.withSnapshotIds(snapshotIds);
         } catch (OmittedRowException omission) {
             throw omission.createRefusal(state.getSchema().getSchema(), request.tableId());
         }
+    }
+
+    void releaseSnapshot(SnapshotId snapshotId) {
+        snapshotsById.remove(snapshotId);
+    }
+
+    int getSnapshotCount() {
+        return snapshotsById.size();
     }
 
     private List<WriteOutcome> applyCommand(byte[] command) {
@@ -111,6 +134,12 @@ final class AppliedRange {
         ReferencingResult result = new ReferencingResult(baseTable, request, viewResult);
         result.getRows().forEach(row -> row.getCells().forEach(cell -> row.setValue(cell, cell.findValue(store))));
         return result.buildResult();
+    }
+
+    private StoreReader getViewSnapshot(ViewFunction view, List<SnapshotId> snapshotIds) {
+        return snapshotIds.isEmpty()
+                ? computeView(view)
+                : Objects.requireNonNull(snapshotsById.get(snapshotIds.getFirst()), "the snapshot was released");
     }
 
     private StoreReader computeView(ViewFunction view) {

@@ -15,6 +15,7 @@ import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
+import io.rangeview.request.SnapshotId;
 import io.rangeview.request.WriteKind;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
@@ -51,6 +52,9 @@ final class InMemoryDatabase implements Database {
     /** Maps a {@link PartitionWrite} or {@link ReadRequest} to the kind of its failure, or to null. */
     Function<Object, RequestException.Kind> failureRule = _ -> null;
 
+    /** Runs after each read, before its future completes. */
+    Runnable readListener = () -> {};
+
     List<String> readWarnings = List.of();
     int maxRowsPerRead = 3;
     int maxPendingCount;
@@ -73,6 +77,14 @@ final class InMemoryDatabase implements Database {
 
     long getViewDeltaCount() {
         return range.getViewDeltaCount();
+    }
+
+    int getSnapshotCount() {
+        return range.getSnapshotCount();
+    }
+
+    void applyWrite(PartitionWrite write) {
+        range.applyWrite(WriteKind.PLAIN, write);
     }
 
     /** Moves the clock by which values expire. */
@@ -123,7 +135,7 @@ final class InMemoryDatabase implements Database {
     public CompletableFuture<Void> write(PartitionWrite write) {
         recordWrite(write);
         return submitRequest(write, () -> {
-            range.applyWrite(WriteKind.PLAIN, write);
+            applyWrite(write);
             return null;
         });
     }
@@ -153,6 +165,11 @@ final class InMemoryDatabase implements Database {
         assertThat(request.rowLimit()).isPositive();
         reads.add(request);
         return submitRequest(request, () -> readRows(request));
+    }
+
+    @Override
+    public void releaseSnapshots(List<SnapshotId> snapshotIds) {
+        snapshotIds.forEach(range::releaseSnapshot);
     }
 
     @Override
@@ -255,6 +272,8 @@ final class InMemoryDatabase implements Database {
         RangeLayout layout = localMetadata.getLayout();
         KeyRange tokenRange = RowKeys.getKeyRange(table.id(), layout, layout.getRange(RowKeys.getToken(keys.start())));
         assertThat(tokenRange.intersect(keys)).isEqualTo(keys);
-        return range.readRows(request, maxRowsPerRead, readWarnings);
+        ReadResult result = range.readRows(request, maxRowsPerRead, readWarnings);
+        readListener.run();
+        return result;
     }
 }

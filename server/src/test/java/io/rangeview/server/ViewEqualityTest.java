@@ -34,6 +34,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Every view equals its {@code SELECT} over the base table, on three whole nodes. The random tables have collections,
@@ -141,6 +143,39 @@ class ViewEqualityTest {
                 .isEqualTo(Server.formatRow(server.getSession()
                         .execute(aggregate + "notes WHERE id > 0 ALLOW FILTERING")
                         .one()));
+    }
+
+    @ParameterizedTest(name = "{0} buckets")
+    @ValueSource(ints = {1, 4})
+    void pageOfSeveralMebibytesHasEachMovingRowOnce(int bucketCount) {
+        String table = "arrivals_" + bucketCount;
+        String viewName = table + "_by_eta";
+        List<Integer> ids = IntStream.range(0, 50).boxed().toList();
+        executeStatement("CREATE TABLE " + table + " (id int PRIMARY KEY, depot int, eta int, note text)");
+        for (int id : ids) {
+            server.getSession()
+                    .execute(
+                            "INSERT INTO " + table + " (id, depot, eta, note) VALUES (?, 1, 0, ?)",
+                            id,
+                            "n".repeat(50_000));
+        }
+        String definition = "CREATE MATERIALIZED VIEW " + viewName + " AS SELECT * FROM " + table
+                + " WHERE depot IS NOT NULL AND eta IS NOT NULL PRIMARY KEY (depot, eta, id) WITH buckets = "
+                + bucketCount;
+        RandomView view = createView(new RandomView(viewName, table, definition, List.of("id", "note"), 1, ""));
+
+        CompletableFuture<Void> writes = CompletableFuture.runAsync(() -> {
+            for (int eta = 1; eta < 300; eta++) {
+                executeStatement("UPDATE " + table + " SET eta = " + eta + " WHERE id = " + eta % ids.size());
+            }
+        });
+        do {
+            for (String restriction : List.of(" WHERE depot = 1", "")) {
+                assertThat(selectRows(view, viewName + restriction).map(row -> row.getInt("id")))
+                        .containsExactlyInAnyOrderElementsOf(ids);
+            }
+        } while (!writes.isDone());
+        writes.join();
     }
 
     private void writeNote(int version) {

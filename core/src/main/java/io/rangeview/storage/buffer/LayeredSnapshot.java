@@ -68,6 +68,12 @@ final class LayeredSnapshot implements StoreSnapshot {
         sequence = activeBuffer.pin();
     }
 
+    /** Ignores {@code flushingBuffer}: until their active buffers are retired, all snapshots share one retired buffer at most. */
+    @Override
+    public boolean pinsObsoleteMemory() {
+        return activeBuffer.isRetired();
+    }
+
     @Override
     public void close() {
         if (isReleased.compareAndSet(false, true)) {

@@ -156,6 +156,10 @@ final class WriteBuffer {
         isFlushRequested = true;
     }
 
+    boolean isRetired() {
+        return isRetired;
+    }
+
     boolean isFlushRequested() {
         return isFlushRequested;
     }

@@ -3,7 +3,9 @@ package io.rangeview.table.read;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
+import io.rangeview.request.RequestException;
 import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The final result covers the keys up to the first unresolved row, and has at most the request's {@code rowLimit}, which the
  * replica's result may exceed. A row that was replaced by a newer one moves to its new key if the result covers that, and is left
  * out otherwise. So the result may be short or empty and still have remaining keys.
+ *
+ * <p>The other reads of a retained snapshot cannot find such a row at its new key. So with one, a row that leaves the result but not
+ * its partition fails the read.
  */
 public final class ReferencingResult {
     private final ReadRequest request;
@@ -47,6 +52,14 @@ public final class ReferencingResult {
         return rows.stream().filter(row -> !row.isResolved()).limit(maxCount).toList();
     }
 
+    /** Returns the view read whose keys the current version of {@code row} is tested against. */
+    public ReadRequest createCurrentRowRead(ReferencingRow row) {
+        long token = RowKeys.getToken(row.getKey());
+        return result.snapshotIds().isEmpty()
+                ? request
+                : request.withKeys(RowKeys.getTokenKeyRange(request.tableId(), token, token));
+    }
+
     public boolean isResolved() {
         return rows.stream().allMatch(ReferencingRow::isResolved);
     }
@@ -65,7 +78,20 @@ public final class ReferencingResult {
                 projectedRows.add(projectedRow);
             }
         }
-        return encodeResult(projectedRows, remainingKeys);
+        if (!result.snapshotIds().isEmpty()) {
+            checkRowsAreCovered(projectedRows, remainingKeys);
+        }
+        return encodeResult(projectedRows, remainingKeys).withSnapshotIds(result.snapshotIds());
+    }
+
+    private void checkRowsAreCovered(List<ProjectedRow> projectedRows, @Nullable KeyRange remainingKeys) {
+        for (ProjectedRow row : projectedRows) {
+            if (!request.keys().contains(row.key()) || (remainingKeys != null && remainingKeys.contains(row.key()))) {
+                throw new RequestException(
+                        RequestException.Kind.UNAVAILABLE,
+                        "A row's clustering key and referenced value have changed since the view snapshot of this page; retry the read");
+            }
+        }
     }
 
     private ReadResult encodeResult(List<ProjectedRow> projectedRows, @Nullable KeyRange remainingKeys) {

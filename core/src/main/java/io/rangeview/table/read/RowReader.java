@@ -72,10 +72,11 @@ public final class RowReader {
                             output.toByteArray(),
                             remainingKeys.isEmpty() ? null : remainingKeys,
                             warnings,
-                            returnsRecords);
+                            returnsRecords,
+                            List.of());
                 }
             }
         }
-        return new ReadResult(rowCount, output.toByteArray(), null, warnings, returnsRecords);
+        return new ReadResult(rowCount, output.toByteArray(), null, warnings, returnsRecords, List.of());
     }
 }

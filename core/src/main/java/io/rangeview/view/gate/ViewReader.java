@@ -1,15 +1,20 @@
 package io.rangeview.view.gate;
 
 import static io.rangeview.flow.ServiceLimits.PREFERRED_PROOF_AGE_NANOS;
+import static java.util.Objects.requireNonNull;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.request.ReadRequest;
+import io.rangeview.request.ReadResult;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
+import io.rangeview.request.SnapshotId;
 import io.rangeview.runtime.Clock;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.storage.Store;
@@ -23,7 +28,9 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Answers view reads from this node's replicas, each page through the gate (invariant I8). One per shard. */
 public final class ViewReader {
@@ -39,6 +46,7 @@ public final class ViewReader {
     private final Store store;
     private final ViewGate gate;
     private final ViewReplicaControl control;
+    private final RetainedSnapshots retainedSnapshots;
     private final ArrayDeque<GatedRead> waitingReads = new ArrayDeque<>();
     private volatile boolean hasWaitingReads;
     private boolean isExpiryScheduled;
@@ -50,6 +58,9 @@ public final class ViewReader {
             ProbeStamp arrival,
             long deadlineNanos,
             Consumer<Reply> callback) {}
+
+    /** A worker's reply, and the open snapshot if that must be retained. */
+    private record ReadOutcome(Reply reply, @Nullable ViewSnapshot snapshot) {}
 
     /** @param shardMetadata returns the metadata that the shard has been told of, on its loop */
     public ViewReader(
@@ -68,6 +79,7 @@ public final class ViewReader {
         this.store = store;
         this.gate = gate;
         this.control = control;
+        this.retainedSnapshots = new RetainedSnapshots(runtime);
         gate.addListener(() -> {
             if (hasWaitingReads) {
                 loop.execute(this::resumeWaitingReads);
@@ -99,6 +111,14 @@ public final class ViewReader {
         long requiredAgeNanos = isRecentProofRequired ? Math.min(maxAgeNanos, PREFERRED_PROOF_AGE_NANOS) : maxAgeNanos;
         GatedRead read = new GatedRead(
                 request, viewRange, requiredAgeNanos, ProbeStamp.readClock(clock), deadlineNanos, callback);
+        if (!request.snapshotIds().isEmpty()) {
+            ViewSnapshot snapshot =
+                    retainedSnapshots.renewSnapshot(request.snapshotIds().getFirst());
+            submitRead(
+                    read,
+                    throttledRead -> new ReadOutcome(readRetainedSnapshot(request, snapshot, throttledRead), null));
+            return;
+        }
         GateStatus status = getStatus(read);
         if (!status.isReady()) {
             callback.accept(createRefusal(status));
@@ -107,6 +127,10 @@ public final class ViewReader {
         } else {
             startRead(read);
         }
+    }
+
+    public void releaseSnapshot(SnapshotId snapshotId) {
+        retainedSnapshots.releaseSnapshot(snapshotId);
     }
 
     private void awaitNewProofs(GatedRead read) {
@@ -152,40 +176,90 @@ public final class ViewReader {
     }
 
     private void startRead(GatedRead read) {
-        ReadThrottle.Read throttledRead =
-                readThrottle.createRead(read.request(), read.deadlineNanos(), read.callback());
-        throttledRead.submit(() -> CheckedRead.run(() -> readSnapshot(read, throttledRead)), result -> {
-            Reply reply = result.value();
-            if (reply == null) {
-                control.replaceViewRange(
-                        read.request().tableId(), read.viewRange(), String.valueOf(result.driftCause()));
-                reply = Reply.createUnavailable("its replica has a damaged row");
-            }
-            read.callback().accept(reply);
-        });
+        submitRead(read, throttledRead -> readNewSnapshot(read, throttledRead));
     }
 
-    private Reply readSnapshot(GatedRead read, ReadThrottle.Read throttledRead) {
+    private void submitRead(GatedRead read, Function<ReadThrottle.Read, ReadOutcome> reader) {
+        ReadThrottle.Read throttledRead =
+                readThrottle.createRead(read.request(), read.deadlineNanos(), read.callback());
+        Supplier<ReadOutcome> task = () -> {
+            try {
+                return reader.apply(throttledRead);
+            } catch (OmittedRowException omission) {
+                Schema schema = metadataService.getMetadata().schema();
+                RequestException refusal =
+                        omission.createRefusal(schema, read.request().tableId());
+                return new ReadOutcome(new Reply.Failure(refusal), null);
+            }
+        };
+        throttledRead.submit(
+                () -> CheckedRead.run(task), result -> read.callback().accept(finishRead(read, result)));
+    }
+
+    private Reply finishRead(GatedRead read, CheckedRead<ReadOutcome> checkedRead) {
+        ReadOutcome outcome = checkedRead.value();
+        if (outcome == null) {
+            control.replaceViewRange(
+                    read.request().tableId(), read.viewRange(), String.valueOf(checkedRead.driftCause()));
+            return Reply.createUnavailable("its replica has a damaged row");
+        }
+        if (outcome.snapshot() == null || !(outcome.reply() instanceof Reply.Success success)) {
+            return outcome.reply();
+        }
+        SnapshotId snapshotId = retainedSnapshots.retainSnapshot(read.viewRange(), outcome.snapshot());
+        if (snapshotId == null) {
+            String cause = "its replica has " + RetainedSnapshots.MAX_SNAPSHOT_COUNT + " snapshots of unfinished pages";
+            return new Reply.Retry(new RequestException(RequestException.Kind.OVERLOADED, cause), ShardRuntime.NO_NODE);
+        }
+        return new Reply.Success(requireNonNull(success.result()).withSnapshotIds(List.of(snapshotId)));
+    }
+
+    /** The snapshot passed the gate with the first read of the page. */
+    private static Reply readRetainedSnapshot(
+            ReadRequest request, @Nullable ViewSnapshot snapshot, ReadThrottle.Read throttledRead) {
+        ReadResult result = snapshot == null
+                ? null
+                : snapshot.readRows(request.keys(), rows -> throttledRead.readRows(rows, request, List.of()));
+        if (result == null) {
+            return new Reply.Failure(new RequestException(
+                    RequestException.Kind.UNAVAILABLE,
+                    "The view snapshot of this page has expired, or its replica is unreachable; retry the read"));
+        }
+        return new Reply.Success(result.withSnapshotIds(request.snapshotIds()));
+    }
+
+    private ReadOutcome readNewSnapshot(GatedRead read, ReadThrottle.Read throttledRead) {
+        ReadRequest request = read.request();
         while (true) {
             long closeCount = gate.getCloseCount();
             GateStatus status = getStatus(read);
             boolean isProvenAfterArrival = isProvenAfterArrival(read, status);
             if (!mayPass(read, status)) {
-                return createRefusal(status);
+                return new ReadOutcome(createRefusal(status), null);
             }
-            ViewGenerations generations = gate.getGenerations(read.request().tableId());
-            try (StoreSnapshot snapshot = store.openSnapshot()) {
+            ViewGenerations generations = gate.getGenerations(request.tableId());
+            StoreSnapshot snapshot = store.openSnapshot();
+            ViewSnapshot retainedSnapshot = null;
+            try {
                 if (gate.getCloseCount() == closeCount) {
                     List<String> warnings = isProvenAfterArrival ? List.of() : createWarnings(read, status);
-                    return new Reply.Success(
-                            throttledRead.readRows(generations.maskHiddenRows(snapshot), read.request(), warnings));
+                    ReadResult result = throttledRead.readRows(generations.maskHiddenRows(snapshot), request, warnings);
+                    if (request.requiresRetention(result)) {
+                        retainedSnapshot = new ViewSnapshot(snapshot, generations, getRangeKeys(read));
+                    }
+                    return new ReadOutcome(new Reply.Success(result), retainedSnapshot);
                 }
-            } catch (OmittedRowException omission) {
-                Schema schema = metadataService.getMetadata().schema();
-                return new Reply.Failure(
-                        omission.createRefusal(schema, read.request().tableId()));
+            } finally {
+                if (retainedSnapshot == null) {
+                    snapshot.close();
+                }
             }
         }
+    }
+
+    private KeyRange getRangeKeys(GatedRead read) {
+        return RowKeys.getKeyRange(
+                read.request().tableId(), metadataService.getMetadata().getLayout(), read.viewRange());
     }
 
     private List<String> createWarnings(GatedRead read, GateStatus status) {

@@ -218,7 +218,7 @@ final class ReferenceViewTest {
     }
 
     /** Returns a view with the primary key {@code (driver, version, id, stop)}. */
-    private static Table createVersionOrderedView() {
+    static Table createVersionOrderedView() {
         List<Column> columns = DRIVER_VIEW.getColumns();
         columns.removeIf(column -> column.id() == Shipments.VERSION);
         columns.add(1, new Column(Shipments.VERSION, "version", ScalarType.INT, ColumnKind.CLUSTERING, false));

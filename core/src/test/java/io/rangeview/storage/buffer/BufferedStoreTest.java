@@ -99,6 +99,24 @@ final class BufferedStoreTest {
     }
 
     @Test
+    void snapshotPinsObsoleteMemoryFromTheSecondRotationUntilItIsNarrowed() {
+        WriteSet writes = new WriteSet();
+        writes.put(Family.ROWS, new byte[] {1}, new byte[] {1});
+        try (BufferedStore store = openStore(30_000);
+                StoreSnapshot snapshot = store.openSnapshot()) {
+            for (int rotation = 0; rotation < 2; rotation++) {
+                assertThat(snapshot.pinsObsoleteMemory()).isFalse();
+                store.write(writes);
+                store.flush();
+            }
+
+            assertThat(snapshot.pinsObsoleteMemory()).isTrue();
+            snapshot.narrowTo(Map.of());
+            assertThat(snapshot.pinsObsoleteMemory()).isFalse();
+        }
+    }
+
+    @Test
     void partlyCopiedBufferNeverBecomesDurable() {
         Consumer<WriteSink> failingSource = sink -> {
             for (int index = 0; index < 100; index++) {

@@ -1,12 +1,18 @@
 package io.rangeview.query.read;
 
 import io.rangeview.request.ReadResult;
+import io.rangeview.request.SnapshotRetention;
 
 /** Passes on whole results, for a statement that keeps every row. Its reads have exact limits. */
 record CopyingSink(RowLayout layout, RowOutput output) implements RowSink {
     @Override
     public int getReadLimit() {
         return (int) Math.min(output.getRemainingRowCount(), Integer.MAX_VALUE);
+    }
+
+    @Override
+    public SnapshotRetention getRetention() {
+        return SnapshotRetention.IF_BELOW_ROW_LIMIT;
     }
 
     /** The rows have no keys, so a result cannot be cut. */

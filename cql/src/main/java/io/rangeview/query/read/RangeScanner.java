@@ -5,7 +5,13 @@ import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.plan.Execution;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
+import io.rangeview.request.SnapshotId;
+import io.rangeview.request.SnapshotRetention;
+import io.rangeview.schema.Column;
 import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.ViewDefinition;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -20,6 +26,9 @@ import java.util.concurrent.TimeUnit;
  * driver's timeout. So the scanner reads ahead, in a window that doubles whenever a read finishes its range and shrinks
  * to one when it does not. The failure of a read that is never needed is ignored.
  *
+ * <p>If an update can move a row within its view partition, all reads of one partition use the snapshots of the first. Otherwise
+ * the scan could return that row twice, or miss it.
+ *
  * <p>Only the completion of the oldest read resumes the scan, so it runs on one thread at a time without locks.
  */
 final class RangeScanner {
@@ -28,16 +37,25 @@ final class RangeScanner {
     private static final int READ_AHEAD_BYTES = 1 << 20;
     private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(QueryLimits.SCAN_TIMEOUT_MILLIS);
 
+    /** Well below the time after which a replica closes an unused snapshot. */
+    private static final long MAX_READ_AHEAD_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** What all reads of one execution have in common. {@code startNanos} is on the monotonic clock. */
     record Source(CompiledSelect select, Execution execution, long startNanos) {}
 
-    private record PendingRead(ScanPosition position, CompletableFuture<ReadResult> future) {}
+    private record PendingRead(
+            ScanPosition position, CompletableFuture<ReadResult> future, boolean isReadAhead, long startNanos) {}
 
     private final Source source;
     private final List<KeyRange> ranges;
     private final RowSink sink;
     private final Deque<PendingRead> pendingReads = new ArrayDeque<>(1);
     private final CompletableFuture<Optional<ScanPosition>> completion = new CompletableFuture<>();
+    private final boolean canRowsMove;
+
+    /** The retained snapshots of the partition or token range that the sink is receiving. */
+    private List<SnapshotId> snapshotIds = List.of();
+
     private int nextRangeIndex;
     private int windowSize = 1;
 
@@ -45,12 +63,30 @@ final class RangeScanner {
         this.source = source;
         this.ranges = ranges;
         this.sink = sink;
+        this.canRowsMove = hasMutableClustering(source);
+    }
+
+    /** Returns whether the table is a view with a clustering column outside the primary key of its base table. */
+    private static boolean hasMutableClustering(Source source) {
+        Table table = source.select().table;
+        ViewDefinition view = table.view();
+        if (view == null) {
+            return false;
+        }
+        Table baseTable = source.execution().database().getMetadata().schema().findTable(view.baseTableId());
+        for (Column column : table.clusteringKey()) {
+            Column baseColumn = baseTable == null ? null : baseTable.findColumn(column.id());
+            if (baseColumn == null || !baseColumn.isPrimaryKey()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Scans once, from {@code start}. The result is the position of the unread keys, or empty if there are none. */
     CompletableFuture<Optional<ScanPosition>> scanFrom(ScanPosition start) {
         nextRangeIndex = start.rangeIndex() + 1;
-        pendingReads.add(startRead(start));
+        pendingReads.add(startRead(start, List.of(), false));
         resumeScan();
         return completion;
     }
@@ -67,15 +103,44 @@ final class RangeScanner {
                 if (oldestRead.isCompletedExceptionally()) {
                     completion.completeExceptionally(oldestRead.exceptionNow());
                 } else {
-                    handleResult(pendingReads.removeFirst().position(), oldestRead.resultNow());
+                    handleResult(pendingReads.removeFirst(), oldestRead.resultNow());
                 }
             }
         } catch (RuntimeException exception) {
             completion.completeExceptionally(exception);
         }
+        if (canRowsMove) {
+            releaseUnusedSnapshots();
+            releaseSnapshots();
+        }
     }
 
-    private void handleResult(ScanPosition position, ReadResult result) {
+    private void releaseSnapshots() {
+        source.execution().database().releaseSnapshots(snapshotIds);
+        snapshotIds = List.of();
+    }
+
+    /** Releases the snapshots that were opened by reads whose results the scan did not need. */
+    private void releaseUnusedSnapshots() {
+        List<SnapshotId> currentIds = snapshotIds;
+        for (PendingRead read : pendingReads) {
+            var _ = read.future().thenAccept(result -> {
+                if (!result.snapshotIds().equals(currentIds)) {
+                    source.execution().database().releaseSnapshots(result.snapshotIds());
+                }
+            });
+        }
+    }
+
+    private void handleResult(PendingRead read, ReadResult result) {
+        ScanPosition position = read.position();
+        boolean hasNewSnapshots = snapshotIds.isEmpty() && !result.snapshotIds().isEmpty();
+        snapshotIds = result.snapshotIds();
+        if (hasNewSnapshots && read.isReadAhead() && getNowNanos() - read.startNanos() > MAX_READ_AHEAD_AGE_NANOS) {
+            releaseSnapshots();
+            continueRange(position);
+            return;
+        }
         if (!sink.canAccept(result)) {
             continueRange(position);
             return;
@@ -99,7 +164,11 @@ final class RangeScanner {
         if (!progress.shouldContinue()) {
             completion.complete(Optional.of(nextPosition));
         } else if (isRangeFinished) {
+            if (!sharesSnapshots(position.rangeIndex(), rangeIndex)) {
+                releaseSnapshots();
+            }
             resizeWindow(result.rows().length);
+            fillWindow(position.rangeIndex());
         } else {
             continueRange(nextPosition);
         }
@@ -107,22 +176,45 @@ final class RangeScanner {
 
     private void continueRange(ScanPosition position) {
         windowSize = 1;
-        pendingReads.addFirst(startRead(position));
+        pendingReads.addFirst(startRead(position, snapshotIds, false));
     }
 
     /** Token ranges hold similar amounts of data, so the last result predicts the size of those read ahead. */
     private void resizeWindow(int lastResultBytes) {
         int maxWindowSize = Math.clamp(READ_AHEAD_BYTES / (lastResultBytes + 1), 1, MAX_WINDOW_SIZE);
         windowSize = Math.min(windowSize * 2, maxWindowSize);
+    }
+
+    /** Reads ahead, up to a key range that needs the snapshots of a pending read. */
+    private void fillWindow(int finishedRangeIndex) {
         while (pendingReads.size() < windowSize && nextRangeIndex < ranges.size()) {
-            pendingReads.addLast(startRead(new ScanPosition(nextRangeIndex, ranges.get(nextRangeIndex))));
+            boolean usesCurrentSnapshots = sharesSnapshots(finishedRangeIndex, nextRangeIndex);
+            if (!usesCurrentSnapshots && sharesSnapshots(nextRangeIndex - 1, nextRangeIndex)) {
+                return;
+            }
+            ScanPosition position = new ScanPosition(nextRangeIndex, ranges.get(nextRangeIndex));
+            pendingReads.addLast(startRead(position, usesCurrentSnapshots ? snapshotIds : List.of(), true));
             nextRangeIndex++;
         }
     }
 
-    private PendingRead startRead(ScanPosition position) {
+    /** A restriction such as {@code IN} on a clustering column selects several key ranges of one partition. */
+    private boolean sharesSnapshots(int rangeIndex, int laterRangeIndex) {
+        return canRowsMove && laterRangeIndex < ranges.size() && getToken(rangeIndex) == getToken(laterRangeIndex);
+    }
+
+    private long getToken(int rangeIndex) {
+        return RowKeys.getToken(ranges.get(rangeIndex).start());
+    }
+
+    private long getNowNanos() {
+        return source.execution().clock().getMonotonicNanos();
+    }
+
+    private PendingRead startRead(ScanPosition position, List<SnapshotId> readSnapshotIds, boolean isReadAhead) {
         Execution execution = source.execution();
-        if (execution.clock().getMonotonicNanos() - source.startNanos() > TIMEOUT_NANOS) {
+        long nowNanos = getNowNanos();
+        if (nowNanos - source.startNanos() > TIMEOUT_NANOS) {
             throw new QueryException(
                     QueryException.Kind.READ_TIMEOUT,
                     "the scan exceeded " + QueryLimits.SCAN_TIMEOUT_MILLIS + " ms; split it into token ranges");
@@ -139,6 +231,11 @@ final class RangeScanner {
         if (select.includesStaticOnlyRows) {
             request = request.withStaticOnlyRows();
         }
-        return new PendingRead(position, execution.database().read(request));
+        if (canRowsMove) {
+            boolean hasLaterRange = sharesSnapshots(position.rangeIndex(), position.rangeIndex() + 1);
+            request = request.withSnapshots(
+                    hasLaterRange ? SnapshotRetention.ALWAYS : sink.getRetention(), readSnapshotIds);
+        }
+        return new PendingRead(position, execution.database().read(request), isReadAhead, nowNanos);
     }
 }

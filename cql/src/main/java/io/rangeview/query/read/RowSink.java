@@ -1,6 +1,7 @@
 package io.rangeview.query.read;
 
 import io.rangeview.request.ReadResult;
+import io.rangeview.request.SnapshotRetention;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the results of a scan in order. Calls never overlap. */
@@ -17,6 +18,11 @@ interface RowSink {
 
     /** Returns the most rows that the next read should return. */
     int getReadLimit();
+
+    /** Returns after which results the sink may need more rows of the same key range. */
+    default SnapshotRetention getRetention() {
+        return SnapshotRetention.IF_KEYS_REMAIN;
+    }
 
     /** Returns false if {@code result}, which was read ahead with an earlier limit, must be read again. */
     default boolean canAccept(ReadResult result) {
