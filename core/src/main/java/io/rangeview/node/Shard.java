@@ -123,10 +123,7 @@ final class Shard {
             }
         });
         this.health = new NodeHealth(
-                runtime,
-                transport,
-                new QueueProbe(runtime, environment.raftLog()),
-                () -> applyBacklog.measureBacklogNanos(getReplicas().listReplicas()));
+                runtime, transport, new QueueProbe(runtime, environment.raftLog()), this::measureApplyDelayNanos);
         this.feedSource = new FeedSource(
                 new SourceEnvironment(runtime, maintenanceBudget, shared.faults(), shared.counters()),
                 transport,
@@ -321,6 +318,11 @@ final class Shard {
                 health::isSlow,
                 loads::isBehind,
                 queueBytes);
+    }
+
+    private long measureApplyDelayNanos() {
+        long backlogNanos = applyBacklog.measureBacklogNanos(replicas.listReplicas());
+        return Math.max(backlogNanos, replayMonitor.measureRecoveryNanos());
     }
 
     private void publishLoad() {

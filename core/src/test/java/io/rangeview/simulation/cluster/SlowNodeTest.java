@@ -4,13 +4,21 @@ import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.codec.ByteReader;
+import io.rangeview.transport.Channel;
+import io.rangeview.view.stream.FrameKind;
+import io.rangeview.view.stream.SourceMessage;
+import io.rangeview.view.stream.StreamRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One slow node must not slow the writes that other nodes coordinate (I18). All times are simulated. */
 final class SlowNodeTest {
@@ -53,6 +61,53 @@ final class SlowNodeTest {
         cluster.runFor(Duration.ofSeconds(5));
 
         assertThat(countLedRanges(cluster, cluster.getMachine(1))).isBetween(13L, 19L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void movesNoFeedToAReturnedNodeThatStillCopiesSnapshots(int slowMachineIndex) {
+        ShipmentCluster cluster = new ShipmentCluster(1, 3, 2);
+        cluster.createView(DRIVER_VIEW);
+        Machine returnedMachine = cluster.getMachine(2);
+        long returnedId = returnedMachine.getDisk().getNodeId();
+        returnedMachine.crash();
+        cluster.runFor(Duration.ofSeconds(4));
+        for (int driver = 10; driver < 70; driver++) {
+            cluster.writeRows(cluster.getMachine(0), 200, driver, 1_500);
+        }
+        Set<Channel> usedChannels = EnumSet.noneOf(Channel.class);
+        List<StreamRequest> requests = new ArrayList<>();
+        cluster.getCluster().getNetwork().setFilter((_, receiverId, channel, bytes) -> {
+            if (channel == Channel.FEED_SOURCE && receiverId == returnedId) {
+                requests.addAll(SourceMessage.readFrom(new ByteReader(bytes)).requests());
+            }
+            usedChannels.add(channel);
+            return channel == Channel.SNAPSHOT;
+        });
+        returnedMachine.start();
+        // The chain reports of new writes tell the node how far behind it is.
+        for (int id = 0; id < 200; id++) {
+            cluster.startWrite(cluster.getMachine(0), id, List.of(createUpsert(0, 1, 10)));
+            cluster.runFor(Duration.ofMillis(5));
+        }
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThat(usedChannels).contains(Channel.SNAPSHOT);
+
+        requests.clear();
+        setSlow(cluster, cluster.getMachine(slowMachineIndex), Cause.DISK, true);
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(requests).noneMatch(StreamRequest.Join.class::isInstance);
+
+        setSlow(cluster, cluster.getMachine(slowMachineIndex), Cause.DISK, false);
+        cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
+        cluster.assertConvergence(200);
+        cluster.runFor(Duration.ofSeconds(20));
+        FeedTraffic traffic = new FeedTraffic(cluster);
+        cluster.writeRows(cluster.getMachine(0), RANGE_COUNT, 2, 10);
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(traffic.listFrames(FrameKind.LIVE))
+                .as("frames once each node is its own source again")
+                .isEmpty();
     }
 
     private static ShipmentCluster createCluster(int nodeCount) {
