@@ -39,3 +39,19 @@ leader's return, a slow node and a dead one. The price is a second, graceful cha
 | First version, slow link | Writes **timed out** during the hand-over. A transfer waited for the target's acknowledgement and then sent `TimeoutNow`: two trips over the bad link, while proposals waited, and longer than the transfer's own timeout of 700 ms |
 | `TimeoutNow` follows the last entry without waiting | No write fails, and p99 is under twice normal after 5 s. A target that lost an entry merely loses the election |
 | Slow CPU or disk, after the hand-over | p99 was 8.0 to 8.6 ms. I first blamed the quorum, which no longer has a choice of followers. The cause was admission control's delay of up to 5 ms on all writes while any node had a backlog. Without it the test passes |
+
+## A returned node looked like the fastest
+
+Three nodes on 12 cores, 1,000,000 `projected` rows, 80% of the peak, one node down for 130 s. One run each.
+
+After its return, the node copied snapshots for 80 s. A replica that awaits a snapshot has no apply backlog, so the node reported a delay of
+2 to 8 ms. Each survivor in turn then judged itself slow, and moved its feeds to the returned node, which rejected them or was far behind.
+Comparing with the higher of two peers, which we had reasoned would prevent this, fails whenever the other survivor is briefly fast.
+
+| | Writes/s | Refused view reads | Longest lag | Refused writes | Healthy after |
+| --- | --- | --- | --- | --- | --- |
+| Before | 26,985 | 33,182 | 16.8 s | 413,100 | 89 s |
+| The time since the start counts as delay until the snapshots are copied | 24,082 | 0 | 2.4 s | 558,146 | 101 s; the load ended at 93 |
+
+The measured build stopped looking for such replicas when the log's replay had ended. The final one looks for at least 30 s, because the
+decision to take a snapshot can come later. A node that returns from a partition without a restart is not covered.
