@@ -1,6 +1,6 @@
 # Runs of the fault tests
 
-[Guarantees](../docs/guarantees.md#how-they-are-checked) has the methods and the counts of the current version. These are the earlier runs.
+[Guarantees](../docs/guarantees.md#how-they-are-checked) has the methods and the counts of the current version. These are all the runs.
 
 ## Up to release 0.1.0
 
@@ -32,3 +32,21 @@ is a bug in the client, but it logged too little to prove that.
 | A model-written Python client with its own checker | Four nodes with kills, pauses, schema changes and overload | 166,490 | | 0 |
 
 At a load average of 33, `demo --seed 770404` once failed with "the build ended before the node was killed". The same seed passed later.
+
+## Commits 703850a and 2d31ae4
+
+A tester that had not written the code ran all but the simulation. Its own client adds conditional writes, logged batches, TTLs, schema changes, buckets,
+`IS NULL`, references and backups, and its checker reported all 21 edited histories.
+
+| Commit | Method | Acknowledged writes | Checked reads | Violations |
+| --- | --- | --- | --- | --- |
+| 703850a | Chaos, seeds 230801 and 230802, 60 rounds | 583,339 | 297,399 | 0 |
+| 703850a | Separate machines, `bench`, seed 230811 | 1,194,167 | 165,083 | 0 |
+| 703850a | Separate machines, own client | 166,758 | 168,017 | **485 of 550 pages of 2.6 MiB** [mixed several snapshots](page-snapshots.md), as did 6 near 1 MiB |
+| 2d31ae4 | Chaos, seeds 230821 and 230822, 40 rounds | 381,211 | 196,276 | 0 |
+| 2d31ae4 | Separate machines, `bench`, seed 230831 | 673,320 | 111,552 | 0 |
+| 2d31ae4 | Separate machines, own client, with 236 such pages | 70,359 | 76,362 | 0 |
+| 2d31ae4 | Simulation, 1,500 seeds from 5,000,000 | 3,151,610 | 2,747,351 | 0 |
+
+Open: after a node had used S3 with its clock 3 hours ahead, restores got `AccessDenied` until it restarted, probably because the client keeps
+its clock offset. Three view reads were refused during an unthrottled load, for an unknown reason.

@@ -55,3 +55,4 @@ Comparing with the higher of two peers, which we had reasoned would prevent this
 
 The measured build stopped looking for such replicas when the log's replay had ended. The final one looks for at least 30 s, because the
 decision to take a snapshot can come later. A node that returns from a partition without a restart is not covered.
+With the final build, `full` at 22,884 writes/s had no refused read and 71,440 refused writes, and was healthy after 76 s.
