@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.rocksdb.AbstractEventListener;
-import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BackgroundErrorReason;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -26,7 +25,6 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
 import org.rocksdb.Status;
-import org.rocksdb.TablePropertiesCollectorFactory;
 
 /**
  * The tuning of one RocksDB instance, and the owner of its native option objects. See journal/row-layout.md.
@@ -56,7 +54,7 @@ public final class RocksOptions implements AutoCloseable {
     /** Table files are deleted at once while this share of all of them waits for deletion. */
     private static final double MAX_UNDELETED_FRACTION = 0.75;
 
-    private final List<AbstractNativeReference> nativeObjects = new ArrayList<>();
+    private final NativeObjects nativeObjects = new NativeObjects();
     private final Role role;
     private final Cache cache;
     private final FlushPacer pacer;
@@ -81,16 +79,17 @@ public final class RocksOptions implements AutoCloseable {
     }
 
     DBOptions createDatabaseOptions(boolean isCreationAllowed, boolean hasOwnBlobFiles) throws RocksDBException {
-        SstFileManager gradualDeletion = own(new SstFileManager(
+        SstFileManager gradualDeletion = nativeObjects.register(new SstFileManager(
                 Env.getDefault(), null, DELETED_BYTES_PER_SECOND, MAX_UNDELETED_FRACTION, DELETION_STEP_BYTES));
-        return own(new DBOptions())
+        return nativeObjects
+                .register(new DBOptions())
                 .setCreateIfMissing(isCreationAllowed)
                 .setCreateMissingColumnFamilies(isCreationAllowed)
                 // Without a WAL, only an atomic flush keeps the families at the same write after a crash.
                 .setAtomicFlush(true)
                 .setAvoidFlushDuringShutdown(true)
                 .setMaxBgErrorResumeCount(0)
-                .setListeners(List.of(own(new RecoveryVeto())))
+                .setListeners(List.of(nativeObjects.register(new RecoveryVeto())))
                 .setRateLimiter(pacer.getFileLimiter())
                 .setWritableFileMaxBufferSize(256 << 10)
                 .setAllowConcurrentMemtableWrite(false)
@@ -128,7 +127,7 @@ public final class RocksOptions implements AutoCloseable {
 
     @Override
     public void close() {
-        nativeObjects.reversed().forEach(AbstractNativeReference::close);
+        nativeObjects.close();
     }
 
     private static int computeJobCount(long bufferBytes) {
@@ -145,7 +144,8 @@ public final class RocksOptions implements AutoCloseable {
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true);
         // The deletion collector exists only on Options, so the family's options are copied from one.
-        Options options = own(new Options())
+        Options options = nativeObjects
+                .register(new Options())
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setWriteBufferSize(UNREACHABLE_MEMTABLE_BYTES)
                 .setArenaBlockSize(256 << 10)
@@ -155,26 +155,21 @@ public final class RocksOptions implements AutoCloseable {
         switch (family) {
             case ROWS -> tuneRows(options, table);
             case LARGE_CELLS -> tuneLargeCells(options, table);
-            case CHANGE_LOG -> tuneChangeLog(options, table);
+            case CHANGE_LOG -> BaseTuning.tuneChangeLog(options, table);
             case STATE -> options.setLevel0FileNumCompactionTrigger(8);
         }
-        return own(new ColumnFamilyOptions(options.setTableFormatConfig(table)));
+        return nativeObjects.register(new ColumnFamilyOptions(options.setTableFormatConfig(table)));
     }
 
     private void tuneRows(Options options, BlockBasedTableConfig table) {
-        options.setMaxBytesForLevelBase(4 * bufferBytes);
-        if (role == Role.BASE) {
-            // A block that starts anywhere spans two pages.
-            table.setFilterPolicy(own(new BloomFilter(10))).setBlockAlign(true);
-        } else {
-            table.setBlockSize(16 << 10);
-            options.setTablePropertiesCollectorFactory(
-                    List.of(own(TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(1000, 500, 0))));
+        switch (role) {
+            case BASE -> BaseTuning.tuneRows(options, table, bufferBytes, nativeObjects);
+            case VIEW -> ViewTuning.tuneRows(options, table, bufferBytes, nativeObjects);
         }
     }
 
     private void tuneLargeCells(Options options, BlockBasedTableConfig table) {
-        table.setFilterPolicy(own(new BloomFilter(10)));
+        table.setFilterPolicy(nativeObjects.register(new BloomFilter(10)));
         // References are too short for RocksDB's own blob files. These settings limit the space that the values of
         // store format 1 take until they are migrated.
         options.setEnableBlobFiles(true)
@@ -186,19 +181,6 @@ public final class RocksOptions implements AutoCloseable {
         options.setLevel0FileNumCompactionTrigger(8)
                 .setMaxBytesForLevelBase(16 * MIB)
                 .setTargetFileSizeBase(LARGE_CELL_TABLE_FILE_BYTES);
-    }
-
-    /** Every flush overlaps all prefixes and so rewrites the first level. Keeping that level small makes it cheap. */
-    private static void tuneChangeLog(Options options, BlockBasedTableConfig table) {
-        table.setBlockSize(32 << 10);
-        options.setLevel0FileNumCompactionTrigger(8)
-                .setMaxBytesForLevelBase(32 * MIB)
-                .setTargetFileSizeBase(16 * MIB);
-    }
-
-    private <T extends AbstractNativeReference> T own(T nativeObject) {
-        nativeObjects.add(nativeObject);
-        return nativeObject;
     }
 
     /** Leaves a full disk to the node, which stops and reopens its stores. */
