@@ -123,7 +123,10 @@ final class Shard {
             }
         });
         this.health = new NodeHealth(
-                runtime, transport, new QueueProbe(runtime, environment.raftLog()), this::measureApplyDelayNanos);
+                runtime,
+                transport,
+                new QueueProbe(runtime, environment.raftLog()),
+                () -> applyBacklog.measureBacklogNanos(getReplicas().listMembers()));
         this.feedSource = new FeedSource(
                 new SourceEnvironment(runtime, maintenanceBudget, shared.faults(), shared.counters()),
                 transport,
@@ -318,11 +321,6 @@ final class Shard {
                 health::isSlow,
                 loads::isBehind,
                 queueBytes);
-    }
-
-    private long measureApplyDelayNanos() {
-        long backlogNanos = applyBacklog.measureBacklogNanos(replicas.listReplicas());
-        return Math.max(backlogNanos, replayMonitor.measureRecoveryNanos());
     }
 
     private void publishLoad() {

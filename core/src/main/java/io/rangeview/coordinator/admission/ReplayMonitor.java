@@ -8,7 +8,6 @@ import io.rangeview.table.replica.RangeMember;
 import io.rangeview.table.replica.ReplicaHost;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -30,7 +29,6 @@ public final class ReplayMonitor {
     private final ReplicaHost replicas;
     private final long startNanos;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
-    private boolean hasRecovered;
 
     public ReplayMonitor(ShardRuntime runtime, Supplier<ClusterMetadata> metadataSupplier, ReplicaHost replicas) {
         this.runtime = runtime;
@@ -46,40 +44,18 @@ public final class ReplayMonitor {
     /** Returns whether the shard is still replaying. After the first false, it always returns false. */
     public boolean pollReplay() {
         if (!completion.isDone()
-                && (runtime.getNowNanos() - startNanos >= REPLAY_TIMEOUT_NANOS
-                        || !hasMatchingRange(this::isRangeBehind))) {
+                && (runtime.getNowNanos() - startNanos >= REPLAY_TIMEOUT_NANOS || !isAnyRangeBehind())) {
             completion.complete(null);
         }
         return !completion.isDone();
     }
 
-    /**
-     * Returns the time since the start while a replica copies the snapshot of what it missed, and otherwise 0. Such a replica has
-     * no queues, so the shard would look faster than its peers, and attract their feeds.
-     */
-    public long measureRecoveryNanos() {
-        if (hasRecovered) {
-            return 0;
-        }
-        long elapsedNanos = runtime.getNowNanos() - startNanos;
-        if (hasMatchingRange(this::isAwaitingSnapshot)) {
-            return elapsedNanos;
-        }
-        hasRecovered = elapsedNanos >= REPLAY_TIMEOUT_NANOS;
-        return 0;
-    }
-
-    private boolean isAwaitingSnapshot(int range) {
-        RangeMember member = replicas.findMember(range);
-        return member != null && member.getReplica() == null;
-    }
-
-    private boolean hasMatchingRange(IntPredicate predicate) {
+    private boolean isAnyRangeBehind() {
         ClusterMetadata metadata = metadataSupplier.get();
         for (int range = 0; range < metadata.ranges().size(); range++) {
             if (runtime.ownsRange(range)
                     && metadata.ranges().get(range).replicas().contains(runtime.nodeId())
-                    && predicate.test(range)) {
+                    && isRangeBehind(range)) {
                 return true;
             }
         }

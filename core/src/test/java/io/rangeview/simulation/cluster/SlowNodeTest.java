@@ -17,13 +17,18 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** One slow node must not slow the writes that other nodes coordinate (I18). All times are simulated. */
 final class SlowNodeTest {
     private static final int RANGE_COUNT = 32;
     private static final int WRITES_PER_SECOND = 500;
+
+    enum Outage {
+        CRASH,
+        PARTITION
+    }
 
     enum Cause {
         CPU,
@@ -64,13 +69,18 @@ final class SlowNodeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void movesNoFeedToAReturnedNodeThatStillCopiesSnapshots(int slowMachineIndex) {
+    @CsvSource({"CRASH, 0", "CRASH, 1", "PARTITION, 0", "PARTITION, 1"})
+    void movesNoFeedToAReturnedNodeThatStillCopiesSnapshots(Outage outage, int slowMachineIndex) {
         ShipmentCluster cluster = new ShipmentCluster(1, 3, 2);
         cluster.createView(DRIVER_VIEW);
         Machine returnedMachine = cluster.getMachine(2);
         long returnedId = returnedMachine.getDisk().getNodeId();
-        returnedMachine.crash();
+        if (outage == Outage.CRASH) {
+            returnedMachine.crash();
+        } else {
+            cluster.runFor(Duration.ofSeconds(35)); // Outlasts the replay timeout after the node's start.
+            cluster.getCluster().getNetwork().isolate(returnedMachine.getAddress());
+        }
         cluster.runFor(Duration.ofSeconds(4));
         for (int driver = 10; driver < 70; driver++) {
             cluster.writeRows(cluster.getMachine(0), 200, driver, 1_500);
@@ -84,7 +94,11 @@ final class SlowNodeTest {
             usedChannels.add(channel);
             return channel == Channel.SNAPSHOT;
         });
-        returnedMachine.start();
+        if (outage == Outage.CRASH) {
+            returnedMachine.start();
+        } else {
+            cluster.getCluster().getNetwork().healPartitions();
+        }
         // The chain reports of new writes tell the node how far behind it is.
         for (int id = 0; id < 200; id++) {
             cluster.startWrite(cluster.getMachine(0), id, List.of(createUpsert(0, 1, 10)));
