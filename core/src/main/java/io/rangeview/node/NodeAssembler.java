@@ -176,6 +176,7 @@ final class NodeAssembler implements ViewReplicaControl {
     }
 
     private Transport createTransport(int shardIndex) {
-        return new FaultInjectingTransport(environment.transports().get(shardIndex), faults, counters);
+        long nodeId = environment.shards().get(shardIndex).nodeId();
+        return new InstrumentedTransport(environment.transports().get(shardIndex), nodeId, faults, counters);
     }
 }

@@ -9,8 +9,9 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Discards the incoming messages that the {@link FaultInjector} asks for. */
-record FaultInjectingTransport(Transport delegate, FaultInjector faults, Counters counters) implements Transport {
+/** Counts the messages to other nodes, and discards the incoming ones that the {@link FaultInjector} asks for. */
+record InstrumentedTransport(Transport delegate, long localNodeId, FaultInjector faults, Counters counters)
+        implements Transport {
     @Override
     public void setHandler(Channel channel, MessageHandler handler) {
         delegate.setHandler(channel, (senderId, reader) -> {
@@ -24,11 +25,13 @@ record FaultInjectingTransport(Transport delegate, FaultInjector faults, Counter
 
     @Override
     public void send(long nodeId, Channel channel, Encodable message) {
+        countMessage(nodeId);
         delegate.send(nodeId, channel, message);
     }
 
     @Override
     public void sendDeferrable(long nodeId, Channel channel, Encodable message) {
+        countMessage(nodeId);
         delegate.sendDeferrable(nodeId, channel, message);
     }
 
@@ -44,6 +47,7 @@ record FaultInjectingTransport(Transport delegate, FaultInjector faults, Counter
 
     @Override
     public void sendBulk(long nodeId, Channel channel, Encodable message) {
+        countMessage(nodeId);
         delegate.sendBulk(nodeId, channel, message);
     }
 
@@ -80,5 +84,11 @@ record FaultInjectingTransport(Transport delegate, FaultInjector faults, Counter
     @Override
     public void setPeerAddresses(List<InetSocketAddress> addresses) {
         delegate.setPeerAddresses(addresses);
+    }
+
+    private void countMessage(long recipientId) {
+        if (recipientId != localNodeId) {
+            counters.increment(Counters.Counter.SENT_MESSAGES);
+        }
     }
 }
