@@ -1,5 +1,6 @@
 package io.rangeview.storage;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -9,12 +10,21 @@ import java.nio.file.attribute.FileAttribute;
 
 /** Makes directory entries durable. Syncing a file does not sync its name. */
 public final class Directories {
+    public static final FileAttribute<?> OWNER_ONLY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+
     private Directories() {}
 
     public static void sync(Path directory) throws IOException {
         try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
             channel.force(true);
         }
+    }
+
+    /** As {@link #createDurably}. Only the owner can access {@code directory}; its ancestors get the default permissions. */
+    public static void createPrivateDirectory(Path directory) throws IOException {
+        createDurably(directory.toAbsolutePath().resolveSibling(""));
+        createDurably(directory, OWNER_ONLY);
     }
 
     /** Creates {@code directory} and its missing ancestors, and syncs the parent of each. */

@@ -18,16 +18,6 @@ public final class DurableFiles {
 
     private DurableFiles() {}
 
-    public static void createDirectory(Path directory) throws IOException {
-        if (!Files.isDirectory(directory)) {
-            Path parent = getParent(directory);
-            Files.createDirectories(parent);
-            Files.createDirectory(
-                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-            Directories.sync(parent);
-        }
-    }
-
     /** Replaces {@code file} atomically. */
     public static void writeFile(Path file, byte[] content) throws IOException {
         writeFile(file, content, file.resolveSibling(file.getFileName() + ".tmp"));

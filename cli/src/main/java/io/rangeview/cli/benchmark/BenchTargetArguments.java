@@ -1,5 +1,6 @@
 package io.rangeview.cli.benchmark;
 
+import io.rangeview.cli.command.ConnectionArguments;
 import io.rangeview.admin.ClientCredentials;
 import io.rangeview.bench.workload.ConnectionOptions;
 import io.rangeview.cli.client.CqlSessions;
@@ -94,11 +95,6 @@ final class BenchTargetArguments {
             throw new IllegalArgumentException(optionName + " needs HOST or HOST:PORT, got '" + text + "'");
         }
         int port = matcher.group(2) == null ? DEFAULT_CQL_PORT : Integer.parseInt(matcher.group(2));
-        var address = new InetSocketAddress(matcher.group(1), port);
-        if (address.isUnresolved()) {
-            throw new CommandException("unknown host '" + matcher.group(1) + "'");
-        }
-        // Without the name, because only the IP address is in every certificate.
-        return new InetSocketAddress(address.getAddress().getHostAddress(), port);
+        return ConnectionArguments.resolveAddress(matcher.group(1), port);
     }
 }

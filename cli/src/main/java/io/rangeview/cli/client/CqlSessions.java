@@ -26,13 +26,14 @@ public final class CqlSessions {
             @Nullable ClientCredentials credentials,
             Duration requestTimeout,
             @Nullable String applicationName) {
-        return createBuilder(contactPoints, credentials, requestTimeout, applicationName)
+        return createBuilder(contactPoints, credentials, /* verifiesAddress= */ true, requestTimeout, applicationName)
                 .build();
     }
 
     public static CqlSessionBuilder createBuilder(
             List<InetSocketAddress> contactPoints,
             @Nullable ClientCredentials credentials,
+            boolean verifiesAddress,
             Duration requestTimeout,
             @Nullable String applicationName) {
         DriverConfigLoader configuration = DriverConfigLoader.programmaticBuilder()
@@ -56,7 +57,7 @@ public final class CqlSessions {
                 .withApplicationName(applicationName)
                 .addContactPoints(contactPoints);
         if (credentials != null) {
-            builder = builder.withSslEngineFactory(createSslEngineFactory(credentials, /* verifiesAddress= */ true))
+            builder = builder.withSslEngineFactory(createSslEngineFactory(credentials, verifiesAddress))
                     .withAuthCredentials(credentials.userName(), credentials.password());
         }
         return builder;

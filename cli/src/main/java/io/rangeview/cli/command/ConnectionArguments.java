@@ -63,15 +63,12 @@ public class ConnectionArguments extends LoginArguments {
     /** With {@code isTlsDisabled}, the password of {@code --username} is sent unencrypted. */
     final CqlSession openCqlSession(Duration requestTimeout, boolean isTlsDisabled, boolean isAddressUnverified)
             throws IOException {
-        InetSocketAddress address = resolveCqlAddress();
+        InetSocketAddress unresolved = findAddress(LocalNode::cqlPort, NodeConfiguration.DEFAULT_CQL_PORT);
+        InetSocketAddress address = resolveAddress(unresolved.getHostString(), unresolved.getPort());
         ClientCredentials credentials = isTlsDisabled ? null : readCredentials();
         // For this application name the server sends the cause of a refusal in a form that the driver keeps.
         CqlSessionBuilder builder = CqlSessions.createBuilder(
-                List.of(address), credentials, requestTimeout, CqlServer.SHELL_APPLICATION_NAME);
-        if (credentials != null && isAddressUnverified) {
-            builder = builder.withSslEngineFactory(
-                    CqlSessions.createSslEngineFactory(credentials, /* verifiesAddress= */ false));
-        }
+                List.of(address), credentials, !isAddressUnverified, requestTimeout, CqlServer.SHELL_APPLICATION_NAME);
         if (isTlsDisabled && userName != null) {
             builder = builder.withAuthCredentials(userName, readPassword());
         }
@@ -102,14 +99,13 @@ public class ConnectionArguments extends LoginArguments {
         return FailureMessages.describeFailure(suppressed.length > 0 ? suppressed[0] : failure);
     }
 
-    private InetSocketAddress resolveCqlAddress() throws IOException {
-        InetSocketAddress unresolved = findAddress(LocalNode::cqlPort, NodeConfiguration.DEFAULT_CQL_PORT);
-        var address = new InetSocketAddress(unresolved.getHostString(), unresolved.getPort());
+    /** The result has no host name, because only the IP address is in every certificate. */
+    public static InetSocketAddress resolveAddress(String host, int port) {
+        var address = new InetSocketAddress(host, port);
         if (address.isUnresolved()) {
-            throw new CommandException("unknown host '" + unresolved.getHostString() + "'");
+            throw new CommandException("unknown host '" + host + "'");
         }
-        // Without the name, because only the IP address is in every certificate.
-        return new InetSocketAddress(address.getAddress().getHostAddress(), address.getPort());
+        return new InetSocketAddress(address.getAddress().getHostAddress(), port);
     }
 
     private InetSocketAddress findAddress(ToIntFunction<LocalNode> readLocalPort, int defaultPort) throws IOException {

@@ -18,8 +18,6 @@ import java.util.UUID;
 /** Backups in a directory. Only the node's user can read the files, because they hold all data and password hashes. */
 final class DirectoryStore implements FileStore {
     private static final String TEMPORARY_SUFFIX = ".tmp";
-    private static final FileAttribute<?> OWNER_ONLY =
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
     @Override
     public byte[] readFile(String location, String name) throws IOException {
@@ -36,7 +34,7 @@ final class DirectoryStore implements FileStore {
     public void writeFile(String location, String name, byte[] content) throws IOException {
         Path path = resolveName(location, name);
         Path directory = Objects.requireNonNull(path.getParent());
-        Directories.createDurably(directory, OWNER_ONLY);
+        Directories.createDurably(directory, Directories.OWNER_ONLY);
         // A task that its driver has given up may still write the same checkpoint as its successor.
         DurableFiles.writeFile(path, content, directory.resolve(UUID.randomUUID() + TEMPORARY_SUFFIX));
     }

@@ -1,5 +1,6 @@
 package io.rangeview.server.directory;
 
+import io.rangeview.storage.Directories;
 import io.rangeview.admin.ClientCredentials;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.codec.DecodingException;
@@ -61,7 +62,7 @@ public final class ClusterDirectory {
             if (!dataDirectory.isEmpty()) {
                 throw new ConfigurationException("data directory " + founderDataDirectory + " already holds a node");
             }
-            DurableFiles.createDirectory(path);
+            Directories.createPrivateDirectory(path);
             new CredentialFiles(path).generateFiles();
             dataDirectory.createIdentity(identity.clusterId(), true);
             DurableFiles.writeFile(
@@ -115,7 +116,7 @@ public final class ClusterDirectory {
     /** Writes the identity of a clone, and new credentials. */
     void initializeClone(ClusterIdentity identity, OriginalCluster original) {
         try {
-            DurableFiles.createDirectory(path);
+            Directories.createPrivateDirectory(path);
             new CredentialFiles(path).generateFiles();
             DurableFiles.writeFile(
                     path.resolve(IDENTITY_FILE), Json.encode(new IdentityFile(FORMAT_VERSION, identity, original)));

@@ -1,5 +1,6 @@
 package io.rangeview.server.directory;
 
+import io.rangeview.storage.Directories;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rangeview.admin.ClientCredentials;
@@ -175,6 +176,6 @@ public final class CredentialFiles {
         if (Files.exists(newDirectory)) {
             throw new ConfigurationException(newDirectory + " already exists; name a new directory");
         }
-        DurableFiles.createDirectory(newDirectory);
+        Directories.createPrivateDirectory(newDirectory);
     }
 }

@@ -67,7 +67,7 @@ public final class DataDirectory implements AutoCloseable {
      */
     public static DataDirectory lockDirectory(Path path) {
         try {
-            DurableFiles.createDirectory(path);
+            Directories.createPrivateDirectory(path);
             FileChannel channel =
                     FileChannel.open(path.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
             if (!tryLock(channel)) {
@@ -191,7 +191,7 @@ public final class DataDirectory implements AutoCloseable {
         }
         Path target = path.resolve("set-aside-" + number);
         try {
-            DurableFiles.createDirectory(target);
+            Directories.createPrivateDirectory(target);
             moveEntries(NODE_ENTRIES, target);
             moveEntries(List.of(UNTRUSTED_FILE), target);
             return target;
