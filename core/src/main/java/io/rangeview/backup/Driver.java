@@ -1,5 +1,6 @@
 package io.rangeview.backup;
 
+import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.BackupStorage;
 import io.rangeview.backup.task.Steps;
 import io.rangeview.backup.task.Task;
@@ -41,6 +42,15 @@ record Driver(TaskEnvironment environment, TaskChannel channel, Job job, PhasePr
     }
 
     CompletableFuture<TaskResult> runTask(long nodeId, Task task) {
-        return channel.runTask(nodeId, task, steps);
+        return channel.runTask(nodeId, task, steps)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(attributeFailure(nodeId, failure)));
+    }
+
+    /** Classifies {@code failure}, and names {@code nodeId} as its origin unless it has one. */
+    BackupException attributeFailure(long nodeId, Throwable failure) {
+        Member member = getMetadata().findMember(nodeId);
+        return BackupException.fromFailure(failure)
+                .withNodeName(
+                        member == null ? Long.toString(nodeId) : member.info().address());
     }
 }

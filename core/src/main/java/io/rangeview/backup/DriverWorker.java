@@ -82,7 +82,7 @@ public final class DriverWorker implements JobWorker {
             if (cause == null) {
                 isFinished = true;
             } else {
-                handleFailure(BackupException.fromFailure(cause), driver.progress());
+                handleFailure(driver.attributeFailure(environment.runtime().nodeId(), cause), driver.progress());
             }
         });
     }

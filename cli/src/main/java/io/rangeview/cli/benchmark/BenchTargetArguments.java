@@ -1,10 +1,9 @@
 package io.rangeview.cli.benchmark;
 
-import io.rangeview.cli.command.ConnectionArguments;
 import io.rangeview.admin.ClientCredentials;
 import io.rangeview.bench.workload.ConnectionOptions;
 import io.rangeview.cli.client.CqlSessions;
-import io.rangeview.cli.command.CommandException;
+import io.rangeview.cli.command.ConnectionArguments;
 import io.rangeview.cli.command.CqlConnectionArguments;
 import io.rangeview.cli.command.LoginArguments;
 import java.io.IOException;

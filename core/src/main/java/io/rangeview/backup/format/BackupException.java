@@ -9,6 +9,7 @@ public final class BackupException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final Kind kind;
+    private final boolean namesNode;
 
     /** What the job does about the failure. */
     public enum Kind {
@@ -21,8 +22,13 @@ public final class BackupException extends RuntimeException {
     }
 
     public BackupException(Kind kind, String message) {
+        this(kind, message, /* namesNode= */ false);
+    }
+
+    private BackupException(Kind kind, String message, boolean namesNode) {
         super(message);
         this.kind = kind;
+        this.namesNode = namesNode;
     }
 
     public static BackupException createUnavailable(String message) {
@@ -44,6 +50,13 @@ public final class BackupException extends RuntimeException {
             case RequestException _, TimeoutException _ -> createUnavailable(String.valueOf(failure.getMessage()));
             default -> createInvalid(failure.toString());
         };
+    }
+
+    /** Returns this failure with {@code nodeName} in its message, unless that names a node already. */
+    public BackupException withNodeName(String nodeName) {
+        return namesNode
+                ? this
+                : new BackupException(kind, "node " + nodeName + ": " + getMessage(), /* namesNode= */ true);
     }
 
     public Kind getKind() {

@@ -118,7 +118,10 @@ record JobTransitions(MetadataDraft draft, JobScheduler scheduler) {
         if (progress.failure() == null) {
             scheduler.replaceJob(updated);
         } else {
-            scheduler.endJob(updated, JobState.FAILED, "node " + member.info().address() + ": " + progress.failure());
+            // A driver names the node whose task failed, which need not be its own.
+            String prefix =
+                    job.getKind().hasDriver() ? "" : "node " + member.info().address() + ": ";
+            scheduler.endJob(updated, JobState.FAILED, prefix + progress.failure());
         }
         scheduler.advanceJobs();
         return CommandResult.ACCEPTED;

@@ -31,6 +31,7 @@ import io.rangeview.schema.Values;
 import io.rangeview.simulation.model.Shipments;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -132,6 +133,25 @@ class BackupTest {
 
         assertThat(restore.failure()).contains(names.getLast());
         assertThat(getMetadata(cluster).schema()).isEqualTo(schema);
+    }
+
+    @Test
+    void namesNodeWhoseTaskFailedInsteadOfDriver() {
+        ShipmentCluster cluster = createBackedUpCluster();
+        Map<String, byte[]> intactFiles = Map.copyOf(getFiles(cluster));
+        List<String> nodeNames = new ArrayList<>();
+
+        // The driver starts the first two ranges on different nodes.
+        for (String rangeDirectory : List.of("/0/", "/1/")) {
+            getFiles(cluster).putAll(intactFiles);
+            getFiles(cluster).keySet().removeIf(name -> name.contains(rangeDirectory) && name.endsWith(".rows"));
+            String failure = awaitJob(cluster, startJob(cluster, JobKind.RESTORE, TABLE_COPY))
+                    .failure();
+            assertThat(failure).startsWith("node ").containsOnlyOnce("node ");
+            nodeNames.add(failure.substring(0, failure.indexOf(": ")));
+        }
+
+        assertThat(nodeNames).doesNotHaveDuplicates();
     }
 
     @Test

@@ -43,6 +43,7 @@ final class S3Clients {
                 .defaultsMode(DefaultsMode.STANDARD)
                 .overrideConfiguration(configuration -> configuration
                         .defaultProfileFile(ProfileFile.aggregator().build())
+                        .addExecutionInterceptor(new S3ClockSkewInterceptor())
                         .apiCallTimeout(CALL_TIMEOUT))
                 .httpClientBuilder(UrlConnectionHttpClient.builder())
                 // Many compatible stores lack bucket host names, chunked uploads and the newer checksums.

@@ -1,6 +1,5 @@
 package io.rangeview.server.directory;
 
-import io.rangeview.storage.Directories;
 import io.rangeview.admin.ClientCredentials;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.codec.DecodingException;
@@ -8,6 +7,7 @@ import io.rangeview.codec.Json;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.server.security.NodeNames;
 import io.rangeview.server.security.NodeSecurity;
+import io.rangeview.storage.Directories;
 import io.rangeview.storage.DurableFiles;
 import java.io.IOException;
 import java.net.InetAddress;

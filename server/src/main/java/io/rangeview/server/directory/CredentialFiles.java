@@ -1,6 +1,5 @@
 package io.rangeview.server.directory;
 
-import io.rangeview.storage.Directories;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rangeview.admin.ClientCredentials;
@@ -14,6 +13,7 @@ import io.rangeview.server.security.NodeNames;
 import io.rangeview.server.security.NodeSecurity;
 import io.rangeview.server.security.Pem;
 import io.rangeview.server.security.TrustedAuthorities;
+import io.rangeview.storage.Directories;
 import io.rangeview.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
