@@ -46,6 +46,13 @@ public final class WriteSet {
         byteCount += other.byteCount;
     }
 
+    /** Replaces the value of the {@link Put} at {@code operationIndex}. */
+    public void replaceValue(int operationIndex, byte[] value) {
+        Put put = (Put) operations.get(operationIndex);
+        operations.set(operationIndex, new Put(put.family(), put.key(), value));
+        byteCount += value.length - put.value().length;
+    }
+
     /** Returns the total length of the keys and values. */
     public long getByteCount() {
         return byteCount;

@@ -1,16 +1,13 @@
 package io.rangeview.storage.blob;
 
-import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.Family;
-import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.blob.CollectionPolicy.FileUsage;
 import io.rangeview.storage.rocks.RocksStore;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 
 /**
@@ -18,21 +15,22 @@ import java.util.function.LongConsumer;
  * blob file, retires the files that have none, and rewrites those that {@link CollectionPolicy} selects. It has no durable
  * state: a file that a crash left without references is found by the next count.
  *
- * <p>Invariant: once a file's flush or relocation has ended, it gains no reference. So a count needs no snapshot, and a
- * record that is found unreferenced stays so.
+ * <p>Invariant: a file is retired only if it is sealed, and a scan that began after the flush of its last new reference has
+ * found or left none. So a scan needs no snapshot.
  */
 final class BlobCollector {
-    private static final int REFERENCES_PER_SCAN = 16_384;
-    private static final int COST_BYTES_PER_REFERENCE = 64;
-
     private final RocksStore database;
     private final BlobFiles files;
     private final ReferenceIndex index;
     private final CollectionSchedule schedule;
     private final LongConsumer pacer;
     private final long targetFileBytes;
+    private final BlobRelocator relocator;
     private final CollectionPolicy policy = new CollectionPolicy();
-    private final AtomicLong relocatedBytes = new AtomicLong();
+
+    /** Sealed files by number, which are rewritten once no write buffer refers to them. */
+    private final Map<Integer, BlobFile> selectedFiles = new HashMap<>();
+
     private volatile long liveBytes;
     private boolean hasMovedInlineValues;
 
@@ -49,64 +47,76 @@ final class BlobCollector {
         this.schedule = schedule;
         this.pacer = pacer;
         this.targetFileBytes = targetFileBytes;
+        this.relocator = new BlobRelocator(files, index, pacer, targetFileBytes);
     }
 
     /** Does the work that is due. */
     void collectGarbage() {
         deleteUnreachableFiles();
-        if (schedule.startCountIfDue(System.nanoTime())) {
+        if (selectedFiles.isEmpty() && schedule.startCountIfDue(System.nanoTime())) {
             migrateInlineValues();
-            List<FileUsage> liveUsages = new ArrayList<>();
-            List<BlobFile> unreferencedFiles = new ArrayList<>();
-            for (FileUsage usage : countLiveBytes()) {
-                if (usage.liveBytes() > 0) {
-                    liveUsages.add(usage);
-                } else {
-                    unreferencedFiles.add(usage.file());
-                }
-            }
-            index.waitUntilDurable();
-            retireFiles(unreferencedFiles);
-            rewriteFiles(policy.selectFiles(liveUsages, targetFileBytes));
+            selectFiles();
+        }
+        if (!selectedFiles.isEmpty() && selectedFiles.values().stream().noneMatch(this::hasUnflushedReferences)) {
+            rewriteSelectedFiles();
         }
     }
 
     /** Thread-safe. */
     BlobUsage getUsage() {
-        return new BlobUsage(files.getByteCount(), liveBytes, relocatedBytes.get());
+        return new BlobUsage(files.getByteCount(), liveBytes, relocator.getRelocatedBytes());
     }
 
-    private List<FileUsage> countLiveBytes() {
+    private void selectFiles() {
         List<BlobFile> countedFiles = files.listCurrentFiles();
         // The newest of them gets its references from a flush that may still be running.
         index.waitUntilDurable();
-        ReferenceCount count = new ReferenceCount();
-        for (byte[] start = new byte[0]; start != null; ) {
-            start = index.scanFrom(start, count::addReference);
-            pacer.accept(start == null ? 0 : REFERENCES_PER_SCAN * COST_BYTES_PER_REFERENCE);
-        }
-        List<FileUsage> usages = countedFiles.stream()
-                .map(file -> new FileUsage(file, count.liveBytesByFile.getOrDefault(file.number(), 0L)))
+        long countedFlushCount = index.getFlushCount();
+        ReferenceCount count = countReferences();
+        List<FileUsage> liveUsages = countedFiles.stream()
+                .filter(count::hasReferences)
+                .map(file -> new FileUsage(file, count.getLiveBytes(file)))
                 .toList();
-        liveBytes = usages.stream().mapToLong(FileUsage::liveBytes).sum();
-        schedule.recordCount(count.referenceCount, liveBytes, System.nanoTime());
-        return usages;
+        liveBytes = liveUsages.stream().mapToLong(FileUsage::liveBytes).sum();
+        schedule.recordCount(count.getReferenceCount(), liveBytes, System.nanoTime());
+        policy.selectFiles(liveUsages, count.getDuplicateBytes(), targetFileBytes)
+                .forEach(this::selectFile);
+        countedFiles.stream().filter(file -> !count.hasReferences(file)).forEach(this::selectFile);
+
+        // These need no second scan, and no free space for copies.
+        List<BlobFile> unreferencedFiles = selectedFiles.values().stream()
+                .filter(file -> !count.hasReferences(file) && file.sharing().getLastFlushNumber() <= countedFlushCount)
+                .toList();
+        unreferencedFiles.forEach(file -> selectedFiles.remove(file.number()));
+        retireFiles(unreferencedFiles);
     }
 
-    private void rewriteFiles(List<BlobFile> selectedFiles) {
-        ArrayDeque<BlobFile> remainingFiles = new ArrayDeque<>(selectedFiles);
-        while (!remainingFiles.isEmpty()) {
-            List<BlobFile> copiedFiles = new ArrayList<>();
-            try (BlobRelocator relocator = new BlobRelocator(files, index, pacer)) {
-                while (!remainingFiles.isEmpty() && relocator.getByteCount() < targetFileBytes / 2) {
-                    relocator.copyLiveRecords(remainingFiles.element());
-                    copiedFiles.add(remainingFiles.remove());
-                }
-                relocator.commitRelocations();
-                relocatedBytes.addAndGet(relocator.getByteCount());
-            }
-            retireFiles(copiedFiles);
+    private void selectFile(BlobFile file) {
+        file.sharing().sealFile();
+        selectedFiles.put(file.number(), file);
+    }
+
+    private ReferenceCount countReferences() {
+        ReferenceCount count = new ReferenceCount(files);
+        for (byte[] start = new byte[0]; start != null; ) {
+            start = index.scanFrom(start, pacer, iterator -> {
+                count.addCell(iterator);
+                return true;
+            });
         }
+        return count;
+    }
+
+    private boolean hasUnflushedReferences(BlobFile file) {
+        return file.sharing().getLastFlushNumber() > index.getFlushCount();
+    }
+
+    /** After a failure, the next count selects files anew. */
+    private void rewriteSelectedFiles() {
+        Map<Integer, BlobFile> sourceFiles = Map.copyOf(selectedFiles);
+        selectedFiles.clear();
+        relocator.relocateCells(reference -> reference != null && sourceFiles.containsKey(reference.fileNumber()));
+        retireFiles(sourceFiles.values());
     }
 
     /** Moves the values of store format 1 out of RocksDB's own blob files, which it deletes when it compacts their keys. */
@@ -114,47 +124,24 @@ final class BlobCollector {
         if (database.getOwnBlobBytes() == 0) {
             return;
         }
-        for (byte[] start = new byte[0]; start != null && !hasMovedInlineValues; ) {
-            try (BlobRelocator relocator = new BlobRelocator(files, index, pacer)) {
-                start = index.scanFrom(start, iterator -> {
-                    relocator.copyInlineValue(iterator);
-                    return relocator.getByteCount() < targetFileBytes;
-                });
-                relocator.commitRelocations();
-            }
+        if (!hasMovedInlineValues) {
+            relocator.relocateCells(Objects::isNull);
+            hasMovedInlineValues = true;
         }
-        hasMovedInlineValues = true;
         database.compactAllFiles(Family.LARGE_CELLS);
         if (database.getOwnBlobBytes() > 0) {
             schedule.recordChanges(0, false);
         }
     }
 
-    private void retireFiles(List<BlobFile> unreferencedFiles) {
+    /** The last scan may have seen deletions that a running flush has not made durable yet. */
+    private void retireFiles(Collection<BlobFile> unreferencedFiles) {
+        index.waitUntilDurable();
         files.retireFiles(unreferencedFiles);
         deleteUnreachableFiles();
     }
 
     private void deleteUnreachableFiles() {
         files.removeUnreachableFiles().forEach(file -> file.deleteGradually(pacer));
-    }
-
-    private final class ReferenceCount {
-        private final Map<Integer, Long> liveBytesByFile = new HashMap<>();
-        private long referenceCount;
-
-        /** Returns whether the scan goes on. A new iterator now and then releases the table files of the old one. */
-        boolean addReference(StoreIterator iterator) {
-            BlobReference reference = BlobReference.readFrom(iterator.borrowValue());
-            if (reference != null) {
-                BlobFile file = files.getFile(reference.fileNumber());
-                if ((long) reference.offset() + reference.length() > file.byteCount()) {
-                    throw new CorruptionException(file.path() + " is truncated to " + file.byteCount() + " bytes");
-                }
-                liveBytesByFile.merge(file.number(), (long) reference.length(), Long::sum);
-            }
-            referenceCount++;
-            return referenceCount % REFERENCES_PER_SCAN != 0;
-        }
     }
 }

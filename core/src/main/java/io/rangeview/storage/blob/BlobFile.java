@@ -8,29 +8,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** A complete, immutable file of {@link BlobRecord}s. Thread-safe. */
-record BlobFile(int number, Path path, long byteCount, NativeFile content) {
+/** A complete, immutable file of records. A record is a value without a header, as its {@link BlobReference} has the checksum. Thread-safe. */
+record BlobFile(int number, Path path, long byteCount, NativeFile content, SharingState sharing) {
     private static final long DELETION_STEP_BYTES = 4 << 20;
     private static final long DELETION_STEP_COST_BYTES = 256 << 10;
 
-    /** Reads a record into {@code buffer}, or into a new array if that is too short. */
-    BlobRecord readRecord(int offset, int length, byte[] buffer) {
-        BlobRecord record = new BlobRecord(buffer.length >= length ? buffer : new byte[length]);
-        if (!content.readFully(offset, record.bytes(), length) || !record.isIntact(length)) {
-            throw createCorruption(offset);
+    /** Returns the value of the cell that has {@code key} and {@code reference}. */
+    byte[] readValue(byte[] key, BlobReference reference) {
+        byte[] record = content.readBytes(reference.offset(), reference.length());
+        byte[] value = record == null ? null : extractValue(record, key, reference);
+        if (value == null) {
+            throw new CorruptionException("the record at offset " + reference.offset() + " of " + path + " is damaged");
         }
-        return record;
-    }
-
-    /** Returns the location of the record that starts at {@code offset}. */
-    BlobReference locateRecord(int offset) {
-        BlobRecord header = new BlobRecord(new byte[BlobRecord.HEADER_BYTES]);
-        if (!content.readFully(offset, header.bytes(), BlobRecord.HEADER_BYTES)
-                || offset + header.getLength() > byteCount) {
-            throw createCorruption(offset);
-        }
-        return new BlobReference(number, offset, (int) header.getLength());
+        return value;
     }
 
     /**
@@ -51,7 +43,10 @@ record BlobFile(int number, Path path, long byteCount, NativeFile content) {
         }
     }
 
-    private CorruptionException createCorruption(int offset) {
-        return new CorruptionException("the record at offset " + offset + " of " + path + " is damaged");
+    private static byte @Nullable [] extractValue(byte[] record, byte[] key, BlobReference reference) {
+        if (reference.kind() == BlobReference.Kind.FORMAT_2) {
+            return KeyedRecord.extractValue(record, key);
+        }
+        return BlobReference.computeChecksum(record) == reference.checksum() ? record : null;
     }
 }

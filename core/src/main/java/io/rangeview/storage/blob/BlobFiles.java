@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The blob files of one store, {@code cells-N.blob} in its directory. Thread-safe, except that one thread retires files.
@@ -45,12 +46,14 @@ final class BlobFiles implements AutoCloseable {
     private record Retirement(Epoch epoch, List<BlobFile> files) {}
 
     private final Path directory;
+    private final DuplicateIndex duplicateIndex;
     private final Map<Integer, BlobFile> filesByNumber = new ConcurrentHashMap<>();
     private final AtomicInteger lastNumber = new AtomicInteger();
     private final ArrayDeque<Retirement> retirements = new ArrayDeque<>();
     private volatile Epoch currentEpoch = new Epoch();
 
-    BlobFiles(Path directory) {
+    BlobFiles(Path directory, DuplicateIndex duplicateIndex) {
+        this.duplicateIndex = duplicateIndex;
         this.directory = directory;
         try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
             for (Path entry : entries) {
@@ -58,7 +61,7 @@ final class BlobFiles implements AutoCloseable {
                 if (name.matches()) {
                     int number = Integer.parseInt(name.group(1));
                     lastNumber.accumulateAndGet(number, Math::max);
-                    addFile(new BlobFile(number, entry, Files.size(entry), new NativeFile(entry)));
+                    addFile(new BlobFile(number, entry, Files.size(entry), new NativeFile(entry), new SharingState(0)));
                 }
             }
         } catch (IOException | StorageException exception) {
@@ -77,8 +80,33 @@ final class BlobFiles implements AutoCloseable {
         filesByNumber.put(file.number(), file);
     }
 
+    DuplicateIndex getDuplicateIndex() {
+        return duplicateIndex;
+    }
+
+    /** Returns whether flush {@code flushNumber} may store {@code reference}. If so, the record stays readable. */
+    boolean tryShareRecord(BlobReference reference, long flushNumber) {
+        BlobFile file = findFile(reference.fileNumber());
+        return file != null && file.sharing().tryAddReference(flushNumber);
+    }
+
+    /** After a failed read no existing record is shared again, so that a repair writes the values anew. */
+    byte[] readValue(byte[] key, BlobReference reference) {
+        try {
+            return getFile(reference.fileNumber()).readValue(key, reference);
+        } catch (StorageException exception) {
+            filesByNumber.values().forEach(file -> file.sharing().sealFile());
+            throw exception;
+        }
+    }
+
+    @Nullable
+    BlobFile findFile(int number) {
+        return filesByNumber.get(number);
+    }
+
     BlobFile getFile(int number) {
-        BlobFile file = filesByNumber.get(number);
+        BlobFile file = findFile(number);
         if (file == null) {
             throw new CorruptionException(getPath(number) + " is missing");
         }

@@ -1,14 +1,15 @@
 package io.rangeview.storage.blob;
 
-import io.rangeview.codec.ByteReader;
+import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
-import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.StoreSnapshot;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/** A snapshot of RocksDB that keeps the blob files which it refers to, and resolves its references. */
+/** A snapshot that keeps the blob files which it refers to, and resolves its references. */
 final class BlobSnapshot implements StoreSnapshot {
     private final StoreSnapshot references;
     private final BlobFiles files;
@@ -22,26 +23,30 @@ final class BlobSnapshot implements StoreSnapshot {
         this.epoch = epoch;
     }
 
-    /** The caller holds a pin. */
-    static byte @Nullable [] readLargeCell(StoreReader references, BlobFiles files, byte[] key) {
-        byte[] storedValue = references.get(Family.LARGE_CELLS, key);
-        BlobReference reference = storedValue == null ? null : BlobReference.readFrom(new ByteReader(storedValue));
-        return reference == null
-                ? storedValue
-                : new BlobReader(files, false).readRecord(key, reference).copyValue();
-    }
-
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
-        return family == Family.LARGE_CELLS ? readLargeCell(references, files, key) : references.get(family, key);
+        byte[] storedValue = references.get(family, key);
+        return family == Family.LARGE_CELLS && storedValue != null
+                ? new StoredCell(key, storedValue).readValue(files)
+                : storedValue;
     }
 
     @Override
     public StoreIterator openIterator(Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
         StoreIterator iterator = references.openIterator(family, start, end, isReversed, isBulkScan);
         return family == Family.LARGE_CELLS
-                ? new BlobIterator(iterator, new BlobReader(files, isBulkScan), epoch.repeatPin())
+                ? new BlobIterator(iterator, files, isBulkScan, epoch.repeatPin())
                 : iterator;
+    }
+
+    @Override
+    public void narrowTo(Map<Family, List<KeyRange>> rangesByFamily) {
+        references.narrowTo(rangesByFamily);
+    }
+
+    @Override
+    public boolean pinsObsoleteMemory() {
+        return references.pinsObsoleteMemory();
     }
 
     @Override

@@ -5,11 +5,13 @@ import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.MaintenancePacer;
 import io.rangeview.storage.StoreSnapshot;
+import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.WriteSink;
 import io.rangeview.storage.rocks.FlushPacer;
 import io.rangeview.storage.rocks.RocksStore;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,58 +30,86 @@ public final class BlobStore implements AutoCloseable {
     private volatile @Nullable BlobCollector collector;
     private volatile long blobBytes;
 
-    /** Takes over {@code database}. Collection writes files of about {@code targetFileBytes}. */
-    public BlobStore(RocksStore database, FlushPacer pacer, long targetFileBytes) {
+    /**
+     * Takes over {@code database}. Collection writes files of up to {@code targetFileBytes}.
+     *
+     * @param duplicateIndexBytes the heap for finding equal values, which then share a record; 0 shares none
+     */
+    public BlobStore(RocksStore database, FlushPacer pacer, long targetFileBytes, long duplicateIndexBytes) {
         this.database = database;
         this.pacer = pacer;
         this.targetFileBytes = targetFileBytes;
         this.index = new ReferenceIndex(database);
         try {
-            this.files = new BlobFiles(database.getDirectory());
+            this.files = new BlobFiles(database.getDirectory(), new DuplicateIndex(duplicateIndexBytes));
         } catch (RuntimeException exception) {
             database.close();
             throw exception;
         }
     }
 
+    /** Returns whether {@code storedValue} is a reference. A relocation replaces it in RocksDB only, so it must not be cached. */
+    public static boolean isReference(Family family, byte @Nullable [] storedValue) {
+        return family == Family.LARGE_CELLS && storedValue != null && BlobReference.decode(storedValue) != null;
+    }
+
+    /** Prepares {@code writes} for a write buffer. Never waits for the disk. */
+    public DeduplicatedWrites deduplicateWrites(WriteSet writes) {
+        return new DeduplicatedWrites(writes, files);
+    }
+
     /**
      * Writes what the sources pass to their sinks, calls {@code onReadable}, and makes the writes durable. A crash keeps all of
-     * them or none. One thread calls this, and not again after a failure.
+     * them or none. One thread calls this, and not again after a failure. The calls are numbered from 1.
      *
      * @param largeCellSource has the writes of {@link Family#LARGE_CELLS}
      * @param otherSource has those of all other families
      */
     public void writeDurably(
             Consumer<WriteSink> largeCellSource, Consumer<WriteSink> otherSource, Runnable onReadable) {
-        try (SeparatingSink sink = new SeparatingSink(files, pacer::waitForBlobWrite)) {
+        long flushNumber = index.getFlushCount() + 1;
+        try (DeduplicatingWriter writer = new DeduplicatingWriter(files, pacer::waitForBlobWrite, flushNumber)) {
+            SeparatingSink sink = new SeparatingSink(writer);
             largeCellSource.accept(sink);
-            sink.syncFile();
+            writer.syncFile();
             // The collector sees the file only from here on, and so never counts it without its references.
             index.runExclusively(() -> {
+                writer.publishFile();
                 database.write(otherSource.andThen(sink::publishReferences));
                 onReadable.run();
                 database.flush();
+                index.recordFlush();
                 sink.reportChanges(schedule);
             });
         }
     }
 
+    /** Returns what RocksDB holds, which for a large cell is a reference. */
     public byte @Nullable [] get(Family family, byte[] key) {
-        if (family != Family.LARGE_CELLS) {
-            return database.get(family, key);
-        }
+        return database.get(family, key);
+    }
+
+    /** Opens a snapshot of RocksDB, in which large cells are references. */
+    public StoreSnapshot openSnapshot() {
+        return database.openSnapshot();
+    }
+
+    /** Returns the large cell at {@code key}, of which {@code reader} returns the value, a reference or null. */
+    public byte @Nullable [] resolveLargeCell(byte[] key, Supplier<byte @Nullable []> reader) {
         BlobFiles.Epoch epoch = files.pinEpoch();
         try {
-            return BlobSnapshot.readLargeCell(database, files, key);
+            byte[] storedValue = reader.get();
+            return storedValue == null ? null : new StoredCell(key, storedValue).readValue(files);
         } finally {
             epoch.unpin();
         }
     }
 
-    public StoreSnapshot openSnapshot() {
+    /** Returns the snapshot that {@code opener} opens, with values in place of its references. */
+    public StoreSnapshot resolveSnapshot(Supplier<StoreSnapshot> opener) {
         BlobFiles.Epoch epoch = files.pinEpoch();
         try {
-            return new BlobSnapshot(database.openSnapshot(), files, epoch);
+            return new BlobSnapshot(opener.get(), files, epoch);
         } catch (RuntimeException exception) {
             epoch.unpin();
             throw exception;

@@ -26,6 +26,7 @@ final class BlobWriter implements AutoCloseable {
     private final LongConsumer pacer;
     private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
     private int byteCount;
+    private int recordCount;
     private int submittedBytes;
     private boolean isFinished;
 
@@ -42,18 +43,14 @@ final class BlobWriter implements AutoCloseable {
         content = new NativeFile(path);
     }
 
-    BlobReference append(byte[] key, byte[] value) {
+    BlobReference append(byte[] value, int checksum) {
         int offset = byteCount;
-        appendBytes(BlobRecord.createHeader(key, value), BlobRecord.HEADER_BYTES);
-        appendBytes(key, key.length);
-        appendBytes(value, value.length);
-        return new BlobReference(number, offset, byteCount - offset);
+        appendBytes(value);
+        return new BlobReference(BlobReference.Kind.ORIGINAL, number, offset, value.length, checksum, recordCount++);
     }
 
-    BlobReference append(BlobRecord record) {
-        int offset = byteCount;
-        appendBytes(record.bytes(), (int) record.getLength());
-        return new BlobReference(number, offset, byteCount - offset);
+    int getFileNumber() {
+        return number;
     }
 
     int getByteCount() {
@@ -81,10 +78,10 @@ final class BlobWriter implements AutoCloseable {
         }
     }
 
-    /** Returns the synced file, which the caller owns. */
-    BlobFile finishFile() {
+    /** Returns the synced file, which the caller owns. Flush {@code flushNumber} has its references. */
+    BlobFile finishFile(long flushNumber) {
         isFinished = true;
-        return new BlobFile(number, path, byteCount, content);
+        return new BlobFile(number, path, byteCount, content, new SharingState(flushNumber));
     }
 
     /** Deletes the file unless it is finished. */
@@ -101,9 +98,9 @@ final class BlobWriter implements AutoCloseable {
         }
     }
 
-    private void appendBytes(byte[] bytes, int length) {
-        for (int offset = 0; offset < length; ) {
-            int count = Math.min(buffer.remaining(), length - offset);
+    private void appendBytes(byte[] bytes) {
+        for (int offset = 0; offset < bytes.length; ) {
+            int count = Math.min(buffer.remaining(), bytes.length - offset);
             buffer.put(bytes, offset, count);
             offset += count;
             byteCount = Math.addExact(byteCount, count);

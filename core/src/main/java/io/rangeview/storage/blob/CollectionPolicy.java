@@ -15,6 +15,9 @@ final class CollectionPolicy {
     static final double MAX_GARBAGE_PER_LIVE_BYTE = 0.22;
     static final double MAX_GARBAGE_PER_LIVE_BYTE_AFTER_SHRINKING = 0.02;
 
+    /** A view row that returns to this node finds its old record, so sharing spends a part of its savings on garbage. */
+    private static final double MAX_GARBAGE_PER_DUPLICATE_BYTE = 0.5;
+
     private static final double SHRUNK_FRACTION = 0.9;
     private static final int MIN_MERGED_FILE_COUNT = 32;
     private static final int TARGET_MAX_FILE_COUNT = 4096;
@@ -29,26 +32,30 @@ final class CollectionPolicy {
         }
 
         double computePriority(int newestFileNumber) {
-            return Math.sqrt(newestFileNumber - file.number() + 1.0) * getGarbageBytes() / liveBytes;
+            return Math.sqrt(newestFileNumber - file.number() + 1.0) * getGarbageBytes() / Math.max(liveBytes, 1);
         }
     }
 
-    /** Returns the files to rewrite, highest priority first. All of {@code usages} have live records. */
-    List<BlobFile> selectFiles(List<FileUsage> usages, long targetFileBytes) {
+    /** Returns the files to rewrite, highest priority first. All of {@code usages} have live records, and sharing those saves {@code duplicateBytes}. */
+    List<BlobFile> selectFiles(List<FileUsage> usages, long duplicateBytes, long targetFileBytes) {
         List<BlobFile> files = usages.stream().map(FileUsage::file).toList();
-        return Stream.concat(selectSparseFiles(usages).stream(), selectSmallFiles(files, targetFileBytes).stream())
+        return Stream.concat(
+                        selectSparseFiles(usages, duplicateBytes).stream(),
+                        selectSmallFiles(files, targetFileBytes).stream())
                 .distinct()
                 .toList();
     }
 
-    private List<BlobFile> selectSparseFiles(List<FileUsage> usages) {
+    private List<BlobFile> selectSparseFiles(List<FileUsage> usages, long duplicateBytes) {
         long liveBytes = usages.stream().mapToLong(FileUsage::liveBytes).sum();
         long garbageBytes =
                 usages.stream().mapToLong(FileUsage::getGarbageBytes).sum();
         boolean hasShrunk = liveBytes < SHRUNK_FRACTION * peakLiveBytes;
         peakLiveBytes = hasShrunk ? liveBytes : Math.max(peakLiveBytes, liveBytes);
-        double maxGarbageBytes =
-                liveBytes * (hasShrunk ? MAX_GARBAGE_PER_LIVE_BYTE_AFTER_SHRINKING : MAX_GARBAGE_PER_LIVE_BYTE);
+        double maxGarbageBytes = hasShrunk
+                ? MAX_GARBAGE_PER_LIVE_BYTE_AFTER_SHRINKING * liveBytes
+                : MAX_GARBAGE_PER_LIVE_BYTE * liveBytes
+                        + MAX_GARBAGE_PER_DUPLICATE_BYTE * Math.min(duplicateBytes, liveBytes);
         List<FileUsage> sortedUsages = new ArrayList<>(usages);
         int newestFileNumber =
                 usages.stream().mapToInt(usage -> usage.file().number()).max().orElse(0);

@@ -15,6 +15,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.nio.file.Path;
 import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file that is open for reading, without the kernel's readahead. Thread-safe. A {@code FileChannel} can neither advise
@@ -65,23 +66,22 @@ final class NativeFile implements AutoCloseable {
         use(() -> (int) FADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_RANDOM));
     }
 
-    /** Fills the first {@code length} bytes of {@code output}. Returns false if the file ends before that. */
-    boolean readFully(long offset, byte[] output, int length) {
+    /** Returns {@code length} bytes from {@code offset}, or null if the file ends before that. */
+    byte @Nullable [] readBytes(long offset, int length) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment callState = arena.allocate(CALL_STATE);
             MemorySegment buffer = arena.allocate(length);
             for (MemorySegment rest = buffer; rest.byteSize() > 0; ) {
                 long byteCount = readOnce(callState, rest, offset + length - rest.byteSize());
                 if (byteCount == 0) {
-                    return false;
+                    return null;
                 } else if (byteCount > 0) {
                     rest = rest.asSlice(byteCount);
                 } else if (callState.get(JAVA_INT, ERRNO_OFFSET) != EINTR) {
                     throw createFailure("read", callState);
                 }
             }
-            MemorySegment.copy(buffer, JAVA_BYTE, 0, output, 0, length);
-            return true;
+            return buffer.toArray(JAVA_BYTE);
         }
     }
 

@@ -1,12 +1,13 @@
 package io.rangeview.storage.blob;
 
-import io.rangeview.codec.ByteReader;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Scan;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.rocks.RocksStore;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,12 +18,18 @@ import org.jspecify.annotations.Nullable;
  * that it refers to. After a failure nothing is flushed again, as RocksDB may hold a part of a write.
  */
 final class ReferenceIndex {
+    /** A new iterator now and then releases the table files of the old one. */
+    private static final int MAX_CELLS_PER_SCAN = 16_384;
+
+    private static final int COST_BYTES_PER_CELL = 64;
+
     private final RocksStore database;
     private final Object writeLock = new Object();
+    private final AtomicLong flushCount = new AtomicLong();
     private volatile @Nullable RuntimeException failure;
 
-    /** The copy of a value. A null {@code source} is a value that store format 1 left inside RocksDB. */
-    record Relocation(byte[] key, @Nullable BlobReference source, BlobReference target) {}
+    /** A cell, and the copy of its value. */
+    record Relocation(StoredCell source, BlobReference target) {}
 
     ReferenceIndex(RocksStore database) {
         this.database = database;
@@ -41,6 +48,15 @@ final class ReferenceIndex {
         }
     }
 
+    /** Counts a flush of the store that has become durable. Relocations do not count. */
+    void recordFlush() {
+        flushCount.incrementAndGet();
+    }
+
+    long getFlushCount() {
+        return flushCount.get();
+    }
+
     /** Returns once all that a reader has seen so far is durable. */
     void waitUntilDurable() {
         runExclusively(() -> {});
@@ -57,21 +73,16 @@ final class ReferenceIndex {
         }
     }
 
-    /** Returns whether {@code key} exists and has the {@code expected} reference, or none if that is null. */
-    boolean hasReference(byte[] key, @Nullable BlobReference expected) {
-        byte[] storedValue = database.get(Family.LARGE_CELLS, key);
-        return storedValue != null && Objects.equals(BlobReference.readFrom(new ByteReader(storedValue)), expected);
-    }
-
     /** Durably points each key to its copy, unless it was written since. The copies must be durable. */
     void applyRelocations(List<Relocation> relocations) {
         runExclusively(() -> {
             database.write(sink -> {
                 for (Relocation relocation : relocations) {
-                    if (hasReference(relocation.key(), relocation.source())) {
+                    StoredCell source = relocation.source();
+                    if (Arrays.equals(database.get(Family.LARGE_CELLS, source.key()), source.storedValue())) {
                         sink.put(
                                 Family.LARGE_CELLS,
-                                relocation.key(),
+                                source.key(),
                                 relocation.target().toBytes());
                     }
                 }
@@ -80,15 +91,22 @@ final class ReferenceIndex {
         });
     }
 
-    /** Visits the records from {@code start} until {@code visitor} returns false. Returns the next start, or null at the end. */
-    byte @Nullable [] scanFrom(byte[] start, Predicate<StoreIterator> visitor) {
+    /**
+     * Visits a limited number of cells from {@code start}, or until {@code visitor} returns false, and passes the cost to
+     * {@code pacer}. Returns the next start, or null at the end.
+     */
+    byte @Nullable [] scanFrom(byte[] start, LongConsumer pacer, Predicate<StoreIterator> visitor) {
+        byte[] nextStart = null;
+        long cellCount = 0;
         try (StoreIterator iterator = database.scanToEnd(Family.LARGE_CELLS, start)) {
-            while (iterator.next()) {
-                if (!visitor.test(iterator)) {
-                    return Scan.getSuccessor(iterator.getKey());
+            while (nextStart == null && iterator.next()) {
+                cellCount++;
+                if (!visitor.test(iterator) || cellCount == MAX_CELLS_PER_SCAN) {
+                    nextStart = Scan.getSuccessor(iterator.getKey());
                 }
             }
-            return null;
         }
+        pacer.accept(cellCount * COST_BYTES_PER_CELL);
+        return nextStart;
     }
 }

@@ -5,54 +5,46 @@ import io.rangeview.storage.WriteSink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
-/** Writes the large cells of one flush to a new blob file, and holds back the operations on their references. */
-final class SeparatingSink implements WriteSink, AutoCloseable {
-    private final BlobFiles files;
-    private final LongConsumer pacer;
+/** Stores the large cells of one flush in blob files, and holds back the operations on their references. */
+final class SeparatingSink implements WriteSink {
+    private final DeduplicatingWriter writer;
     private final List<Consumer<WriteSink>> referenceOperations = new ArrayList<>();
-    private @Nullable BlobWriter writer;
-    private long deletionCount;
+
+    /** The deletions minus the puts. A row that moves to another key is one of each. */
+    private long netDeletionCount;
+
     private boolean hasRangeDeletion;
 
-    SeparatingSink(BlobFiles files, LongConsumer pacer) {
-        this.files = files;
-        this.pacer = pacer;
+    SeparatingSink(DeduplicatingWriter writer) {
+        this.writer = writer;
     }
 
-    void syncFile() {
-        if (writer != null) {
-            writer.syncFile();
-        }
-    }
-
-    /** Makes the synced file readable, and then passes the references to {@code databaseSink}. */
+    /** Passes the references to {@code databaseSink}. The writer must have published its file. */
     void publishReferences(WriteSink databaseSink) {
-        if (writer != null) {
-            files.addFile(writer.finishFile());
-        }
         referenceOperations.forEach(operation -> operation.accept(databaseSink));
     }
 
     /** Tells {@code schedule} how much garbage these writes may have made. */
     void reportChanges(CollectionSchedule schedule) {
         if (!referenceOperations.isEmpty()) {
-            schedule.recordDeletions(deletionCount);
-            schedule.recordChanges(writer == null ? 0 : writer.getByteCount(), hasRangeDeletion);
+            schedule.recordDeletions(Math.max(netDeletionCount, 0));
+            schedule.recordChanges(writer.getByteCount(), hasRangeDeletion);
         }
     }
 
     @Override
     public void put(Family family, byte[] key, byte[] value) {
-        byte[] reference = appendBlob(key, value);
+        netDeletionCount--;
+        byte[] reference = BlobStore.isReference(family, value)
+                ? value
+                : writer.storeValue(value).toBytes();
         referenceOperations.add(sink -> sink.put(family, key, reference));
     }
 
     @Override
     public void delete(Family family, byte[] key) {
-        deletionCount++;
+        netDeletionCount++;
         referenceOperations.add(sink -> sink.delete(family, key));
     }
 
@@ -60,19 +52,5 @@ final class SeparatingSink implements WriteSink, AutoCloseable {
     public void deleteRange(Family family, byte[] start, byte[] end) {
         hasRangeDeletion = true;
         referenceOperations.add(sink -> sink.deleteRange(family, start, end));
-    }
-
-    @Override
-    public void close() {
-        if (writer != null) {
-            writer.close();
-        }
-    }
-
-    private byte[] appendBlob(byte[] key, byte[] value) {
-        if (writer == null) {
-            writer = files.createWriter(pacer);
-        }
-        return writer.append(key, value).toBytes();
     }
 }

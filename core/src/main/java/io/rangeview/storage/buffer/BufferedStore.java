@@ -11,6 +11,7 @@ import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.blob.BlobStore;
 import io.rangeview.storage.blob.BlobUsage;
+import io.rangeview.storage.blob.DeduplicatedWrites;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -50,6 +51,12 @@ final class BufferedStore implements Store, AutoCloseable {
         boolean isPreviousDurable() {
             return stage == FlushStage.DURABLE;
         }
+
+        WriteBuffer.@Nullable Lookup findPreviousKey(Family family, byte[] key) {
+            WriteBuffer.Lookup lookup = previous.findKey(family, key, WriteBuffer.LATEST);
+            boolean isReference = lookup != null && BlobStore.isReference(family, lookup.value());
+            return isReference && stage != FlushStage.COPYING ? null : lookup;
+        }
     }
 
     private final BlobStore database;
@@ -85,6 +92,7 @@ final class BufferedStore implements Store, AutoCloseable {
         if (writes.isEmpty()) {
             return;
         }
+        DeduplicatedWrites deduplicatedWrites = database.deduplicateWrites(writes);
         synchronized (monitor) {
             checkWritable();
             while (layers.active().getByteCount() >= bufferBytes) {
@@ -93,7 +101,7 @@ final class BufferedStore implements Store, AutoCloseable {
             if (layers.active().isEmpty()) {
                 firstWriteNanos = System.nanoTime();
             }
-            layers.active().write(writes);
+            layers.active().write(deduplicatedWrites.createWriteSet(activeBufferNumber));
             writeCount++;
         }
     }
@@ -101,11 +109,17 @@ final class BufferedStore implements Store, AutoCloseable {
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
         checkOpen();
+        return family == Family.LARGE_CELLS
+                ? database.resolveLargeCell(key, () -> readStoredValue(family, key))
+                : readStoredValue(family, key);
+    }
+
+    private byte @Nullable [] readStoredValue(Family family, byte[] key) {
         while (true) {
             Layers currentLayers = layers;
             WriteBuffer.Lookup lookup = currentLayers.active().findKey(family, key, WriteBuffer.LATEST);
             if (lookup == null) {
-                lookup = currentLayers.previous().findKey(family, key, WriteBuffer.LATEST);
+                lookup = currentLayers.findPreviousKey(family, key);
             }
             byte[] value = lookup == null ? readFlushedValue(family, key) : lookup.value();
             // After a rotation, a buffer might have been recycled, or partly copied to RocksDB, during the search.
@@ -124,6 +138,10 @@ final class BufferedStore implements Store, AutoCloseable {
 
     @Override
     public StoreSnapshot openSnapshot() {
+        return database.resolveSnapshot(this::openLayeredSnapshot);
+    }
+
+    private StoreSnapshot openLayeredSnapshot() {
         while (true) {
             Layers currentLayers = layers;
             WriteBuffer flushingBuffer = currentLayers.stage() == FlushStage.COPYING ? currentLayers.previous() : null;

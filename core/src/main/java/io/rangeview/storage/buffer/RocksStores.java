@@ -134,7 +134,10 @@ public final class RocksStores implements AutoCloseable {
         String name = role.name().toLowerCase(Locale.ROOT);
         RocksStore database =
                 new RocksStore(dataDirectory.resolve(name), new RocksOptions(role, cache, pacer, bufferBytes));
-        return new BufferedStore(new BlobStore(database, pacer, bufferBytes), rowCache, bufferBytes, name + "-flush");
+        // Base rows never change their key, so only the view store gets the same large cell again.
+        long duplicateIndexBytes = role == RocksOptions.Role.VIEW ? bufferBytes / 4 : 0;
+        BlobStore blobStore = new BlobStore(database, pacer, bufferBytes, duplicateIndexBytes);
+        return new BufferedStore(blobStore, rowCache, bufferBytes, name + "-flush");
     }
 
     private void tickStores() {

@@ -43,10 +43,13 @@ import org.rocksdb.SstFileMetaData;
  * worker that is still active gets a {@link StorageException} and never touches freed memory.
  */
 public final class RocksStore implements StoreReader, AutoCloseable {
-    private static final byte[] FORMAT_VERSION = {2};
+    private static final byte[] FORMAT_VERSION = {3};
 
     /** Version 1 has large cells in RocksDB's own blob files. A {@code BlobStore} reads and migrates them. */
     private static final byte[] FORMAT_VERSION_1 = {1};
+
+    /** Version 2 has keys in the records of its blob files, which a {@code BlobStore} also reads. */
+    private static final byte[] FORMAT_VERSION_2 = {2};
 
     private static final double GROWING_BACKLOG_FRACTION = 0.4;
 
@@ -197,7 +200,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
             Directories.createDurably(directory);
             DurableFile formatFile = new ChecksummedFile(directory.resolve("FORMAT"));
             byte[] version = formatFile.read();
-            if (Arrays.equals(version, FORMAT_VERSION_1)) {
+            if (Arrays.equals(version, FORMAT_VERSION_1) || Arrays.equals(version, FORMAT_VERSION_2)) {
                 formatFile.write(FORMAT_VERSION);
             } else if (version != null && !Arrays.equals(version, FORMAT_VERSION)) {
                 throw new StorageException("the store in " + directory + " has format version "

@@ -8,6 +8,8 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreSnapshot;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.storage.WriteSink;
 import io.rangeview.storage.rocks.FlushPacer;
 import io.rangeview.storage.rocks.RocksLibrary;
 import io.rangeview.storage.rocks.RocksOptions;
@@ -17,6 +19,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -26,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -40,7 +45,7 @@ import org.rocksdb.LRUCache;
 final class BlobStoreTest {
     private static final int CELL_COUNT = 400;
     private static final int VALUE_BYTES = 4096;
-    private static final long LIVE_BYTES = (long) CELL_COUNT * (BlobRecord.HEADER_BYTES + Integer.BYTES + VALUE_BYTES);
+    private static final long LIVE_BYTES = (long) CELL_COUNT * VALUE_BYTES;
     private static final long TARGET_FILE_BYTES = 512 << 10;
 
     @TempDir
@@ -144,7 +149,7 @@ final class BlobStoreTest {
         collector.collectGarbage();
 
         assertThat(listBlobFiles()).isEmpty();
-        assertThat(Files.size(link)).isGreaterThan(9 << 20);
+        assertThat(Files.size(link)).isEqualTo(9 << 20);
     }
 
     @Test
@@ -160,7 +165,7 @@ final class BlobStoreTest {
     void keepsRetiredFilesForSnapshotsAndTheirIterators() throws IOException {
         writeCellsInFourFiles();
         NavigableMap<Integer, ByteBuffer> oldCells = new TreeMap<>(expectedCells);
-        StoreSnapshot snapshot = store.openSnapshot();
+        StoreSnapshot snapshot = store.resolveSnapshot(store::openSnapshot);
         writeCells(_ -> true);
         collector.collectGarbage();
         assertThat(snapshot.get(Family.LARGE_CELLS, encodeKey(1)))
@@ -244,9 +249,9 @@ final class BlobStoreTest {
         CompletableFuture<Void> reader = CompletableFuture.runAsync(() -> {
             while (isWriting.get()) {
                 for (int index = 0; index < CELL_COUNT; index++) {
-                    assertThat(store.get(Family.LARGE_CELLS, encodeKey(index))).hasSize(VALUE_BYTES);
+                    assertThat(readCell(store, index)).hasSize(VALUE_BYTES);
                 }
-                try (StoreSnapshot snapshot = store.openSnapshot();
+                try (StoreSnapshot snapshot = store.resolveSnapshot(store::openSnapshot);
                         StoreIterator iterator = scanCells(snapshot)) {
                     assertThat(readCells(iterator)).hasSize(CELL_COUNT);
                 }
@@ -289,12 +294,145 @@ final class BlobStoreTest {
         assertThat(measureBlobBytes()).isEqualTo(LIVE_BYTES);
     }
 
+    @Test
+    void equalValuesShareOneRecordAlsoAfterRelocation() throws IOException {
+        writeCellsInFourFiles();
+        flushWrites(createCopies());
+        assertThat(measureBlobBytes()).isEqualTo(LIVE_BYTES);
+
+        WriteSet deletions = new WriteSet();
+        deletions.deleteRange(Family.LARGE_CELLS, encodeKey(0), encodeKey(CELL_COUNT * 3 / 4));
+        deletions.deleteRange(Family.LARGE_CELLS, encodeKey(CELL_COUNT), encodeKey(CELL_COUNT * 3 / 2));
+        flushWrites(deletions);
+        expectedCells.headMap(CELL_COUNT * 3 / 4).clear();
+        expectedCells.subMap(CELL_COUNT, CELL_COUNT * 3 / 2).clear();
+        collector.collectGarbage();
+
+        assertThat(measureBlobBytes()).isEqualTo(LIVE_BYTES / 2);
+        reopenStore();
+        assertCells(store, expectedCells);
+    }
+
+    @Test
+    void valuesWithEqualChecksumsShareNoRecord() {
+        byte[] value = createValue(0);
+        byte[] otherValue = value.clone();
+        // The CRC-32C polynomial, in the bit order of the message.
+        byte[] polynomial = HexFormat.of().parseHex("f176ec0501");
+        IntStream.range(0, polynomial.length).forEach(index -> otherValue[index] ^= polynomial[index]);
+        assertThat(BlobReference.computeChecksum(otherValue)).isEqualTo(BlobReference.computeChecksum(value));
+        expectedCells.put(1, ByteBuffer.wrap(otherValue));
+        WriteSet writes = new WriteSet();
+        writes.put(Family.LARGE_CELLS, encodeKey(0), value);
+        writes.put(Family.LARGE_CELLS, encodeKey(1), otherValue);
+        flushWrites(writes);
+
+        assertCells(store, expectedCells);
+    }
+
+    @Test
+    void keepsRecordsThatOnlyWriteBufferRefersTo() throws IOException {
+        writeCells(_ -> true);
+        WriteSet bufferedWrites = store.deduplicateWrites(createCopies()).createWriteSet(3);
+        assertThat(bufferedWrites.getByteCount()).isLessThan(LIVE_BYTES / 100);
+        deleteCells(index -> index < CELL_COUNT);
+        collector.collectGarbage();
+        flushWrites(bufferedWrites);
+        collector.collectGarbage();
+
+        assertCells(store, expectedCells);
+        assertThat(measureBlobBytes()).isEqualTo(LIVE_BYTES);
+    }
+
+    @Test
+    void sharesNoRecordOfFileThatIsBeingRewritten() {
+        writeCellsInFourFiles();
+        deleteCells(index -> index % 3 == 0);
+        AtomicInteger stepCount = new AtomicInteger();
+        collectionHook = _ -> {
+            if (stepCount.incrementAndGet() == 150) {
+                byte[] value = expectedCells.lastEntry().getValue().array();
+                expectedCells.put(0, ByteBuffer.wrap(value));
+                store.writeDurably(sink -> sink.put(Family.LARGE_CELLS, encodeKey(0), value), _ -> {}, () -> {});
+            }
+        };
+        collector.collectGarbage();
+
+        assertThat(stepCount).hasValueGreaterThan(150);
+        assertCells(store, expectedCells);
+    }
+
+    @Test
+    void writesValueAnewAfterItsRecordWasFoundDamaged() throws IOException {
+        writeCells(index -> index == 0);
+        Files.write(listBlobFiles().getFirst(), new byte[VALUE_BYTES]);
+        assertThatThrownBy(() -> readCell(store, 0)).isInstanceOf(CorruptionException.class);
+        byte[] value = expectedCells.get(0).array();
+        store.writeDurably(sink -> sink.put(Family.LARGE_CELLS, encodeKey(0), value), _ -> {}, () -> {});
+
+        assertCells(store, expectedCells);
+    }
+
+    @Test
+    void readsAndCollectsRecordsOfFormatTwo() throws IOException {
+        store.close();
+        int recordBytes = 4 * Integer.BYTES + VALUE_BYTES;
+        ByteBuffer file = ByteBuffer.allocate(2 * recordBytes).position(recordBytes + Integer.BYTES);
+        file.putInt(Integer.BYTES).putInt(VALUE_BYTES).put(encodeKey(0)).put(createValue(0));
+        byte[] checkedBytes = Arrays.copyOfRange(file.array(), recordBytes + Integer.BYTES, 2 * recordBytes);
+        file.putInt(recordBytes, BlobReference.computeChecksum(checkedBytes));
+        Files.write(directory.resolve("cells-7.blob"), file.array());
+        ByteBuffer reference = ByteBuffer.allocate(4 * Integer.BYTES);
+        reference.putInt(0xB10B_F11E).putInt(7).putInt(recordBytes).putInt(recordBytes);
+        try (RocksStore database = openDatabase()) {
+            database.write(sink -> {
+                sink.put(Family.LARGE_CELLS, encodeKey(0), reference.array());
+                sink.put(Family.LARGE_CELLS, encodeKey(1), reference.array());
+            });
+            database.flush();
+        }
+        openStore();
+        assertThatThrownBy(() -> readCell(store, 1)).isInstanceOf(CorruptionException.class);
+        deleteCells(index -> index == 1);
+        assertCells(store, expectedCells);
+        collector.collectGarbage();
+
+        assertCells(store, expectedCells);
+        assertThat(measureBlobBytes()).isEqualTo(VALUE_BYTES);
+    }
+
+    /** Returns writes of all values under further keys, and expects those from now on. */
+    private WriteSet createCopies() {
+        WriteSet writes = new WriteSet();
+        new TreeMap<>(expectedCells).forEach((index, value) -> {
+            writes.put(
+                    Family.LARGE_CELLS,
+                    encodeKey(CELL_COUNT + index),
+                    expectedCells.get(index).array());
+            expectedCells.put(CELL_COUNT + index, value);
+        });
+        return writes;
+    }
+
+    private void flushWrites(WriteSet writes) {
+        Consumer<WriteSink> source = sink -> {
+            for (WriteSet.Operation operation : writes.getOperations()) {
+                switch (operation) {
+                    case WriteSet.Put put -> sink.put(put.family(), put.key(), put.value());
+                    case WriteSet.Delete delete -> sink.delete(delete.family(), delete.key());
+                    case WriteSet.DeleteRange range -> sink.deleteRange(range.family(), range.start(), range.end());
+                }
+            }
+        };
+        store.writeDurably(source, _ -> {}, () -> {});
+    }
+
     private RocksStore openDatabase() {
         return new RocksStore(directory, new RocksOptions(RocksOptions.Role.BASE, cache, pacer, 1 << 20));
     }
 
     private void openStore() {
-        store = new BlobStore(openDatabase(), pacer, TARGET_FILE_BYTES);
+        store = new BlobStore(openDatabase(), pacer, TARGET_FILE_BYTES, 1 << 20);
         collector = store.createCollector(byteCount -> collectionHook.accept(byteCount));
     }
 
@@ -336,16 +474,20 @@ final class BlobStoreTest {
     }
 
     private static void assertCells(BlobStore store, Map<Integer, ByteBuffer> expected) {
-        try (StoreSnapshot snapshot = store.openSnapshot();
+        try (StoreSnapshot snapshot = store.resolveSnapshot(store::openSnapshot);
                 StoreIterator iterator = scanCells(snapshot)) {
             assertThat(readCells(iterator)).isEqualTo(expected);
         }
-        expected.forEach((index, value) -> assertThat(ByteBuffer.wrap(store.get(Family.LARGE_CELLS, encodeKey(index))))
-                .isEqualTo(value));
+        expected.forEach((index, value) ->
+                assertThat(ByteBuffer.wrap(readCell(store, index))).isEqualTo(value));
+    }
+
+    private static byte[] readCell(BlobStore store, int index) {
+        return store.resolveLargeCell(encodeKey(index), () -> store.get(Family.LARGE_CELLS, encodeKey(index)));
     }
 
     private static StoreIterator scanCells(StoreSnapshot snapshot) {
-        return snapshot.openIterator(Family.LARGE_CELLS, encodeKey(0), encodeKey(CELL_COUNT), false, true);
+        return snapshot.openIterator(Family.LARGE_CELLS, encodeKey(0), encodeKey(2 * CELL_COUNT), false, true);
     }
 
     private static Map<Integer, ByteBuffer> readCells(StoreIterator iterator) {

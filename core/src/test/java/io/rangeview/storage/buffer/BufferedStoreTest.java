@@ -249,7 +249,10 @@ final class BufferedStoreTest {
 
     private BufferedStore openStore(long bufferBytes) {
         return new BufferedStore(
-                new BlobStore(openDatabase(), pacer, bufferBytes), new RowCache(256 << 10), bufferBytes, "test-flush");
+                new BlobStore(openDatabase(), pacer, bufferBytes, 0),
+                new RowCache(256 << 10),
+                bufferBytes,
+                "test-flush");
     }
 
     private RocksStore openDatabase() {

@@ -1,0 +1,59 @@
+package io.rangeview.storage.blob;
+
+import io.rangeview.storage.Family;
+import io.rangeview.storage.WriteSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Writes on their way to a write buffer. Large cells that a blob file already holds enter it as references, so that it fills
+ * more slowly. The constructor hashes the values, and {@link #createWriteSet} is cheap enough to run under the buffer's lock.
+ */
+public final class DeduplicatedWrites {
+    private final WriteSet writes;
+    private final BlobFiles files;
+    private final List<Duplicate> duplicates = new ArrayList<>(0);
+
+    private record Duplicate(int operationIndex, BlobReference reference) {}
+
+    DeduplicatedWrites(WriteSet writes, BlobFiles files) {
+        this.writes = writes;
+        this.files = files;
+        List<WriteSet.Operation> operations = writes.getOperations();
+        for (int index = 0; index < operations.size(); index++) {
+            if (operations.get(index) instanceof WriteSet.Put put && put.family() == Family.LARGE_CELLS) {
+                findDuplicate(index, put);
+            }
+        }
+    }
+
+    /** Returns the writes for the buffer that call {@code flushNumber} of {@link BlobStore#writeDurably} will flush. */
+    public WriteSet createWriteSet(long flushNumber) {
+        if (duplicates.isEmpty()) {
+            return writes;
+        }
+        WriteSet result = new WriteSet();
+        result.addAll(writes);
+        for (Duplicate duplicate : duplicates) {
+            if (files.tryShareRecord(duplicate.reference(), flushNumber)) {
+                result.replaceValue(
+                        duplicate.operationIndex(), duplicate.reference().toBytes());
+            }
+        }
+        return result;
+    }
+
+    private void findDuplicate(int operationIndex, WriteSet.Put put) {
+        if (BlobStore.isReference(put.family(), put.value())) {
+            throw new IllegalArgumentException(
+                    "a large cell of " + put.value().length + " bytes has the encoding of a blob reference");
+        }
+        DuplicateIndex index = files.getDuplicateIndex();
+        if (index.isEnabled()) {
+            BlobReference reference = index.findRecord(put.value(), BlobReference.computeChecksum(put.value()));
+            if (reference != null) {
+                duplicates.add(new Duplicate(operationIndex, reference));
+            }
+        }
+    }
+}
