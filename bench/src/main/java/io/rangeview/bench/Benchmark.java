@@ -9,6 +9,7 @@ import io.rangeview.bench.report.BenchmarkReport;
 import io.rangeview.bench.report.BenchmarkReport.Measurement;
 import io.rangeview.bench.report.CpuMeter;
 import io.rangeview.bench.report.CpuUsage;
+import io.rangeview.bench.report.LatencySummary;
 import io.rangeview.bench.report.Rate;
 import io.rangeview.bench.report.ReportFormatter;
 import io.rangeview.bench.report.ReportMerger;
@@ -44,6 +45,7 @@ public final class Benchmark {
     private final List<ProcessHandle> servers;
     private final Consumer<String> progressListener;
     private final StatisticsWindow progressWindow;
+    private final StatisticsWindow minuteWindow;
     private final @Nullable TimelineFile timeline;
 
     private Benchmark(
@@ -59,6 +61,7 @@ public final class Benchmark {
         this.servers = servers;
         this.progressListener = progressListener;
         this.progressWindow = workload.openStatisticsWindow();
+        this.minuteWindow = workload.openStatisticsWindow();
         Path timelinePath = options.run().timelineFile();
         this.timeline = timelinePath == null ? null : new TimelineFile(timelinePath);
     }
@@ -201,12 +204,12 @@ public final class Benchmark {
 
     private Measurement measureTraffic(TrafficOptions traffic, Duration warmUp, Duration duration) {
         workload.startTraffic(traffic);
-        reportProgressFor("warm-up", warmUp);
+        observePhase("warm-up", warmUp);
         StatisticsWindow throughputWindow = workload.openStatisticsWindow();
         StatisticsWindow latencyWindow = workload.openStatisticsWindow();
         CpuMeter serverMeter = new CpuMeter(servers);
         CpuMeter clientMeter = new CpuMeter(List.of(ProcessHandle.current()));
-        reportProgressFor("measure", duration);
+        List<LatencySummary> writeLatencyByMinute = observePhase("measure", duration);
         Statistics throughput = throughputWindow.takeStatistics();
         CpuUsage serverCpu = serverMeter.takeUsage(throughput);
         CpuUsage clientCpu = clientMeter.takeUsage(throughput);
@@ -223,35 +226,46 @@ public final class Benchmark {
                 traffic.maxInFlight(),
                 traffic.manifestPagePercent(),
                 statistics,
+                writeLatencyByMinute,
                 serverCpu,
                 clientCpu,
                 staleReplicaCount,
                 List.of());
     }
 
-    private void reportProgressFor(String phaseName, Duration duration) {
+    /** Reports progress for {@code duration}, and returns the write latency of each whole minute of it. */
+    private List<LatencySummary> observePhase(String phaseName, Duration duration) {
         long startNanos = System.nanoTime();
         progressWindow.takeStatistics();
+        minuteWindow.takeStatistics();
         CpuMeter serverMeter = new CpuMeter(servers);
-        long elapsedSeconds = 0;
-        while (elapsedSeconds < duration.toSeconds()) {
-            elapsedSeconds = Math.min(
-                    duration.toSeconds(),
-                    elapsedSeconds + options.progressInterval().toSeconds());
-            Retries.sleepFor(Duration.ofSeconds(elapsedSeconds).minusNanos(System.nanoTime() - startNanos));
-            Statistics statistics = progressWindow.takeStatistics();
-            CpuUsage serverCpu = serverMeter.takeUsage(statistics);
-            if (timeline != null) {
-                timeline.appendInterval(phaseName, statistics);
+        List<LatencySummary> writeLatencyByMinute = new ArrayList<>();
+        for (long elapsedSeconds = 1; elapsedSeconds <= duration.toSeconds(); elapsedSeconds++) {
+            Duration elapsed = Duration.ofSeconds(elapsedSeconds);
+            Retries.sleepFor(elapsed.minusNanos(System.nanoTime() - startNanos));
+            if (elapsed.toSecondsPart() == 0) {
+                writeLatencyByMinute.add(minuteWindow.takeStatistics().writeLatency());
             }
-            progressListener.accept(String.format(
-                    Locale.ROOT,
-                    "%s %4d s  %s, %d violations%s",
-                    phaseName,
-                    elapsedSeconds,
-                    ReportFormatter.formatInterval(statistics),
-                    workload.getViolations().totalCount(),
-                    serverCpu == null ? "" : ", " + Math.round(serverCpu.microsPerWrite()) + " us CPU/write"));
+            if (elapsedSeconds % options.progressInterval().toSeconds() == 0 || elapsed.equals(duration)) {
+                reportProgress(phaseName, elapsedSeconds, serverMeter);
+            }
         }
+        return writeLatencyByMinute;
+    }
+
+    private void reportProgress(String phaseName, long elapsedSeconds, CpuMeter serverMeter) {
+        Statistics statistics = progressWindow.takeStatistics();
+        CpuUsage serverCpu = serverMeter.takeUsage(statistics);
+        if (timeline != null) {
+            timeline.appendInterval(phaseName, statistics);
+        }
+        progressListener.accept(String.format(
+                Locale.ROOT,
+                "%s %4d s  %s, %d violations%s",
+                phaseName,
+                elapsedSeconds,
+                ReportFormatter.formatInterval(statistics),
+                workload.getViolations().totalCount(),
+                serverCpu == null ? "" : ", " + Math.round(serverCpu.microsPerWrite()) + " us CPU/write"));
     }
 }

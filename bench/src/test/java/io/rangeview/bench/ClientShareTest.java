@@ -121,8 +121,8 @@ class ClientShareTest {
         }
         var violations = new ViolationCollector(null);
         violations.reportViolation(ViolationKind.STALE_ROW, "example");
-        var measurement =
-                new BenchmarkReport.Measurement(null, 1, 0, window.takeStatistics(), null, null, null, List.of());
+        var measurement = new BenchmarkReport.Measurement(
+                null, 1, 0, window.takeStatistics(), List.of(), null, null, null, List.of());
         return ReportFormatter.parseJson(ReportFormatter.formatJson(new BenchmarkReport(
                 RecordFixture.OPTIONS, 1, 1, 0, List.of(measurement), null, violations.getViolations())));
     }

@@ -26,6 +26,7 @@ public record BenchmarkReport(
      * One measured interval.
      *
      * @param targetWritesPerSecond null for a closed loop
+     * @param writeLatencyByMinute one entry for each whole minute
      * @param serverCpu null without process ids, or if a process exited
      * @param staleViewReplicaCount those that could not serve reads at the end; null if the server does not report it
      */
@@ -34,6 +35,7 @@ public record BenchmarkReport(
             int maxInFlight,
             int manifestPagePercent,
             Statistics statistics,
+            List<LatencySummary> writeLatencyByMinute,
             @Nullable CpuUsage serverCpu,
             @Nullable CpuUsage clientCpu,
             @Nullable Integer staleViewReplicaCount,
@@ -50,6 +52,7 @@ public record BenchmarkReport(
                     maxInFlight,
                     manifestPagePercent,
                     statistics,
+                    writeLatencyByMinute,
                     serverCpu,
                     clientCpu,
                     staleViewReplicaCount,

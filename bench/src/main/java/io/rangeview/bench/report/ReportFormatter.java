@@ -13,6 +13,9 @@ import io.rangeview.bench.history.WorkloadException;
 import io.rangeview.bench.history.WorkloadOptions;
 import io.rangeview.bench.report.BenchmarkReport.Measurement;
 import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -116,6 +119,7 @@ public final class ReportFormatter {
                         statistics.elapsedSeconds(),
                         load));
         appendLatency("write latency", statistics.writeLatency());
+        appendWorstMinute(measurement.writeLatencyByMinute());
         appendLatency("read latency", statistics.readLatency());
         appendLatency("SERIAL read", statistics.serialReadLatency());
         appendLatency("view lag", statistics.viewLag());
@@ -149,6 +153,26 @@ public final class ReportFormatter {
                             latency.maxMillis(),
                             latency.sampleCount()));
         }
+    }
+
+    private void appendWorstMinute(List<LatencySummary> minutes) {
+        if (minutes.size() < 2) {
+            return;
+        }
+        LatencySummary worst = Collections.max(minutes, Comparator.comparingDouble(LatencySummary::p99Millis));
+        long exceededCount = minutes.stream()
+                .filter(minute -> minute.p99Millis() > ServiceLimits.MAX_WRITE_P99_MILLIS)
+                .count();
+        appendLine(
+                "worst minute",
+                String.format(
+                        Locale.ROOT,
+                        "write p99 %.2f ms in minute %d; %d of %d minutes exceed %d ms",
+                        worst.p99Millis(),
+                        minutes.indexOf(worst) + 1,
+                        exceededCount,
+                        minutes.size(),
+                        ServiceLimits.MAX_WRITE_P99_MILLIS));
     }
 
     private void appendErrors(Statistics statistics) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,11 +53,7 @@ public final class ReportMerger {
                 left.clientCount() + right.clientCount(),
                 left.sessionCount() + right.sessionCount(),
                 Math.max(left.loadSeconds(), right.loadSeconds()),
-                IntStream.range(0, left.measurements().size())
-                        .mapToObj(index -> addMeasurements(
-                                left.measurements().get(index),
-                                right.measurements().get(index)))
-                        .toList(),
+                addByIndex(left.measurements(), right.measurements(), ReportMerger::addMeasurements),
                 addFinalChecks(left.finalCheck(), right.finalCheck()),
                 addViolations(left.violations(), right.violations()));
     }
@@ -70,6 +67,7 @@ public final class ReportMerger {
                 left.maxInFlight() + right.maxInFlight(),
                 left.manifestPagePercent(),
                 statistics,
+                addByIndex(left.writeLatencyByMinute(), right.writeLatencyByMinute(), LatencySummary::add),
                 addCpuUsages(left.serverCpu(), right.serverCpu(), statistics),
                 addCpuUsages(left.clientCpu(), right.clientCpu(), statistics),
                 left.staleViewReplicaCount(), // Only the first client asks.
@@ -122,6 +120,12 @@ public final class ReportMerger {
                 addCounts(left.countsByKind(), right.countsByKind()),
                 Stream.concat(left.examples().stream(), right.examples().stream())
                         .toList());
+    }
+
+    private static <T> List<T> addByIndex(List<T> left, List<T> right, BinaryOperator<T> addition) {
+        return IntStream.range(0, Math.min(left.size(), right.size()))
+                .mapToObj(index -> addition.apply(left.get(index), right.get(index)))
+                .toList();
     }
 
     private static <K> SortedMap<K, Long> addCounts(SortedMap<K, Long> left, SortedMap<K, Long> right) {

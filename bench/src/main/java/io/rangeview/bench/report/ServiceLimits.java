@@ -6,12 +6,14 @@ import java.util.Locale;
 
 /** The limits within which a write rate counts. A wrong answer anywhere in the run also fails them. */
 final class ServiceLimits {
+    static final int MAX_WRITE_P99_MILLIS = 20;
+
     private ServiceLimits() {}
 
     /** Returns one line for each limit that was exceeded. */
     static List<String> findExceededLimits(Statistics statistics) {
         List<String> exceeded = new ArrayList<>();
-        checkLatency(exceeded, "write p99", statistics.writeLatency().p99Millis(), 20);
+        checkLatency(exceeded, "write p99", statistics.writeLatency().p99Millis(), MAX_WRITE_P99_MILLIS);
         checkLatency(exceeded, "read p99", statistics.readLatency().p99Millis(), 50);
         checkLatency(exceeded, "view lag p99.9", statistics.viewLag().p999Millis(), 1_000);
         checkLatency(exceeded, "view lag maximum", statistics.viewLag().maxMillis(), 10_000);
