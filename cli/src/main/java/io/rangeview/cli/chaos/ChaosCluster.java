@@ -97,6 +97,11 @@ public final class ChaosCluster implements AutoCloseable {
         return List.copyOf(nodes);
     }
 
+    /** See {@link LocalCluster#reserveCpuShares}. */
+    public void reserveCpuShares(int nodeCount) {
+        cluster.reserveCpuShares(nodeCount);
+    }
+
     /** Allocates the next node, and does not start it. */
     public LocalNode addNode() throws IOException {
         LocalNode node = cluster.addNode();

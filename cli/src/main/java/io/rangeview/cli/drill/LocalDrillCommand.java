@@ -73,6 +73,7 @@ abstract class LocalDrillCommand extends BaseCommand {
         getErrorOutput().println("Nodes are on " + prefix + ".*, and files in " + runDirectory);
         try (var cluster =
                 new ChaosCluster(runDirectory, prefix, settings, new LaunchOptions(nodeSettings, jvmOptions, cpus))) {
+            cluster.reserveCpuShares(maxNodeCount);
             cluster.startNodes(cluster.getNodes());
             cluster.waitUntilSettled();
             drill.runSteps(cluster, report);

@@ -51,8 +51,15 @@ public final class LocalCluster {
     /** A process that has just started may not show its command line yet, so its pid file is not enough. */
     private final List<ProcessHandle> startedProcesses = new ArrayList<>();
 
+    private int reservedCpuShareCount;
+
     private LocalCluster(Path directory) throws IOException {
         this.directory = directory.toRealPath();
+    }
+
+    /** Divides the CPUs among at least {@code nodeCount} nodes, so that a node that is added later gets CPUs of its own. */
+    public synchronized void reserveCpuShares(int nodeCount) {
+        reservedCpuShareCount = nodeCount;
     }
 
     public static boolean containsCluster(Path directory) {
@@ -188,11 +195,12 @@ public final class LocalCluster {
         try (FileChannel _ = lockDirectory()) {
             Descriptor descriptor = readDescriptor();
             LaunchOptions options = descriptor.launchOptions();
+            int cpuShareCount = Math.max(reservedCpuShareCount, descriptor.nodeCount());
             Map<LocalNode, Process> processes = new LinkedHashMap<>();
             for (LocalNode node : nodes) {
                 if (node.findProcess().isEmpty()) {
                     writeNodeConfiguration(descriptor, node);
-                    List<Integer> cpuIndexes = options.cpus().getShare(node.number(), descriptor.nodeCount());
+                    List<Integer> cpuIndexes = options.cpus().getShare(node.number(), cpuShareCount);
                     Process process = node.startProcess(options.jvmOptions(), cpuIndexes);
                     startedProcesses.add(process.toHandle());
                     processes.put(node, process);
