@@ -12,11 +12,15 @@ import java.util.PriorityQueue;
  * settles where about 4% of the probes meet a queue. Nothing but a probe changes it: a node that is slow without any
  * maintenance stays at the minimum rates of {@link MaintenancePriority}.
  *
- * <p>Invariant: while a chunk waits, exactly one timer is pending.
+ * <p>A chunk is released first and paid for afterwards. One whose slack has passed waits only for the cost of other such chunks.
+ * Otherwise a restore, which asks for one chunk at a time, would wait for a chunk of cleanup before each of its own.
+ *
+ * <p>Invariant: while a chunk waits, a timer is pending for the first one's release time, or an earlier time.
  */
 public final class MaintenanceBucket {
     static final long INITIAL_BYTES_PER_SECOND = 256 << 20;
     private static final double INCREASE_FACTOR = 1.03;
+    private static final long NO_TIMER = Long.MAX_VALUE;
 
     /** Unused tokens accumulate for this long, which makes up for late timers. */
     private static final long BURST_NANOS = ServiceLimits.WRITE_LATENCY_NANOS / 2;
@@ -34,8 +38,10 @@ public final class MaintenanceBucket {
             new PriorityQueue<>(Comparator.comparingLong(Waiter::deadlineNanos).thenComparingLong(Waiter::sequence));
     private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
     private long nextSequence;
-    private long releaseNanos;
-    private boolean isTimerPending;
+    private long allChunksPaidNanos;
+    private long overdueChunksPaidNanos;
+    private long timerNanos = NO_TIMER;
+    private long lastDecreaseNanos = Long.MIN_VALUE;
     private boolean hasDelayedWork;
     private long foregroundEndNanos;
     private volatile boolean hasNewForegroundWork;
@@ -62,33 +68,61 @@ public final class MaintenanceBucket {
 
     synchronized void addChunk(Chunk chunk) {
         waiters.add(new Waiter(chunk, getNowNanos() + chunk.priority().getSlackNanos(), nextSequence++));
-        if (!isTimerPending) {
-            releaseChunks();
-        }
+        releaseChunks();
     }
 
     synchronized void recordProbe(long delayNanos) {
-        if (delayNanos > ServiceLimits.WRITE_LATENCY_NANOS && hasForegroundWork()) {
+        long nowNanos = getNowNanos();
+        if (delayNanos <= ServiceLimits.WRITE_LATENCY_NANOS || !hasForegroundWork()) {
+            bytesPerSecond *= hasDelayedWork ? INCREASE_FACTOR : 1;
+        } else if (nowNanos - delayNanos >= lastDecreaseNanos) { // One stall delays the probes of all shards.
+            lastDecreaseNanos = nowNanos;
             bytesPerSecond = Math.max(MaintenancePriority.SCRUB.getMinBytesPerSecond(), bytesPerSecond / 2);
-        } else if (hasDelayedWork) {
-            bytesPerSecond *= INCREASE_FACTOR;
         }
-        hasDelayedWork = isTimerPending;
+        hasDelayedWork = !waiters.isEmpty();
     }
 
-    private synchronized void releaseChunks() {
+    private void releaseChunks() {
         long nowNanos = getNowNanos();
-        releaseNanos = Math.max(releaseNanos, nowNanos - BURST_NANOS);
-        while (!waiters.isEmpty() && releaseNanos <= nowNanos) {
-            Chunk chunk = waiters.remove().chunk();
-            double rate = Math.max(chunk.priority().getMinBytesPerSecond(), chunk.isAtMinRate() ? 0 : bytesPerSecond);
-            releaseNanos += (long) (chunk.costBytes() * 1e9 / rate);
-            chunk.loop().execute(chunk.next());
+        allChunksPaidNanos = Math.max(allChunksPaidNanos, nowNanos - BURST_NANOS);
+        overdueChunksPaidNanos = Math.max(overdueChunksPaidNanos, nowNanos - BURST_NANOS);
+        while (!waiters.isEmpty() && computeReleaseNanos(waiters.element()) <= nowNanos) {
+            releaseChunk(waiters.remove(), nowNanos);
         }
-        isTimerPending = !waiters.isEmpty();
-        if (isTimerPending) {
+        if (!waiters.isEmpty()) {
             hasDelayedWork = true;
-            waiters.element().chunk().loop().schedule(releaseNanos - nowNanos, this::releaseChunks);
+            scheduleTimer(waiters.element(), nowNanos);
+        }
+    }
+
+    private long computeReleaseNanos(Waiter waiter) {
+        return Math.min(allChunksPaidNanos, Math.max(waiter.deadlineNanos(), overdueChunksPaidNanos));
+    }
+
+    private void releaseChunk(Waiter waiter, long nowNanos) {
+        Chunk chunk = waiter.chunk();
+        double minRate = chunk.priority().getMinBytesPerSecond();
+        bytesPerSecond = Math.max(bytesPerSecond, minRate); // Growth below the rate in effect would gain nothing.
+        long costNanos = (long) (chunk.costBytes() * 1e9 / (chunk.isAtMinRate() ? minRate : bytesPerSecond));
+        allChunksPaidNanos += costNanos;
+        if (waiter.deadlineNanos() <= nowNanos) {
+            overdueChunksPaidNanos += costNanos;
+        }
+        chunk.loop().execute(chunk.next());
+    }
+
+    private void scheduleTimer(Waiter waiter, long nowNanos) {
+        long releaseNanos = computeReleaseNanos(waiter);
+        if (releaseNanos < timerNanos) {
+            timerNanos = releaseNanos;
+            waiter.chunk().loop().schedule(releaseNanos - nowNanos, () -> handleTimer(releaseNanos));
+        }
+    }
+
+    private synchronized void handleTimer(long dueNanos) {
+        if (timerNanos == dueNanos) {
+            timerNanos = NO_TIMER;
+            releaseChunks();
         }
     }
 

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 final class MaintenanceBudgetTest {
@@ -72,6 +73,33 @@ final class MaintenanceBudgetTest {
     }
 
     @Test
+    void keepsTheRateOfARestoreThatLeavesTheQueueBetweenItsChunks() {
+        workerDelayNanos = 100 * MILLISECOND;
+        recordClientRequests();
+        copyChunks(budget, SCRUB);
+        copyChunks(budget, RESTORE, 20 * MILLISECOND);
+
+        assertThat(measureBytesPerSecond(RESTORE)).isCloseTo(50 * MIB, withinPercentage(5));
+        assertThat(copiedBytes.get(SCRUB)).isBetween(MIB, (64 - 50) * MIB);
+    }
+
+    @Test
+    void halvesTheRateOnceForAStallThatSeveralProbesReport() {
+        recordClientRequests();
+        simulator.runFor(Duration.ofSeconds(1));
+        for (int shardIndex = 0; shardIndex < 4; shardIndex++) {
+            bucket.recordProbe(100 * MILLISECOND);
+        }
+        AtomicLong releaseNanos = new AtomicLong();
+        long startNanos = clock.getMonotonicNanos();
+        budget.paceRead(REBUILD, MaintenanceBucket.INITIAL_BYTES_PER_SECOND / 20, 0, () -> {});
+        budget.paceRead(REBUILD, 0, 0, () -> releaseNanos.set(clock.getMonotonicNanos()));
+        simulator.runFor(Duration.ofSeconds(1));
+
+        assertThat(releaseNanos.get() - startNanos).isBetween(85 * MILLISECOND, 100 * MILLISECOND);
+    }
+
+    @Test
     void waitsWhileTheStoreIsNearWriteStall() {
         recordClientRequests();
         copyChunks(budget, RESTORE);
@@ -96,10 +124,13 @@ final class MaintenanceBudgetTest {
 
     /** Copies at up to 2,000 MiB/s. */
     private void copyChunks(MaintenanceBudget shardBudget, MaintenancePriority priority) {
+        copyChunks(shardBudget, priority, MILLISECOND / 2);
+    }
+
+    private void copyChunks(MaintenanceBudget shardBudget, MaintenancePriority priority, long nanosPerChunk) {
         copiedBytes.merge(priority, MIB, Long::sum);
-        simulator.schedule(
-                MILLISECOND / 2,
-                () -> shardBudget.paceWrite(priority, store, MIB, 0, () -> copyChunks(shardBudget, priority)));
+        Runnable next = () -> copyChunks(shardBudget, priority, nanosPerChunk);
+        simulator.schedule(nanosPerChunk, () -> shardBudget.paceWrite(priority, store, MIB, 0, next));
     }
 
     private long measureBytesPerSecond(MaintenancePriority priority) {
