@@ -10,10 +10,15 @@ import java.time.Duration;
  * @param changeLogMaxBytes the most change log that this node keeps, whatever its age
  * @param queueBytes the size limit of each of a shard's queues: requests, proposals, cached log entries, running
  *     apply tasks, view writes and read results
+ * @param stagingBytes the size limit of the live view rows that a shard keeps while their ranges are copied from a peer
  */
 public record NodeOptions(
-        Duration requestTimeout, Duration changeLogRetention, long changeLogMaxBytes, long queueBytes) {
+        Duration requestTimeout,
+        Duration changeLogRetention,
+        long changeLogMaxBytes,
+        long queueBytes,
+        long stagingBytes) {
     /** The request timeout is below the Java driver's 2 s, so that its users see the server's error. */
     public static final NodeOptions DEFAULT =
-            new NodeOptions(Duration.ofMillis(1800), Duration.ofHours(3), 16L << 30, 32L << 20);
+            new NodeOptions(Duration.ofMillis(1800), Duration.ofHours(3), 16L << 30, 32L << 20, 32L << 20);
 }

@@ -145,7 +145,7 @@ final class Shard {
                 environment.baseStore(),
                 raftHost,
                 new ReplicaObservers(feedSource, scrubber));
-        this.views = new ViewHost(createSubscriberEnvironment(options.queueBytes()), shared.viewStorage(), gate);
+        this.views = new ViewHost(createSubscriberEnvironment(options), shared.viewStorage(), gate);
         this.omittedRowFinder =
                 new OmittedRowFinder(runtime, maintenanceBudget, shared.counters(), replicas::listReplicas);
         this.digestClient = new DigestClient(runtime, transport, this::getMetadata);
@@ -309,7 +309,7 @@ final class Shard {
         return new ShardCoordinator(environment, replicas, viewReader, readThrottle, options.requestTimeout());
     }
 
-    private SubscriberEnvironment createSubscriberEnvironment(long queueBytes) {
+    private SubscriberEnvironment createSubscriberEnvironment(NodeOptions options) {
         return new SubscriberEnvironment(
                 runtime,
                 transport,
@@ -320,7 +320,8 @@ final class Shard {
                 statistics,
                 health::isSlow,
                 loads::isBehind,
-                queueBytes);
+                options.queueBytes(),
+                options.stagingBytes());
     }
 
     private void publishLoad() {

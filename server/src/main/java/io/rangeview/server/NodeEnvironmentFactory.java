@@ -22,6 +22,9 @@ final class NodeEnvironmentFactory {
     /** A shard has six queues, which are never all full. Query results and temporary copies take the rest. */
     private static final int QUEUES_PER_HEAP = 12;
 
+    /** Staged view rows may take a quarter of the heap beyond this size. See journal/peer-copy.md. */
+    private static final long SMALL_HEAP_BYTES = 1L << 30;
+
     private final NodeConfiguration configuration;
     private final ClusterIdentity clusterIdentity;
     private final DataDirectory directory;
@@ -74,13 +77,16 @@ final class NodeEnvironmentFactory {
     }
 
     private NodeOptions createNodeOptions() {
+        long heapBytes = configuration.memory().getHeapBytes();
+        int shardCount = clusterIdentity.shardCount();
+        long queueBytes = Math.min(NodeOptions.DEFAULT.queueBytes(), heapBytes / QUEUES_PER_HEAP / shardCount);
+        long stagingBytes = Math.max(queueBytes, (heapBytes - SMALL_HEAP_BYTES) / 4 / shardCount);
         return new NodeOptions(
                 configuration.requestTimeout(),
                 configuration.changeLogRetention(),
                 configuration.changeLogMaxBytes(),
-                Math.min(
-                        NodeOptions.DEFAULT.queueBytes(),
-                        configuration.memory().getHeapBytes() / QUEUES_PER_HEAP / clusterIdentity.shardCount()));
+                queueBytes,
+                stagingBytes);
     }
 
     private DiskUsage measureDiskUsage(RocksStores stores) {

@@ -16,7 +16,8 @@ import java.util.function.Supplier;
  * @param metadata returns the version that the shard has been told of
  * @param isSlow whether a node should source no feed
  * @param hasBacklog whether a node should not take feeds back yet
- * @param queueBytes the size limit of the received frames, and that of the staged rows
+ * @param queueBytes the size limit of the received frames
+ * @param stagingBytes the size limit of the staged rows
  */
 public record SubscriberEnvironment(
         ShardRuntime runtime,
@@ -28,7 +29,8 @@ public record SubscriberEnvironment(
         ShardStatistics statistics,
         LongPredicate isSlow,
         LongPredicate hasBacklog,
-        long queueBytes) {
+        long queueBytes,
+        long stagingBytes) {
 
     ClusterMetadata getMetadata() {
         return metadata.get();

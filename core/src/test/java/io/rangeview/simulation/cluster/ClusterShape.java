@@ -21,11 +21,10 @@ record ClusterShape(
                 random.nextInt(1, 3),
                 random.nextInt(3, 7));
         NodeOptions defaults = NodeOptions.DEFAULT;
+        Duration changeLogRetention = random.nextInt(4) == 0 ? Duration.ofSeconds(3) : defaults.changeLogRetention();
+        long queueBytes = random.nextInt(4) == 0 ? 256 << 10 : defaults.queueBytes();
         NodeOptions options = new NodeOptions(
-                defaults.requestTimeout(),
-                random.nextInt(4) == 0 ? Duration.ofSeconds(3) : defaults.changeLogRetention(),
-                defaults.changeLogMaxBytes(),
-                random.nextInt(4) == 0 ? 256 << 10 : defaults.queueBytes());
+                defaults.requestTimeout(), changeLogRetention, defaults.changeLogMaxBytes(), queueBytes, queueBytes);
         return new ClusterShape(
                 identity,
                 options,

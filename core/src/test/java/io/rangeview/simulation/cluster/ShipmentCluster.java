@@ -92,7 +92,8 @@ final class ShipmentCluster {
 
     static NodeOptions createOptions(Duration changeLogRetention, long queueBytes) {
         NodeOptions defaults = NodeOptions.DEFAULT;
-        return new NodeOptions(defaults.requestTimeout(), changeLogRetention, defaults.changeLogMaxBytes(), queueBytes);
+        return new NodeOptions(
+                defaults.requestTimeout(), changeLogRetention, defaults.changeLogMaxBytes(), queueBytes, queueBytes);
     }
 
     int getRangeCount() {
