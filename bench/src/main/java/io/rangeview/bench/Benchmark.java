@@ -267,5 +267,6 @@ public final class Benchmark {
                 ReportFormatter.formatInterval(statistics),
                 workload.getViolations().totalCount(),
                 serverCpu == null ? "" : ", " + Math.round(serverCpu.microsPerWrite()) + " us CPU/write"));
+        workload.takeErrorMessages().forEach(line -> progressListener.accept("    " + line));
     }
 }

@@ -49,6 +49,15 @@ public final class RequestErrors {
         return name;
     }
 
+    /** Returns the error of the last node that was asked, or {@code error} itself if it does not list attempts. */
+    static Throwable getLastAttemptError(Throwable error) {
+        if (error instanceof AllNodesFailedException allNodesFailed) {
+            List<Throwable> attempts = getAttemptErrors(allNodesFailed);
+            return attempts.isEmpty() ? error : attempts.getLast();
+        }
+        return error;
+    }
+
     /** Returns the innermost error that has a message. The driver suppresses a socket's error instead of chaining it. */
     public static Throwable findRootCause(Throwable error) {
         Throwable inner = error.getSuppressed().length > 0 ? error.getSuppressed()[0] : error.getCause();

@@ -38,6 +38,7 @@ public final class StatisticsCollector {
     private final Recorder[] recorders = new Recorder[Latency.values().length];
     private final LongAdder[] counters = new LongAdder[Counter.values().length];
     private final Map<String, LongAdder> errorCounters = new ConcurrentHashMap<>();
+    private final ErrorMessages errorMessages = new ErrorMessages();
     private final List<Window> windows = new ArrayList<>();
 
     public StatisticsCollector() {
@@ -57,6 +58,12 @@ public final class StatisticsCollector {
         addCount(counter, 1);
         String name = requestKind + ": " + RequestErrors.getErrorName(error);
         errorCounters.computeIfAbsent(name, _ -> new LongAdder()).increment();
+        errorMessages.recordMessage(
+                name + ": " + RequestErrors.getLastAttemptError(error).getMessage());
+    }
+
+    public ErrorMessages getErrorMessages() {
+        return errorMessages;
     }
 
     public synchronized StatisticsWindow openWindow() {

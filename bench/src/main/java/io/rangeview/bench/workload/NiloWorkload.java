@@ -218,6 +218,11 @@ public final class NiloWorkload implements Workload {
         return state.getStatistics().openWindow();
     }
 
+    /** Returns the most frequent error messages since the previous call, each with its count. */
+    public List<String> takeErrorMessages() {
+        return state.getStatistics().getErrorMessages().takeMostFrequent();
+    }
+
     @Override
     public Violations getViolations() {
         return state.getViolations().getViolations();

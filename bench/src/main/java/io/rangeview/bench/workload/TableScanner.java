@@ -43,7 +43,13 @@ final class TableScanner {
 
     /** Passes each row to {@code rowConsumer}, from several threads. */
     void scanRows(Consumer<ObservedRow> rowConsumer) {
-        ParallelTasks.runTasks(THREAD_COUNT, SPLIT_COUNT, split -> scanSplit(split, rowConsumer), _ -> {});
+        // Clients that all began at split 0 would queue behind each other on a few nodes.
+        int firstSplit = SPLIT_COUNT * share.clientIndex() / share.clientCount();
+        ParallelTasks.runTasks(
+                THREAD_COUNT,
+                SPLIT_COUNT,
+                index -> scanSplit((firstSplit + index) % SPLIT_COUNT, rowConsumer),
+                _ -> {});
     }
 
     /** Returns when a read of the first row of every split has been answered. */
