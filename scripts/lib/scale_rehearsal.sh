@@ -66,7 +66,7 @@ rehearse_test() {
   wait "${start_pids[@]}"
 
   start_traffic skip --seconds 15 --no-final-check
-  run_on_server 3 skip-write
+  run_on_client 0 skip-write "$address_prefix.3"
   wait_for_traffic
 
   start_traffic loss --seconds 60 --no-final-check
