@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
@@ -29,8 +30,8 @@ public final class ErrorMessages {
     /** Returns one line for each of the largest groups since the previous call: its count and its last message. */
     public synchronized List<String> takeMostFrequent() {
         List<Group> groups = new ArrayList<>();
-        for (String template : groupsByTemplate.keySet()) {
-            groups.add(groupsByTemplate.remove(template));
+        for (String template : List.copyOf(groupsByTemplate.keySet())) {
+            groups.add(Objects.requireNonNull(groupsByTemplate.remove(template)));
         }
         return groups.stream()
                 .sorted(Comparator.comparingLong(Group::count).reversed())

@@ -3,6 +3,8 @@ package io.rangeview.bench.workload;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
+import com.datastax.oss.driver.internal.core.metadata.token.Murmur3Token;
+import com.datastax.oss.driver.internal.core.metadata.token.Murmur3TokenFactory;
 import io.rangeview.bench.history.ClientShare;
 import io.rangeview.bench.history.ObservedRow;
 import io.rangeview.bench.history.ShipmentColumn;
@@ -10,6 +12,7 @@ import io.rangeview.bench.history.ShipmentView;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,13 +46,27 @@ final class TableScanner {
 
     /** Passes each row to {@code rowConsumer}, from several threads. */
     void scanRows(Consumer<ObservedRow> rowConsumer) {
-        // Clients that all began at split 0 would queue behind each other on a few nodes.
-        int firstSplit = SPLIT_COUNT * share.clientIndex() / share.clientCount();
-        ParallelTasks.runTasks(
-                THREAD_COUNT,
-                SPLIT_COUNT,
-                index -> scanSplit((firstSplit + index) % SPLIT_COUNT, rowConsumer),
-                _ -> {});
+        int[] splits = orderSplits();
+        ParallelTasks.runTasks(THREAD_COUNT, SPLIT_COUNT, index -> scanSplit(splits[index], rowConsumer), _ -> {});
+    }
+
+    /**
+     * Returns every split once. Those of the lowest view keys come first, because their partitions are the largest and their
+     * pages are sequential. Each client starts the rest at another split, so that they do not queue on the same nodes.
+     */
+    private int[] orderSplits() {
+        int offset = SPLIT_COUNT * share.clientIndex() / share.clientCount();
+        return IntStream.concat(
+                        IntStream.range(0, THREAD_COUNT / 4).map(TableScanner::findSplitOfViewKey),
+                        IntStream.range(0, SPLIT_COUNT).map(index -> (offset + index) % SPLIT_COUNT))
+                .distinct()
+                .toArray();
+    }
+
+    private static int findSplitOfViewKey(int key) {
+        ByteBuffer serializedKey = ByteBuffer.allocate(Integer.BYTES).putInt(0, key);
+        long token = ((Murmur3Token) new Murmur3TokenFactory().hash(serializedKey)).getValue();
+        return (int) ((token - Long.MIN_VALUE) >>> (Long.SIZE - SPLIT_BITS));
     }
 
     /** Returns when a read of the first row of every split has been answered. */
