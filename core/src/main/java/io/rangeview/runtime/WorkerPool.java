@@ -25,4 +25,12 @@ public interface WorkerPool {
     default WorkerPool withUrgency(Urgency urgency) {
         return this;
     }
+
+    /**
+     * Returns how scarce the workers' time is, from 0 while half of the node's capacity is unused to 1 near saturation.
+     * Callers may then trade latency for larger batches.
+     */
+    default double getPressure() {
+        return 0;
+    }
 }

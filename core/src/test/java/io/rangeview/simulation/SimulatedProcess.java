@@ -44,6 +44,7 @@ public final class SimulatedProcess {
     private Consumer<CorruptionException> corruptionHandler = exception -> {
         throw exception;
     };
+    private double workerPressure;
     private boolean isAlive = true;
     private boolean isPaused;
 
@@ -146,6 +147,11 @@ public final class SimulatedProcess {
         return clock;
     }
 
+    /** Sets what {@link WorkerPool#getPressure} returns, which is 0 by default. */
+    public void setWorkerPressure(double pressure) {
+        workerPressure = pressure;
+    }
+
     public SimulatedProcessor getProcessor() {
         return processor;
     }
@@ -232,6 +238,11 @@ public final class SimulatedProcess {
 
         Workers(int latencyFactor) {
             this.latencyFactor = latencyFactor;
+        }
+
+        @Override
+        public double getPressure() {
+            return workerPressure;
         }
 
         @Override

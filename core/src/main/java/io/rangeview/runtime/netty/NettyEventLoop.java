@@ -7,6 +7,7 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
 import io.rangeview.runtime.EventLoop;
+import io.rangeview.runtime.WorkerPool;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -91,6 +92,11 @@ public final class NettyEventLoop implements EventLoop {
     /** Sets the size of the cluster by which turns are paced. Call it on the loop. */
     public void setNodeCount(int nodeCount) {
         pacer.setNodeCount(nodeCount);
+    }
+
+    /** Makes the pressure on {@code workers} count toward the load by which turns are paced. */
+    void setPacingWorkers(WorkerPool workers) {
+        execute(() -> pacer.setWorkerPressure(workers::getPressure));
     }
 
     /** Returns the loop on which to register this shard's channels. */

@@ -47,6 +47,7 @@ public final class NettyRuntime {
                     loop,
                     failStop);
             SplittableRandom random = new SplittableRandom(seedSource.nextLong());
+            loop.setPacingWorkers(foreground);
             loops.add(loop);
             pools.add(foreground);
             pools.add(background);

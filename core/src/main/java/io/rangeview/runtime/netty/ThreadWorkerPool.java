@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.rangeview.runtime.EventLoop;
+import io.rangeview.runtime.PressureMeter;
 import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.runtime.Urgency;
 import io.rangeview.runtime.WorkerPool;
@@ -56,6 +57,7 @@ final class ThreadWorkerPool implements WorkerPool {
     private final ThreadPriority priority;
     private final EventLoop loop;
     private final FailStop failStop;
+    private final PressureMeter pressureMeter;
 
     // The lock guards all mutable fields.
     private final Object lock = new Object();
@@ -80,6 +82,7 @@ final class ThreadWorkerPool implements WorkerPool {
         this.priority = priority;
         this.loop = loop;
         this.failStop = failStop;
+        this.pressureMeter = new PressureMeter(this.cpuCount, System.nanoTime());
     }
 
     @Override
@@ -95,6 +98,11 @@ final class ThreadWorkerPool implements WorkerPool {
                 enqueueTask(urgency, task, callback);
             }
         };
+    }
+
+    @Override
+    public double getPressure() {
+        return pressureMeter.getPressure(System.nanoTime());
     }
 
     private <T> void enqueueTask(Urgency urgency, Supplier<T> task, Consumer<T> callback) {
@@ -203,6 +211,7 @@ final class ThreadWorkerPool implements WorkerPool {
         synchronized (lock) {
             if (previousTaskNanos > 0) {
                 averageTaskNanos += (Math.min(previousTaskNanos, MAX_SAMPLE_NANOS) - averageTaskNanos) / 16;
+                pressureMeter.recordTask(previousTaskNanos, System.nanoTime());
             }
             QueuedTask task = getActiveCount() > activeLimit ? null : queue.poll();
             if (task == null) {

@@ -1,11 +1,13 @@
 package io.rangeview.runtime.netty;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 
 /**
  * Chooses the shortest time between two turns of an event loop. A turn costs system calls and thread wake-ups whatever it
  * carries, so under load it pays to let input accumulate. The interval follows the rate of outgoing messages, which
- * pacing hardly changes, and is zero at the rates that a few clients cause. Not thread-safe.
+ * pacing hardly changes, and is zero at the rates that a few clients cause. Expensive writes saturate a node at such a rate too,
+ * so the interval also follows the pressure on the workers. Not thread-safe.
  *
  * <p>The same rate on each node of a larger cluster takes more clients, and its messages go to more sockets. So pacing starts
  * earlier there, and the interval is up to twice as long. See journal/packets-and-turns.md.
@@ -22,6 +24,7 @@ final class TurnPacer {
     /** Shorter waits are below the resolution of the kernel's timers. */
     private static final long MIN_DELAY_NANOS = 60_000;
 
+    private DoubleSupplier workerPressure = () -> 0;
     private double sizeFactor = 1;
     private long windowStartNanos;
     private long windowMessageCount;
@@ -36,6 +39,10 @@ final class TurnPacer {
         sizeFactor = Math.clamp(Math.pow(nodeCount / SMALL_CLUSTER_NODE_COUNT, 2), 1, MAX_SIZE_FACTOR);
     }
 
+    void setWorkerPressure(DoubleSupplier pressure) {
+        workerPressure = pressure;
+    }
+
     void recordMessage() {
         windowMessageCount++;
     }
@@ -47,7 +54,8 @@ final class TurnPacer {
             double messagesPerSecond = windowMessageCount * 1e9 / elapsedNanos;
             double load = (messagesPerSecond * sizeFactor - UNPACED_MESSAGES_PER_SECOND)
                     / (SATURATED_MESSAGES_PER_SECOND - UNPACED_MESSAGES_PER_SECOND);
-            intervalNanos = (long) (Math.clamp(load, 0, 1) * Math.min(sizeFactor, 2) * SMALL_CLUSTER_INTERVAL_NANOS);
+            double fraction = Math.clamp(load, workerPressure.getAsDouble(), 1);
+            intervalNanos = (long) (fraction * Math.min(sizeFactor, 2) * SMALL_CLUSTER_INTERVAL_NANOS);
             windowStartNanos = nowNanos;
             windowMessageCount = 0;
         }

@@ -39,6 +39,7 @@ final class ApplyScheduler {
     private final Store store;
     private final long maxRunningBytes;
     private final CoalescedTask dispatcher;
+    private final ApplyPacer pacer;
     private final ApplyQueue leaderQueue;
     private final ApplyQueue followerQueue;
     private final ApplyQueue slowQueue;
@@ -74,13 +75,15 @@ final class ApplyScheduler {
         this.followerQueue = new ApplyQueue(runtime.foregroundWorkers().withUrgency(Urgency.LOW), MAX_TASK_ENTRIES);
         this.slowQueue = new ApplyQueue(runtime.foregroundWorkers().withUrgency(Urgency.LOW), 1);
         this.dispatcher = new CoalescedTask(runtime.loop(), this::dispatchTasks);
+        this.pacer = new ApplyPacer(runtime);
     }
 
     /** Applies the replica's committed entries soon, if it has any. */
     void scheduleApply(BaseReplica replica) {
         if (!replica.isClosed()
                 && replica.getRaftGroup().getCommitIndex() > replica.getAppliedIndex()
-                && !applyingReplicas.contains(replica)) {
+                && !applyingReplicas.contains(replica)
+                && !pacer.deferApply(replica)) {
             chooseQueue(replica).readyReplicas.add(replica);
             dispatcher.requestRun();
         }

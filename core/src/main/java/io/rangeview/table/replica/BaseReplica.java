@@ -55,6 +55,7 @@ public final class BaseReplica {
     private RangeSchema schema;
     private ChangeLogExtent changeLogExtent;
     private PendingWork.Summary pendingWork;
+    private long requestedIndex;
     private boolean isClosed;
 
     /** The end of the change log, and the index from which a restart needs it. */
@@ -160,6 +161,24 @@ public final class BaseReplica {
     }
 
     public void awaitApplied(long index, IndexWaiters.Callback callback) {
+        requestApply(index);
+        addApplyWaiter(index, callback);
+    }
+
+    /** Exempts the entries up to {@code index} from the {@link ApplyPacer}'s delay. */
+    void requestApply(long index) {
+        if (index > Math.max(requestedIndex, getAppliedIndex())) {
+            requestedIndex = index;
+            member.handleCommit();
+        }
+    }
+
+    boolean isApplyRequested() {
+        return requestedIndex > getAppliedIndex();
+    }
+
+    /** As {@link #awaitApplied}, but the entries may still be delayed. */
+    void addApplyWaiter(long index, IndexWaiters.Callback callback) {
         if (isClosed || index <= getAppliedIndex()) {
             callback.handleResult(!isClosed);
         } else {

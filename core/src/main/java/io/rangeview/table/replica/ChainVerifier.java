@@ -52,6 +52,7 @@ public final class ChainVerifier {
         if (replica.isClosed() || index <= verifiedIndex) {
             callback.handleResult(!replica.isClosed());
         } else {
+            replica.requestApply(index);
             waiters.addWaiter(index, runtime.getNowNanos(), callback);
             startCheckIfAwaited();
         }
@@ -101,10 +102,12 @@ public final class ChainVerifier {
     }
 
     void handleReport(long senderId, ChainReport report) {
-        if (report.kind() == ChainReport.Kind.ANNOUNCEMENT && report.index() <= verifiedIndex) {
+        if (report.kind() != ChainReport.Kind.ANNOUNCEMENT) {
+            replica.requestApply(report.index());
+        } else if (report.index() <= verifiedIndex) {
             return;
         }
-        replica.awaitApplied(report.index(), isApplied -> {
+        replica.addApplyWaiter(report.index(), isApplied -> {
             if (isApplied) {
                 replica.findChain(report.index(), chain -> {
                     if (chain != null) {

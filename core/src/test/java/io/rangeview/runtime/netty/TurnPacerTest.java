@@ -34,6 +34,13 @@ class TurnPacerTest {
         assertThat(pacer.getDelayNanos(2 * WINDOW_NANOS)).isEqualTo(1_000_000);
     }
 
+    @Test
+    void pacesAtALowMessageRateWhileTheWorkersAreUnderPressure() {
+        pacer.setWorkerPressure(() -> 0.5);
+        finishWindow(1, 1000);
+        assertThat(pacer.getDelayNanos(WINDOW_NANOS)).isEqualTo(250_000);
+    }
+
     private void finishWindow(int windowNumber, int messageCount) {
         for (int index = 0; index < messageCount; index++) {
             pacer.recordMessage();

@@ -56,6 +56,7 @@ final class ClusterSimulation {
                         ? ClusterShape.drawLarge(simulator.getRandom())
                         : ClusterShape.draw(simulator.getRandom()));
         cluster.setCostFactor(scenario.isLarge() || scenario == Scenario.SLOW_NODES ? 1 : 0);
+        cluster.setWorkerPressure(Math.floorMod(seed, 3) / 2.0);
         this.clients = new Clients(cluster);
         this.ledgerClients = workload == Workload.LEDGER ? new LedgerClients(cluster, clients) : null;
     }

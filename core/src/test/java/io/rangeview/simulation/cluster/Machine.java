@@ -55,6 +55,7 @@ final class Machine {
         process = new SimulatedProcess(
                 cluster.getNetwork(), getAddress(), disk, shape.identity().shardCount(), cluster.getLogOptions());
         process.getProcessor().setCostFactor(cluster.getCostFactor());
+        process.setWorkerPressure(cluster.getWorkerPressure());
         process.getClock().setWallClockOffsetMicros(wallClockOffsetMicros);
         process.setCorruptionHandler(this::handleCorruption);
         disk.getViewStore().setWriteListener(new ViewOrderChecker(cluster, this)::checkWrites);

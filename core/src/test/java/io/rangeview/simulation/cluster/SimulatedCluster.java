@@ -38,6 +38,7 @@ final class SimulatedCluster {
     private final ProofChecker proofChecker;
     private CatchUpListener catchUpListener = (_, _, _) -> {};
     private double costFactor;
+    private double workerPressure;
     private long loggedEventCount;
     private boolean isDriftExpected;
     private boolean isPollingEnabled = true;
@@ -81,6 +82,18 @@ final class SimulatedCluster {
         machines.stream()
                 .filter(Machine::isAlive)
                 .forEach(machine -> machine.getProcess().getProcessor().setCostFactor(factor));
+    }
+
+    /** Sets the pressure that the workers of all running and future processes report. */
+    void setWorkerPressure(double pressure) {
+        workerPressure = pressure;
+        machines.stream()
+                .filter(Machine::isAlive)
+                .forEach(machine -> machine.getProcess().setWorkerPressure(pressure));
+    }
+
+    double getWorkerPressure() {
+        return workerPressure;
     }
 
     /** Makes later processes run without the polls of their status and outages, which cost more than an idle node. */

@@ -1,0 +1,47 @@
+package io.rangeview.runtime;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Derives {@link WorkerPool#getPressure} from the time that a pool's tasks take, which includes their waits for a CPU and for
+ * the disk. See journal/apply-pacing.md.
+ *
+ * <p>One thread at a time may record tasks, and any thread may read the pressure.
+ */
+public final class PressureMeter {
+    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** The workers' share of the CPUs' time at half of a node's peak rate. */
+    private static final double UNPRESSURED_UTILIZATION = 0.3;
+
+    /** The share at which the event loop and the store's threads take most of the rest. */
+    private static final double FULL_PRESSURE_UTILIZATION = 0.5;
+
+    private final int cpuCount;
+    private long busyNanos;
+    private volatile long windowStartNanos;
+    private volatile double pressure;
+
+    public PressureMeter(int cpuCount, long nowNanos) {
+        this.cpuCount = cpuCount;
+        this.windowStartNanos = nowNanos;
+    }
+
+    /** Counts a task that ended at {@code nowNanos}. */
+    public void recordTask(long durationNanos, long nowNanos) {
+        busyNanos += durationNanos;
+        long elapsedNanos = nowNanos - windowStartNanos;
+        if (elapsedNanos >= WINDOW_NANOS) {
+            double utilization = (double) busyNanos / elapsedNanos / cpuCount;
+            double excess = utilization - UNPRESSURED_UTILIZATION;
+            pressure = Math.clamp(excess / (FULL_PRESSURE_UTILIZATION - UNPRESSURED_UTILIZATION), 0, 1);
+            windowStartNanos = nowNanos;
+            busyNanos = 0;
+        }
+    }
+
+    /** Returns the pressure of the last window, or 0 if no task has ended since. */
+    public double getPressure(long nowNanos) {
+        return nowNanos - windowStartNanos < 2 * WINDOW_NANOS ? pressure : 0;
+    }
+}
