@@ -1,6 +1,6 @@
 package io.rangeview.storage.buffer;
 
-import io.rangeview.storage.Backlog;
+import io.rangeview.runtime.IdleScheduling;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreStatistics;
@@ -39,6 +39,7 @@ public final class RocksStores implements AutoCloseable {
     private final FlushPacer pacer;
     private final BufferedStore baseStore;
     private final BufferedStore viewStore;
+    private final IdleScheduling idleCompaction = new IdleScheduling(RocksOptions.COMPACTION_THREAD_NAME);
     private final ScheduledExecutorService statisticsThread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("store-statistics").daemon().factory());
 
@@ -118,6 +119,7 @@ public final class RocksStores implements AutoCloseable {
         }
         isClosed = true;
         pacer.removeLimit();
+        idleCompaction.setEnabled(false);
         viewStore.close();
         baseStore.close();
         pacer.close();
@@ -144,13 +146,15 @@ public final class RocksStores implements AutoCloseable {
         try {
             baseStore.handleTick();
             viewStore.handleTick();
-            updatePacer();
+            boolean hasBacklog = baseStore.hasWriteBacklog() || viewStore.hasWriteBacklog();
+            idleCompaction.setEnabled(!hasBacklog);
+            updatePacer(hasBacklog);
         } catch (StorageException exception) {
             LOGGER.warn("Cannot read the store statistics", exception);
         }
     }
 
-    private void updatePacer() {
+    private void updatePacer(boolean hasBacklog) {
         BufferedStore.WriteVolume base = baseStore.getWriteVolume();
         BufferedStore.WriteVolume view = viewStore.getWriteVolume();
         BufferedStore.WriteVolume volume = new BufferedStore.WriteVolume(
@@ -159,7 +163,7 @@ public final class RocksStores implements AutoCloseable {
                 volume.byteCount() - lastVolume.byteCount(),
                 STATISTICS_INTERVAL,
                 volume.writeCount() > lastVolume.writeCount(),
-                baseStore.getBacklog() != Backlog.NONE || viewStore.getBacklog() != Backlog.NONE);
+                hasBacklog);
         lastVolume = volume;
     }
 }

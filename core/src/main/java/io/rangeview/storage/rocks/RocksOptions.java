@@ -41,6 +41,8 @@ public final class RocksOptions implements AutoCloseable {
         VIEW
     }
 
+    public static final String COMPACTION_THREAD_NAME = "rocksdb:low";
+
     static final int LEVEL_0_SLOWDOWN_FILE_COUNT = 28;
     static final long SOFT_PENDING_COMPACTION_BYTES = 64L << 30;
     static final long LARGE_CELL_TABLE_FILE_BYTES = 8 << 20;

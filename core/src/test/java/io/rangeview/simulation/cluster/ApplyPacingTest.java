@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.schema.Table;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.transport.Channel;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.StoreIterator;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,8 +19,8 @@ class ApplyPacingTest {
     private static final Duration FULL_DELAY = Duration.ofMillis(30);
 
     @Test
-    void sendsFewerFramesForTheSameViewRows() {
-        assertThat(countFrames(1)).isLessThan(countFrames(0) / 3);
+    void appliesTheSameWritesInFewerBatches() {
+        assertThat(countBatches(1)).isLessThan(countBatches(0) / 2);
     }
 
     @ParameterizedTest
@@ -48,16 +49,30 @@ class ApplyPacingTest {
         return reads.stream().mapToInt(read -> cluster.waitFor(read).rowCount()).sum();
     }
 
-    private static long countFrames(double pressure) {
+    /** Returns the change log records of all replicas, of which each batch writes one. */
+    private static long countBatches(double pressure) {
         ShipmentCluster cluster = createCluster(pressure);
-        MessageCounts counts = new MessageCounts(cluster.getCluster().getNetwork());
         for (int id = 0; id < WRITE_COUNT; id++) {
             var _ = cluster.startWrite(cluster.getMachine(0), id, List.of(ShipmentCluster.createUpsert(0, id, 10)));
             cluster.runFor(Duration.ofMillis(1));
         }
         cluster.runFor(FULL_DELAY.multipliedBy(2));
         cluster.assertViewEqualsBase();
-        return counts.getCount(Channel.FEED_SOURCE);
+        return cluster.getMachines().stream()
+                .mapToLong(ApplyPacingTest::countChangeLogRecords)
+                .sum();
+    }
+
+    private static long countChangeLogRecords(Machine machine) {
+        byte[] endKey = {(byte) 0xFF};
+        long recordCount = 0;
+        try (StoreIterator records =
+                machine.getDisk().getBaseStore().openIterator(Family.CHANGE_LOG, new byte[0], endKey, false, true)) {
+            while (records.next()) {
+                recordCount++;
+            }
+        }
+        return recordCount;
     }
 
     private static ShipmentCluster createCluster(double pressure) {
