@@ -6,7 +6,7 @@ public enum Family {
     ROWS,
     /** Values of a kilobyte or more, kept in blob files so that compaction does not rewrite them. */
     LARGE_CELLS,
-    /** Records that are appended under a prefix and trimmed with {@link WriteSet#deleteRange}. */
+    /** Records that are appended under a prefix of 8 bytes and trimmed with {@link WriteSet#deleteRange}. */
     CHANGE_LOG,
     /** A few small records that are overwritten often. */
     STATE

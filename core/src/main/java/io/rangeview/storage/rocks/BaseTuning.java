@@ -8,6 +8,9 @@ import org.rocksdb.Options;
 final class BaseTuning {
     private static final long MIB = 1 << 20;
 
+    /** A range with few writes keeps its records for longest, and they must not keep blob files from being deleted. */
+    private static final long MIN_BLOB_PACK_BYTES = 4 << 10;
+
     private BaseTuning() {}
 
     static void tuneRows(Options options, BlockBasedTableConfig table, long bufferBytes, NativeObjects nativeObjects) {
@@ -16,11 +19,12 @@ final class BaseTuning {
         options.setMaxBytesForLevelBase(4 * bufferBytes);
     }
 
-    /** Every flush overlaps all prefixes and so rewrites the first level. Keeping that level small makes it cheap. */
-    static void tuneChangeLog(Options options, BlockBasedTableConfig table) {
-        table.setBlockSize(32 << 10);
-        options.setLevel0FileNumCompactionTrigger(8)
-                .setMaxBytesForLevelBase(32 * MIB)
-                .setTargetFileSizeBase(16 * MIB);
+    /**
+     * Each flush writes its {@link RecordPack}s to one blob file. All ranges trim their oldest records, so a file becomes
+     * garbage as a whole, and RocksDB's garbage collection stays off.
+     */
+    static void tuneChangeLog(Options options) {
+        options.setEnableBlobFiles(true).setMinBlobSize(MIN_BLOB_PACK_BYTES);
+        options.setMaxBytesForLevelBase(8 * MIB).setTargetFileSizeBase(16 * MIB);
     }
 }

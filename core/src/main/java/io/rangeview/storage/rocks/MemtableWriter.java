@@ -48,9 +48,14 @@ final class MemtableWriter implements WriteSink, AutoCloseable {
     }
 
     /** Writes the operations that are still in the batch. */
-    void writeBatch() throws RocksDBException {
-        database.write(options, batch);
+    void writeBatch() {
+        try {
+            database.write(options, batch);
+        } catch (RocksDBException exception) {
+            throw RocksErrors.translate(directory, exception);
+        }
         batch.clear();
+        batchBytes = 0;
     }
 
     @Override
@@ -65,8 +70,6 @@ final class MemtableWriter implements WriteSink, AutoCloseable {
             batchBytes += byteCount;
             if (batchBytes >= BATCH_BYTES) {
                 writeBatch();
-
-                batchBytes = 0;
             }
         } catch (RocksDBException exception) {
             throw RocksErrors.translate(directory, exception);

@@ -80,7 +80,7 @@ public final class RocksOptions implements AutoCloseable {
         CompletableFuture.runAsync(starter, Thread.ofPlatform()::start).join();
     }
 
-    DBOptions createDatabaseOptions(boolean isCreationAllowed, boolean hasOwnBlobFiles) throws RocksDBException {
+    DBOptions createDatabaseOptions(boolean isCreationAllowed, boolean isFormat1) throws RocksDBException {
         SstFileManager gradualDeletion = nativeObjects.register(new SstFileManager(
                 Env.getDefault(), null, DELETED_BYTES_PER_SECOND, MAX_UNDELETED_FRACTION, DELETION_STEP_BYTES));
         return nativeObjects
@@ -101,8 +101,8 @@ public final class RocksOptions implements AutoCloseable {
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setAllowFAllocate(false)
                 // The kernel takes random reads of a partly cached file for sequential ones. Scans and compactions
-                // read ahead by themselves, except in RocksDB's own blob files. See journal/beyond-memory.md.
-                .setAdviseRandomOnOpen(!hasOwnBlobFiles)
+                // read ahead by themselves, except in the large cells of format 1. See journal/beyond-memory.md.
+                .setAdviseRandomOnOpen(!isFormat1)
                 // Gradual writeback and deletion keep a table file from delaying the log's next sync.
                 .setBytesPerSync(MIB)
                 .setStrictBytesPerSync(true)
@@ -157,7 +157,7 @@ public final class RocksOptions implements AutoCloseable {
         switch (family) {
             case ROWS -> tuneRows(options, table);
             case LARGE_CELLS -> tuneLargeCells(options, table);
-            case CHANGE_LOG -> BaseTuning.tuneChangeLog(options, table);
+            case CHANGE_LOG -> BaseTuning.tuneChangeLog(options);
             case STATE -> options.setLevel0FileNumCompactionTrigger(8);
         }
         return nativeObjects.register(new ColumnFamilyOptions(options.setTableFormatConfig(table)));

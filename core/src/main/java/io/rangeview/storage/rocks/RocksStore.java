@@ -13,8 +13,6 @@ import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSink;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -85,10 +83,13 @@ public final class RocksStore implements StoreReader, AutoCloseable {
     public void write(Consumer<WriteSink> source) {
         long stamp = beginUse();
         try (MemtableWriter writer = new MemtableWriter(directory, database, families)) {
-            source.accept(writer);
+            PackingSink sink = new PackingSink(writer, scan -> {
+                writer.writeBatch();
+                return openCursor(Family.CHANGE_LOG, null, scan);
+            });
+            source.accept(sink);
+            sink.writeOpenPack();
             writer.writeBatch();
-        } catch (RocksDBException exception) {
-            throw RocksErrors.translate(directory, exception);
         } finally {
             usageLock.unlockRead(stamp);
         }
@@ -107,12 +108,15 @@ public final class RocksStore implements StoreReader, AutoCloseable {
 
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
+        if (family == Family.CHANGE_LOG) {
+            return findPackedValue(this, key);
+        }
         return use(() -> database.get(getHandle(family), readOptions, key));
     }
 
     @Override
     public StoreIterator openIterator(Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
-        return use(() -> openCursor(family, null, new Scan(start, end, isReversed, isBulkScan)));
+        return use(() -> openRecords(family, null, new Scan(start, end, isReversed, isBulkScan)));
     }
 
     /** Opens a bulk scan of all keys from {@code start}. */
@@ -157,7 +161,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
         return directory;
     }
 
-    /** Returns the size of RocksDB's own blob files, which only store format 1 has. */
+    /** Returns the size of RocksDB's own blob files of large cells, which only store format 1 has. */
     public long getOwnBlobBytes() {
         return use(() -> database.getLongProperty(getHandle(Family.LARGE_CELLS), "rocksdb.total-blob-file-size"));
     }
@@ -177,7 +181,8 @@ public final class RocksStore implements StoreReader, AutoCloseable {
     /** Updates {@link #getCompactionBacklog} and {@link #getDiskBytes}. */
     public void refreshStatistics() {
         compactionBacklog = use(this::readCompactionBacklog);
-        diskBytes = use(() -> database.getAggregatedLongProperty("rocksdb.total-sst-files-size")) + getOwnBlobBytes();
+        diskBytes = use(() -> database.getAggregatedLongProperty("rocksdb.total-sst-files-size")
+                + database.getAggregatedLongProperty("rocksdb.total-blob-file-size"));
     }
 
     /** Waits for the calls in progress, and closes the open snapshots and iterators. */
@@ -207,7 +212,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
                         + Arrays.toString(version) + ", and this program reads " + Arrays.toString(FORMAT_VERSION));
             }
             RocksDB opened = RocksDB.open(
-                    options.createDatabaseOptions(version == null, hasOwnBlobFiles()),
+                    options.createDatabaseOptions(version == null, Arrays.equals(version, FORMAT_VERSION_1)),
                     directory.toString(),
                     options.createFamilyDescriptors(),
                     families);
@@ -219,12 +224,6 @@ public final class RocksStore implements StoreReader, AutoCloseable {
             throw RocksErrors.translate(directory, exception);
         } catch (IOException exception) {
             throw new StorageException("cannot create " + directory + ": " + exception, exception);
-        }
-    }
-
-    private boolean hasOwnBlobFiles() throws IOException {
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "[0-9]*.blob")) {
-            return files.iterator().hasNext();
         }
     }
 
@@ -254,6 +253,19 @@ public final class RocksStore implements StoreReader, AutoCloseable {
             stallFraction = Math.max(stallFraction, pendingBytes / RocksOptions.SOFT_PENDING_COMPACTION_BYTES);
         }
         return Backlog.classify(stallFraction, GROWING_BACKLOG_FRACTION);
+    }
+
+    private static byte @Nullable [] findPackedValue(StoreReader reader, byte[] key) {
+        try (StoreIterator iterator =
+                reader.openIterator(Family.CHANGE_LOG, key, Scan.getSuccessor(key), false, false)) {
+            return iterator.next() ? iterator.getValue() : null;
+        }
+    }
+
+    private StoreIterator openRecords(Family family, @Nullable Snapshot snapshot, Scan scan) {
+        return family == Family.CHANGE_LOG
+                ? new UnpackingIterator(scan, packScan -> openCursor(family, snapshot, packScan))
+                : openCursor(family, snapshot, scan);
     }
 
     private RocksCursor openCursor(Family family, @Nullable Snapshot snapshot, Scan scan) {
@@ -299,7 +311,11 @@ public final class RocksStore implements StoreReader, AutoCloseable {
         private boolean isReleased;
 
         @Override
-        public synchronized byte @Nullable [] get(Family family, byte[] key) {
+        public byte @Nullable [] get(Family family, byte[] key) {
+            return family == Family.CHANGE_LOG ? findPackedValue(this, key) : readValue(family, key);
+        }
+
+        private synchronized byte @Nullable [] readValue(Family family, byte[] key) {
             checkNotReleased();
             if (pointReadOptions == null) {
                 pointReadOptions = new ReadOptions().setSnapshot(snapshot);
@@ -329,9 +345,9 @@ public final class RocksStore implements StoreReader, AutoCloseable {
             }
         }
 
-        private synchronized RocksCursor openSnapshotCursor(Family family, Scan scan) {
+        private synchronized StoreIterator openSnapshotCursor(Family family, Scan scan) {
             checkNotReleased();
-            return openCursor(family, snapshot, scan);
+            return openRecords(family, snapshot, scan);
         }
 
         private void checkNotReleased() {

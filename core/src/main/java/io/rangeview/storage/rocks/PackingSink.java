@@ -1,0 +1,95 @@
+package io.rangeview.storage.rocks;
+
+import io.rangeview.storage.Family;
+import io.rangeview.storage.Scan;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.WriteSink;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Writes the records of {@link Family#CHANGE_LOG} as {@link RecordPack}s, and passes other writes on. Any write but an append
+ * first splits the packs at its bounds.
+ */
+final class PackingSink implements WriteSink {
+    /** A reader of one record decodes this much, and a scan reads this much at a time. */
+    private static final int PACK_BYTES = 64 << 10;
+
+    private final WriteSink target;
+    private final Function<Scan, StoreIterator> storedPacks;
+    private final RecordPack openPack = new RecordPack();
+
+    /** {@code storedPacks} must reflect all earlier writes to {@code target}. */
+    PackingSink(WriteSink target, Function<Scan, StoreIterator> storedPacks) {
+        this.target = target;
+        this.storedPacks = storedPacks;
+    }
+
+    @Override
+    public void put(Family family, byte[] key, byte[] value) {
+        if (family != Family.CHANGE_LOG) {
+            target.put(family, key, value);
+            return;
+        }
+        boolean isAppend = (!openPack.isEmpty() && openPack.acceptsKey(key))
+                || readFirstPackFrom(key).isEmpty();
+        if (!isAppend) {
+            splitPacksAt(family, key, Scan.getSuccessor(key));
+        }
+        openPack.addRecord(key, value);
+        if (!isAppend || openPack.getByteCount() >= PACK_BYTES) {
+            writeOpenPack();
+        }
+    }
+
+    @Override
+    public void delete(Family family, byte[] key) {
+        splitPacksAt(family, key, Scan.getSuccessor(key));
+        target.delete(family, key);
+    }
+
+    @Override
+    public void deleteRange(Family family, byte[] start, byte[] end) {
+        splitPacksAt(family, start, end);
+        target.deleteRange(family, start, end);
+    }
+
+    /** Call this after the last write. */
+    void writeOpenPack() {
+        if (!openPack.isEmpty()) {
+            RecordPack.Entry storedEntry = openPack.takeStoredEntry();
+            target.put(Family.CHANGE_LOG, storedEntry.key(), storedEntry.value());
+        }
+    }
+
+    private void splitPacksAt(Family family, byte[] start, byte[] end) {
+        if (family == Family.CHANGE_LOG) {
+            splitPackAt(start);
+            splitPackAt(end);
+        }
+    }
+
+    /** The lower part is written first, so a concurrent reader finds records twice instead of missing them. */
+    private void splitPackAt(byte[] bound) {
+        List<RecordPack.Entry> entries = readFirstPackFrom(bound);
+        int lowerCount =
+                (int) entries.stream().filter(entry -> entry.precedesKey(bound)).count();
+        if (lowerCount > 0) {
+            writePack(entries.subList(0, lowerCount));
+            writePack(entries.subList(lowerCount, entries.size()));
+        }
+    }
+
+    private void writePack(List<RecordPack.Entry> entries) {
+        entries.forEach(entry -> openPack.addRecord(entry.key(), entry.value()));
+        writeOpenPack();
+    }
+
+    /** Returns the records of the first pack of the key's group that ends at or after {@code key}, or none. */
+    private List<RecordPack.Entry> readFirstPackFrom(byte[] key) {
+        writeOpenPack();
+        try (StoreIterator packs = storedPacks.apply(new Scan(key, RecordPack.getGroupEnd(key), false, false))) {
+            return packs.next() ? RecordPack.decodeEntries(packs.getKey(), packs.getValue()) : List.of();
+        }
+    }
+}
