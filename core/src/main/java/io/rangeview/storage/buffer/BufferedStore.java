@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A read consults three layers: the active buffer, the previous one and RocksDB. When the active buffer is full, old
  * or asked to flush, it becomes the previous one, and this store's thread writes it to RocksDB and
- * flushes that atomically. It then stays as a cache for point reads, which also try the {@link RowCache} before RocksDB.
+ * flushes that atomically. It then stays as a cache for the point reads that miss the {@link RowCache}.
  *
  * <p>Invariant: RocksDB holds all buffers before the previous one, and nothing of the active one.
  */
@@ -36,6 +36,9 @@ final class BufferedStore implements Store, AutoCloseable {
     private static final double GROWING_FILL_FRACTION = 0.6;
 
     private static final int MAX_TICKS_PER_REFRESH = 10;
+
+    /** A row of 500 bytes gets 16 bits of its buffer's {@link KeyFilter}. */
+    private static final int BUFFER_BYTES_PER_FILTER_BYTE = 256;
 
     /** A number of {@link #write} calls, and the bytes that they added to the buffers. */
     record WriteVolume(long writeCount, long byteCount) {}
@@ -83,7 +86,7 @@ final class BufferedStore implements Store, AutoCloseable {
         this.rowCache = rowCache;
         this.bufferBytes = bufferBytes;
         this.chunkPool = new ChunkPool(bufferBytes);
-        this.layers = new Layers(new WriteBuffer(chunkPool), new WriteBuffer(chunkPool), FlushStage.DURABLE);
+        this.layers = new Layers(createBuffer(), createBuffer(), FlushStage.DURABLE);
         this.flushThread = Thread.ofPlatform().name(threadName).daemon().start(this::flushUntilClosed);
     }
 
@@ -118,10 +121,7 @@ final class BufferedStore implements Store, AutoCloseable {
         while (true) {
             Layers currentLayers = layers;
             WriteBuffer.Lookup lookup = currentLayers.active().findKey(family, key, WriteBuffer.LATEST);
-            if (lookup == null) {
-                lookup = currentLayers.findPreviousKey(family, key);
-            }
-            byte[] value = lookup == null ? readFlushedValue(family, key) : lookup.value();
+            byte[] value = lookup == null ? readOlderValue(currentLayers, family, key) : lookup.value();
             // After a rotation, a buffer might have been recycled, or partly copied to RocksDB, during the search.
             if (layers.active() == currentLayers.active()) {
                 return value;
@@ -236,8 +236,17 @@ final class BufferedStore implements Store, AutoCloseable {
         database.close();
     }
 
-    private byte @Nullable [] readFlushedValue(Family family, byte[] key) {
+    /** The row cache is the cheapest layer, but lacks the previous buffer's writes until that is copied. */
+    private byte @Nullable [] readOlderValue(Layers currentLayers, Family family, byte[] key) {
+        boolean isCacheCurrent = currentLayers.stage() != FlushStage.COPYING;
         byte[] cachedValue = rowCache.findValue(family, key);
+        if (cachedValue != null && isCacheCurrent) {
+            return cachedValue;
+        }
+        WriteBuffer.Lookup lookup = currentLayers.findPreviousKey(family, key);
+        if (lookup != null) {
+            return lookup.value();
+        }
         return cachedValue == null ? database.get(family, key) : cachedValue;
     }
 
@@ -253,6 +262,11 @@ final class BufferedStore implements Store, AutoCloseable {
         }
     }
 
+    private WriteBuffer createBuffer() {
+        boolean isReadByKey = rowCache.isCached(Family.ROWS);
+        return new WriteBuffer(chunkPool, isReadByKey ? bufferBytes / BUFFER_BYTES_PER_FILTER_BYTE : 0);
+    }
+
     private void rotateBuffersOrWait() {
         if (layers.isPreviousDurable()) {
             rotateBuffers();
@@ -264,7 +278,7 @@ final class BufferedStore implements Store, AutoCloseable {
     private void rotateBuffers() {
         rotatedBytes += layers.active().getByteCount();
         WriteBuffer oldestBuffer = layers.previous();
-        layers = new Layers(new WriteBuffer(chunkPool), layers.active(), FlushStage.COPYING);
+        layers = new Layers(createBuffer(), layers.active(), FlushStage.COPYING);
         oldestBuffer.retire();
         activeBufferNumber++;
         monitor.notifyAll();
@@ -306,6 +320,7 @@ final class BufferedStore implements Store, AutoCloseable {
     }
 
     private void flushBuffer(WriteBuffer buffer) {
+        rowCache.removeRanges(buffer.listRangeDeletions(Family.ROWS, WriteBuffer.LATEST));
         EnumSet<Family> largeCells = EnumSet.of(Family.LARGE_CELLS);
         database.writeDurably(
                 sink -> buffer.copyTo(largeCells, sink),

@@ -43,7 +43,15 @@ final class RowCache implements AutoCloseable {
         return getShard(hash).findValue(hash, key);
     }
 
-    /** Returns a sink that applies each write to this cache and to {@code target}. */
+    /** Removes the rows that {@code deletions} cover, in one scan of the cache. */
+    void removeRanges(List<WriteBuffer.RangeDeletion> deletions) {
+        if (!deletions.isEmpty()) {
+            KeyIntervals intervals = new KeyIntervals(deletions);
+            shards.forEach(shard -> shard.removeRecords(intervals));
+        }
+    }
+
+    /** Returns a sink that applies each write to {@code target}, and all but {@link #removeRanges range deletions} to this cache. */
     WriteSink wrapSink(WriteSink target) {
         return new WriteSink() {
             @Override
@@ -66,9 +74,6 @@ final class RowCache implements AutoCloseable {
 
             @Override
             public void deleteRange(Family family, byte[] start, byte[] end) {
-                if (isCached(family)) {
-                    shards.forEach(RowCacheShard::removeAllRecords);
-                }
                 target.deleteRange(family, start, end);
             }
         };
@@ -81,7 +86,7 @@ final class RowCache implements AutoCloseable {
         arena.close();
     }
 
-    private boolean isCached(Family family) {
+    boolean isCached(Family family) {
         return family == Family.ROWS && !shards.isEmpty();
     }
 

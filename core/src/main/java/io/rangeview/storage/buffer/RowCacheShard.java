@@ -101,8 +101,25 @@ final class RowCacheShard {
         runLocked(() -> addressesByHash.remove(hash));
     }
 
+    /** Locks one chunk at a time. Only the thread that adds records may call this. */
+    void removeRecords(KeyIntervals intervals) {
+        for (Chunk chunk : chunks) {
+            runLocked(() -> removeChunkRecords(chunk, intervals));
+        }
+    }
+
     void removeAllRecords() {
         runLocked(addressesByHash::clear);
+    }
+
+    private void removeChunkRecords(Chunk chunk, KeyIntervals intervals) {
+        for (int offset = 0; offset < chunk.usedBytes; ) {
+            MemorySegment record = getRecord(chunk, offset);
+            if (intervals.containsKey(getKey(record).toArray(JAVA_BYTE))) {
+                addressesByHash.remove(record.get(JAVA_LONG_UNALIGNED, 0));
+            }
+            offset += (int) record.byteSize();
+        }
     }
 
     private void runLocked(Runnable action) {
@@ -172,7 +189,10 @@ final class RowCacheShard {
     }
 
     private static boolean hasKey(MemorySegment record, byte[] key) {
-        MemorySegment storedKey = record.asSlice(KEY_OFFSET, record.get(JAVA_SHORT_UNALIGNED, KEY_LENGTH_OFFSET));
-        return storedKey.mismatch(MemorySegment.ofArray(key)) < 0;
+        return getKey(record).mismatch(MemorySegment.ofArray(key)) < 0;
+    }
+
+    private static MemorySegment getKey(MemorySegment record) {
+        return record.asSlice(KEY_OFFSET, record.get(JAVA_SHORT_UNALIGNED, KEY_LENGTH_OFFSET));
     }
 }

@@ -45,6 +45,7 @@ final class WriteBuffer {
     private final StampedLock lock = new StampedLock();
     private final Arena arena;
     private final Versions versions;
+    private final KeyFilter rowFilter;
     private final FamilyWrites[] families = new FamilyWrites[Family.values().length];
     private final AtomicInteger pinCount = new AtomicInteger();
     private volatile long lastPinnedSequence;
@@ -57,6 +58,12 @@ final class WriteBuffer {
     private boolean isRecycled;
 
     WriteBuffer(ChunkPool pool) {
+        this(pool, 0);
+    }
+
+    /** A filter of {@code rowFilterBytes} lets {@link #findKey} skip the search for most absent keys of {@link Family#ROWS}. */
+    WriteBuffer(ChunkPool pool, long rowFilterBytes) {
+        rowFilter = new KeyFilter(rowFilterBytes);
         arena = new Arena(pool);
         versions = new Versions(arena);
         Arrays.setAll(families, _ -> new FamilyWrites(new KeyTree(arena, versions), new ArrayList<>()));
@@ -111,6 +118,9 @@ final class WriteBuffer {
     /** Returns the state of {@code key} at {@code sequence}, or null if an older layer decides it. */
     @Nullable
     Lookup findKey(Family family, byte[] key, long sequence) {
+        if (family == Family.ROWS && !rowFilter.mayContainKey(key)) {
+            return null;
+        }
         FamilyWrites writes = families[family.ordinal()];
         long stamp = lock.readLock();
         try {
@@ -232,6 +242,9 @@ final class WriteBuffer {
     }
 
     private void putVersion(Family family, byte[] key, byte @Nullable [] value) {
+        if (family == Family.ROWS) {
+            rowFilter.addKey(key);
+        }
         long field = families[family.ordinal()].keys().findOrInsert(key);
         long address = arena.readLong(field);
         if (address != Arena.NULL_ADDRESS && isUnpinned(address) && versions.hasCapacity(address, value)) {
@@ -258,6 +271,9 @@ final class WriteBuffer {
     }
 
     private void deleteRange(WriteSet.DeleteRange range) {
+        if (range.family() == Family.ROWS) {
+            rowFilter.addAllKeys();
+        }
         FamilyWrites writes = families[range.family().ordinal()];
         forEachAddress(writes.keys(), range.start(), range.end(), address -> {
             if (!versions.isDeletion(address)) {

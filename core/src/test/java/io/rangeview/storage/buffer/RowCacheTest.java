@@ -7,6 +7,7 @@ import io.rangeview.storage.WriteSink;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -48,6 +49,7 @@ final class RowCacheTest {
         for (int step = 1; step <= 50_000; step++) {
             byte[] key = encodeKey(random.nextInt(4000));
             if (step % 20_000 == 0) {
+                cache.removeRanges(List.of(createDeletion(1000, 2000)));
                 sink.deleteRange(Family.ROWS, encodeKey(1000), encodeKey(2000));
             } else if (step % 10 == 0) {
                 sink.delete(Family.ROWS, key);
@@ -79,6 +81,16 @@ final class RowCacheTest {
     }
 
     @Test
+    void keepsRowsOutsideDeletedRanges() {
+        IntStream.range(0, 10).forEach(row -> sink.put(Family.ROWS, encodeKey(row), createValue(400)));
+
+        cache.removeRanges(
+                List.of(createDeletion(8, 9), createDeletion(2, 3), createDeletion(1, 5), createDeletion(4, 6)));
+
+        assertThat(IntStream.range(0, 10).filter(this::isCached)).containsExactly(0, 6, 7, 9);
+    }
+
+    @Test
     void ignoresOtherFamilies() {
         sink.put(Family.ROWS, encodeKey(1), new byte[] {1});
         sink.put(Family.STATE, encodeKey(1), new byte[] {2});
@@ -105,6 +117,10 @@ final class RowCacheTest {
         byte[] value = new byte[length];
         random.nextBytes(value);
         return value;
+    }
+
+    private static WriteBuffer.RangeDeletion createDeletion(int startRow, int endRow) {
+        return new WriteBuffer.RangeDeletion(encodeKey(startRow), encodeKey(endRow), 1);
     }
 
     private static byte[] encodeKey(int row) {
