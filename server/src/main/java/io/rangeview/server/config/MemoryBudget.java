@@ -37,6 +37,7 @@ public record MemoryBudget(long totalBytes) {
     private static final long BYTES_PER_MALLOC_ARENA = 2048 * MEBIBYTE;
 
     private static final int MAX_MALLOC_ARENA_COUNT = 4;
+    private static final long MIN_POOLED_BUFFERS_TOTAL_BYTES = 1024 * MEBIBYTE;
     private static final long MIN_HUGE_PAGE_BYTES = 2048 * MEBIBYTE;
 
     /** glibc's maximum. A smaller allocation reuses freed memory, whereas a new mapping takes a fault for each page. */
@@ -113,6 +114,11 @@ public record MemoryBudget(long totalBytes) {
         } else {
             // Collections are seconds apart, so what survives two is long-lived. See journal/garbage-collection.md.
             options.add("-XX:MaxTenuringThreshold=1");
+        }
+        if (totalBytes >= MIN_POOLED_BUFFERS_TOTAL_BYTES) {
+            // With a heap of up to 512 MiB, Netty would call malloc for each buffer above 16 KiB. The event loop then
+            // waits whenever a preempted background thread holds the arena's lock.
+            options.add("-Dio.netty.allocator.lowMemory=false");
         }
         if (usesHugePages()) {
             options.add("-XX:+UseTransparentHugePages");
