@@ -16,6 +16,12 @@ public interface Store extends StoreReader {
     /** Returns when all earlier writes are durable. Cheap when they already are. */
     void flush();
 
+    /** Returns the number of the next flush to start, which makes all earlier writes durable. Never blocks. */
+    long getNextFlushNumber();
+
+    /** Returns whether the flush with {@code flushNumber} has ended. Never blocks. */
+    boolean isFlushComplete(long flushNumber);
+
     /** Returns whether flushes or compactions lag so far that writes will soon block. Never blocks. */
     boolean isNearWriteStall();
 

@@ -26,6 +26,7 @@ public final class SimulatedStore implements Store {
     private Consumer<WriteSet> writeListener = _ -> {};
     private boolean isNearWriteStall;
     private long flushCount;
+    private long automaticFlushCount;
     private long readBytes;
     private long writtenBytes;
     private int openHandleCount;
@@ -53,6 +54,7 @@ public final class SimulatedStore implements Store {
         writtenBytes += writes.getByteCount();
         if (random.nextDouble() < automaticFlushProbability) {
             durableTrees = trees;
+            automaticFlushCount++;
         }
         writeListener.accept(writes);
     }
@@ -76,6 +78,16 @@ public final class SimulatedStore implements Store {
     public void flush() {
         durableTrees = trees;
         flushCount++;
+    }
+
+    @Override
+    public long getNextFlushNumber() {
+        return flushCount + automaticFlushCount + 1;
+    }
+
+    @Override
+    public boolean isFlushComplete(long flushNumber) {
+        return flushNumber <= flushCount + automaticFlushCount;
     }
 
     @Override

@@ -73,8 +73,8 @@ final class BufferedStore implements Store, AutoCloseable {
     private volatile Layers layers;
     private volatile boolean isClosed;
     private @Nullable RuntimeException flushFailure;
-    private long activeBufferNumber = 1;
-    private long durableBufferNumber;
+    private volatile long activeBufferNumber = 1;
+    private volatile long durableBufferNumber;
     private long firstWriteNanos;
     private long writeCount;
     private long rotatedBytes;
@@ -167,6 +167,16 @@ final class BufferedStore implements Store, AutoCloseable {
                 waitForFlush();
             }
         }
+    }
+
+    @Override
+    public long getNextFlushNumber() {
+        return activeBufferNumber;
+    }
+
+    @Override
+    public boolean isFlushComplete(long flushNumber) {
+        return flushNumber <= durableBufferNumber;
     }
 
     @Override
@@ -275,6 +285,7 @@ final class BufferedStore implements Store, AutoCloseable {
         }
     }
 
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Every caller holds the monitor.
     private void rotateBuffers() {
         rotatedBytes += layers.active().getByteCount();
         WriteBuffer oldestBuffer = layers.previous();

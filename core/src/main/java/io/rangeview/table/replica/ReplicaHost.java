@@ -38,6 +38,7 @@ public final class ReplicaHost {
     private final ReplicaObserver observer;
     private final SchemaCache schemaCache = new SchemaCache();
     private final StoreFlusher flusher;
+    private final DurabilityTracker durabilityTracker;
     private final ApplyScheduler applyScheduler;
     private final SnapshotSender snapshotSender;
     private final TransferEndpoint snapshotTransfers;
@@ -47,8 +48,6 @@ public final class ReplicaHost {
     private final Set<Integer> unopenedRanges = new TreeSet<>();
     /** Ranges that a worker is loading or deleting. */
     private final Set<Integer> busyRanges = new HashSet<>();
-
-    private boolean isFlushing;
 
     /** Creates the host. It blocks on the disk, so call it before the shard serves. */
     public ReplicaHost(
@@ -63,6 +62,7 @@ public final class ReplicaHost {
         this.raftHost = raftHost;
         this.observer = observer;
         this.flusher = new StoreFlusher(environment.runtime(), store);
+        this.durabilityTracker = new DurabilityTracker(store, flusher, this::listReplicas);
         this.applyScheduler = new ApplyScheduler(environment.runtime(), store, environment.queueBytes());
         this.snapshotSender = new SnapshotSender(environment, this::findReplica);
         this.snapshotTransfers = new TransferEndpoint(
@@ -77,7 +77,7 @@ public final class ReplicaHost {
         environment.transport().setHandler(Channel.CHAIN, this::handleChainReport);
         raftHost.setAttachmentHandler(this::handleChainReport);
         environment.runtime().loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
-        environment.runtime().loop().scheduleRepeatedly(FLUSH_INTERVAL_NANOS, this::flushReplicas);
+        environment.runtime().loop().scheduleRepeatedly(FLUSH_INTERVAL_NANOS, durabilityTracker::flushStoreIfStale);
     }
 
     public @Nullable RangeMember findMember(int range) {
@@ -145,21 +145,7 @@ public final class ReplicaHost {
 
     /** Flushes the store, so that the Raft log may drop the entries that the replicas have applied. */
     void flushReplicas() {
-        if (isFlushing) {
-            return;
-        }
-        isFlushing = true;
-        List<BaseReplica> replicas = listReplicas();
-        long[] appliedIndexes =
-                replicas.stream().mapToLong(BaseReplica::getAppliedIndex).toArray();
-        flusher.flushStore(() -> {
-            isFlushing = false;
-            for (int index = 0; index < appliedIndexes.length; index++) {
-                if (!replicas.get(index).isClosed()) {
-                    replicas.get(index).getRaftGroup().setDurableIndex(appliedIndexes[index]);
-                }
-            }
-        });
+        durabilityTracker.flushStore();
     }
 
     void startSnapshotTransfers() {
@@ -247,6 +233,7 @@ public final class ReplicaHost {
                 member.getReplica().handleTick();
             }
         }
+        durabilityTracker.handleTick();
         snapshotSender.handleTick();
         startSnapshotTransfers();
     }
