@@ -21,7 +21,7 @@ class StoredDataIT {
     private static final Path LOCK_FILE = Path.of("/tmp/rangeview-stored-data.lock");
 
     @ParameterizedTest
-    @ValueSource(strings = "format-1")
+    @ValueSource(strings = {"format-1", "format-2"})
     void servesAllRecordedDataAndAcceptsNewWrites(String fixtureName) throws Exception {
         Path archive = RESOURCE_DIRECTORY.resolve(fixtureName + ".tar.gz");
         try (var lockChannel = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
