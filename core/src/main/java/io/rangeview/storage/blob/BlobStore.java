@@ -24,24 +24,22 @@ public final class BlobStore implements AutoCloseable {
     private final FlushPacer pacer;
     private final long targetFileBytes;
     private final BlobFiles files;
+    private final ReferenceCache referenceCache;
     private final ReferenceIndex index;
     private final CollectionSchedule schedule = new CollectionSchedule();
     private @Nullable CollectorThread collectorThread;
     private volatile @Nullable BlobCollector collector;
     private volatile long blobBytes;
 
-    /**
-     * Takes over {@code database}. Collection writes files of up to {@code targetFileBytes}.
-     *
-     * @param duplicateIndexBytes the heap for finding equal values, which then share a record; 0 shares none
-     */
-    public BlobStore(RocksStore database, FlushPacer pacer, long targetFileBytes, long duplicateIndexBytes) {
+    /** Takes over {@code database}. */
+    public BlobStore(RocksStore database, FlushPacer pacer, BlobOptions options) {
         this.database = database;
         this.pacer = pacer;
-        this.targetFileBytes = targetFileBytes;
-        this.index = new ReferenceIndex(database);
+        this.targetFileBytes = options.targetFileBytes();
+        this.referenceCache = new ReferenceCache(database, options.referenceCacheBytes());
+        this.index = new ReferenceIndex(database, referenceCache);
         try {
-            this.files = new BlobFiles(database.getDirectory(), new DuplicateIndex(duplicateIndexBytes));
+            this.files = new BlobFiles(database.getDirectory(), new DuplicateIndex(options.duplicateIndexBytes()));
         } catch (RuntimeException exception) {
             database.close();
             throw exception;
@@ -75,7 +73,7 @@ public final class BlobStore implements AutoCloseable {
             // The collector sees the file only from here on, and so never counts it without its references.
             index.runExclusively(() -> {
                 writer.publishFile();
-                database.write(otherSource.andThen(sink::publishReferences));
+                referenceCache.writeThrough(otherSource, sink::publishReferences);
                 onReadable.run();
                 database.flush();
                 index.recordFlush();
@@ -86,7 +84,7 @@ public final class BlobStore implements AutoCloseable {
 
     /** Returns what RocksDB holds, which for a large cell is a reference. */
     public byte @Nullable [] get(Family family, byte[] key) {
-        return database.get(family, key);
+        return family == Family.LARGE_CELLS ? referenceCache.readReference(key) : database.get(family, key);
     }
 
     /** Opens a snapshot of RocksDB, in which large cells are references. */

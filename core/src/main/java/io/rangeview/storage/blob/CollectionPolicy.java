@@ -16,7 +16,7 @@ final class CollectionPolicy {
     static final double MAX_GARBAGE_PER_LIVE_BYTE_AFTER_SHRINKING = 0.02;
 
     /** A view row that returns to this node finds its old record, so sharing spends a part of its savings on garbage. */
-    private static final double MAX_GARBAGE_PER_DUPLICATE_BYTE = 0.5;
+    private static final double MAX_GARBAGE_PER_DUPLICATE_BYTE = 0.3;
 
     private static final double SHRUNK_FRACTION = 0.9;
     private static final int MIN_MERGED_FILE_COUNT = 32;

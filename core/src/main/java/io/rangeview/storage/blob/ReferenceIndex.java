@@ -24,6 +24,7 @@ final class ReferenceIndex {
     private static final int COST_BYTES_PER_CELL = 64;
 
     private final RocksStore database;
+    private final ReferenceCache cache;
     private final Object writeLock = new Object();
     private final AtomicLong flushCount = new AtomicLong();
     private volatile @Nullable RuntimeException failure;
@@ -31,7 +32,8 @@ final class ReferenceIndex {
     /** A cell, and the copy of its value. */
     record Relocation(StoredCell source, BlobReference target) {}
 
-    ReferenceIndex(RocksStore database) {
+    ReferenceIndex(RocksStore database, ReferenceCache cache) {
+        this.cache = cache;
         this.database = database;
     }
 
@@ -76,7 +78,7 @@ final class ReferenceIndex {
     /** Durably points each key to its copy, unless it was written since. The copies must be durable. */
     void applyRelocations(List<Relocation> relocations) {
         runExclusively(() -> {
-            database.write(sink -> {
+            cache.writeThrough(_ -> {}, sink -> {
                 for (Relocation relocation : relocations) {
                     StoredCell source = relocation.source();
                     if (Arrays.equals(database.get(Family.LARGE_CELLS, source.key()), source.storedValue())) {

@@ -4,6 +4,7 @@ import io.rangeview.runtime.IdleScheduling;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreStatistics;
+import io.rangeview.storage.blob.BlobOptions;
 import io.rangeview.storage.blob.BlobStore;
 import io.rangeview.storage.blob.BlobUsage;
 import io.rangeview.storage.rocks.FlushPacer;
@@ -136,9 +137,7 @@ public final class RocksStores implements AutoCloseable {
         String name = role.name().toLowerCase(Locale.ROOT);
         RocksStore database =
                 new RocksStore(dataDirectory.resolve(name), new RocksOptions(role, cache, pacer, bufferBytes));
-        // Base rows never change their key, so only the view store gets the same large cell again.
-        long duplicateIndexBytes = role == RocksOptions.Role.VIEW ? bufferBytes / 4 : 0;
-        BlobStore blobStore = new BlobStore(database, pacer, bufferBytes, duplicateIndexBytes);
+        BlobStore blobStore = new BlobStore(database, pacer, BlobOptions.forStore(role, bufferBytes));
         return new BufferedStore(blobStore, rowCache, bufferBytes, name + "-flush");
     }
 

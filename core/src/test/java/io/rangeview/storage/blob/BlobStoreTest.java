@@ -432,7 +432,7 @@ final class BlobStoreTest {
     }
 
     private void openStore() {
-        store = new BlobStore(openDatabase(), pacer, TARGET_FILE_BYTES, 1 << 20);
+        store = new BlobStore(openDatabase(), pacer, new BlobOptions(TARGET_FILE_BYTES, 1 << 20, 32 << 10));
         collector = store.createCollector(byteCount -> collectionHook.accept(byteCount));
     }
 
@@ -478,8 +478,10 @@ final class BlobStoreTest {
                 StoreIterator iterator = scanCells(snapshot)) {
             assertThat(readCells(iterator)).isEqualTo(expected);
         }
-        expected.forEach((index, value) ->
-                assertThat(ByteBuffer.wrap(readCell(store, index))).isEqualTo(value));
+        for (int index = 0; index < 2 * CELL_COUNT; index++) {
+            byte[] value = readCell(store, index);
+            assertThat(value == null ? null : ByteBuffer.wrap(value)).isEqualTo(expected.get(index));
+        }
     }
 
     private static byte[] readCell(BlobStore store, int index) {

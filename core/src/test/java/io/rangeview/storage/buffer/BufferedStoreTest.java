@@ -13,6 +13,7 @@ import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.WriteSink;
+import io.rangeview.storage.blob.BlobOptions;
 import io.rangeview.storage.blob.BlobStore;
 import io.rangeview.storage.rocks.FlushPacer;
 import io.rangeview.storage.rocks.RocksLibrary;
@@ -249,7 +250,7 @@ final class BufferedStoreTest {
 
     private BufferedStore openStore(long bufferBytes) {
         return new BufferedStore(
-                new BlobStore(openDatabase(), pacer, bufferBytes, 0),
+                new BlobStore(openDatabase(), pacer, new BlobOptions(bufferBytes, 0, 0)),
                 new RowCache(256 << 10),
                 bufferBytes,
                 "test-flush");
