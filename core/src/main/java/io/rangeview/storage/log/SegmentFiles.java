@@ -119,22 +119,23 @@ final class SegmentFiles implements Closeable {
         segments.lastEntry().getValue().file.write(offset, seal, seal.length);
     }
 
-    /** Recycles or deletes the segments below {@code sequence}, oldest first, so that a crash leaves no gap. */
-    void removeSegmentsBefore(long sequence) throws IOException {
-        while (segments.firstKey() < sequence) {
-            long oldSequence = segments.firstKey();
-            Segment segment = segments.pollFirstEntry().getValue();
-            boolean isSpareNeeded =
-                    spares.isEmpty() || segments.size() + spares.size() <= options.getTargetSegmentCount();
-            if (isSpareNeeded && segment.size <= 2L * options.segmentBytes()) {
-                spares.add(segment);
-                rename(segment, oldSequence, "spare");
-            } else {
-                segment.file.close();
-                directory.deleteFile(segment.name);
-                directory.syncNames();
-                updateDiskBytes();
-            }
+    boolean hasSegmentBefore(long sequence) {
+        return !segments.isEmpty() && segments.firstKey() < sequence;
+    }
+
+    /** Recycles or deletes the oldest segment, durably, so that a crash leaves no gap. */
+    void removeOldestSegment() throws IOException {
+        long sequence = segments.firstKey();
+        Segment segment = segments.pollFirstEntry().getValue();
+        boolean isSpareNeeded = spares.isEmpty() || segments.size() + spares.size() <= options.getTargetSegmentCount();
+        if (isSpareNeeded && segment.size <= 2L * options.segmentBytes()) {
+            spares.add(segment);
+            rename(segment, sequence, "spare");
+        } else {
+            segment.file.close();
+            directory.deleteFile(segment.name);
+            directory.syncNames();
+            updateDiskBytes();
         }
     }
 

@@ -276,6 +276,7 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
             });
         }
         notifyWaiters(frame);
+        runDiskOperation(this::removeTrimmedSegments);
         if (hasRecords) {
             runDiskOperation(() -> maintainFiles(frame));
         }
@@ -322,16 +323,25 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
         throw cause;
     }
 
+    /** A flush releases dozens of segments, and each takes a sync of the directory. A requested sync waits for only one. */
+    private void removeTrimmedSegments() throws IOException {
+        while (files.hasSegmentBefore(writtenFirstSequence)) {
+            files.removeOldestSegment();
+            if (!isIdle()) {
+                return;
+            }
+        }
+    }
+
+    private synchronized boolean isIdle() {
+        return !isSyncRequested;
+    }
+
     private void maintainFiles(Frame frame) throws IOException {
-        files.removeSegmentsBefore(writtenFirstSequence);
         if (frame.isFirstInSegment()) {
             relocator.relocateStalledGroups();
         }
-        boolean isIdle;
-        synchronized (this) {
-            isIdle = !isSyncRequested;
-        }
-        if (isIdle) {
+        if (isIdle()) {
             files.writeSeal(frame.getEndOffset(), syncCount.get() + 1);
         }
     }

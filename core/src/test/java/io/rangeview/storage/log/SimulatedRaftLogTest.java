@@ -45,6 +45,21 @@ final class SimulatedRaftLogTest extends RaftLogContract {
     }
 
     @Test
+    void requestedSyncWaitsForTheRemovalOfOneSegmentOnly() {
+        appendSynced(1, 40);
+        int segmentCount = countSegments();
+        log.release(1, 40, 40);
+        log.writeFrame();
+        log.requestSync(Runnable::run, () -> {});
+
+        assertThat(log.syncFrame()).isTrue();
+        assertThat(countSegments()).isGreaterThanOrEqualTo(segmentCount - 1);
+        log.writeFrame();
+        assertThat(log.syncFrame()).isFalse();
+        assertThat(countSegments()).isEqualTo(1);
+    }
+
+    @Test
     void failsEveryCallbackAfterDiskFailure() {
         directory.failAfter(0);
         log.saveNodeValue(1, 1);
@@ -128,6 +143,12 @@ final class SimulatedRaftLogTest extends RaftLogContract {
             }
         }
         assertThat(rejectionCount).isBetween(1, 49_999);
+    }
+
+    private int countSegments() {
+        return (int) directory.listFiles().stream()
+                .filter(name -> name.endsWith(".segment"))
+                .count();
     }
 
     private void runCrashes(long seed, boolean isSyncEnabled) {
