@@ -82,12 +82,12 @@ public record Cell(int columnId, Kind kind, byte[] payload, Stamp stamp, byte @N
         return isLarge() || isBaseReference() ? LargeCells.getValueLength(payload) : payload.length;
     }
 
-    /** Returns the cell of {@code columnId} in {@code cells}, or null. */
+    /** Returns the cell of {@code columnId}, or null. {@code cells} are in ascending order, so no index exceeds its column id. */
     public static @Nullable Cell find(List<Cell> cells, int columnId) {
-        for (int index = 0; index < cells.size(); index++) {
+        for (int index = Math.min(columnId, cells.size() - 1); index >= 0; index--) {
             Cell cell = cells.get(index);
-            if (cell.columnId == columnId) {
-                return cell;
+            if (cell.columnId <= columnId) {
+                return cell.columnId == columnId ? cell : null;
             }
         }
         return null;

@@ -14,6 +14,7 @@ public final class VisibleRow {
     private final BaseRow row;
     private final ValueLoader loader;
     private final long nowSeconds;
+    private @Nullable List<Cell> stampedCells;
 
     /** Decodes {@code record}, which is null for a row that does not exist. */
     public VisibleRow(byte @Nullable [] record, ValueLoader loader, long nowSeconds) {
@@ -63,7 +64,10 @@ public final class VisibleRow {
         if (findLiveCell(columnId) == null) {
             return null;
         }
-        Cell cell = requireNonNull(Cell.find(BaseRow.decode(record).cells(), columnId));
+        if (stampedCells == null) {
+            stampedCells = BaseRow.decode(record).cells();
+        }
+        Cell cell = requireNonNull(Cell.find(stampedCells, columnId));
         if (cell.elementStamps() == null) {
             return Values.encodeBigint(cell.stamp().micros());
         }
