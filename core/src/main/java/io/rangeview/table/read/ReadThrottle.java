@@ -139,7 +139,9 @@ public final class ReadThrottle {
                         && waitingReads.size() > GUARANTEED_WAITING_READS
                         && nowNanos - read.arrivalNanos > maxWaitNanos;
                 if (hasWaitedTooLong || nowNanos - read.deadlineNanos >= 0) {
-                    String cause = "its replica has " + waitingReads.size() + " waiting reads";
+                    String cause = hasRoom
+                            ? "its replica could not start the read within request_timeout"
+                            : "its replica has " + waitingReads.size() + " waiting reads";
                     waitingReads.removeFirst();
                     read.refusalCallback.accept(new Reply.Retry(
                             new RequestException(RequestException.Kind.OVERLOADED, cause), ShardRuntime.NO_NODE));

@@ -63,7 +63,7 @@ public record GateStatus(
             case READY ->
                 "it was last confirmed by base range " + baseRange + " "
                         + TimeUnit.NANOSECONDS.toMillis(computeProofAgeNanos(clock))
-                        + " ms ago; that range may have lost its majority";
+                        + " ms ago; the cluster is overloaded, or that range has lost its majority";
             case UNPROVEN -> "base range " + baseRange + " has not confirmed that it is fresh";
             case CATCHING_UP -> "it is catching up with base range " + baseRange;
             case BUILDING -> "it is being built from base range " + baseRange;
