@@ -14,6 +14,7 @@ import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.Proxy;
 import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
@@ -155,11 +156,16 @@ public final class AdminClient {
     }
 
     private String describeFailure(Exception cause) {
+        String message = "no valid response from the admin API at " + host + ":" + port + ": " + cause.getMessage();
         // A TLS port closes a plain connection without a response.
-        boolean mayNeedCredentials =
-                credentials == null && cause instanceof SocketException && !(cause instanceof ConnectException);
-        return "no valid response from the admin API at " + host + ":" + port + ": " + cause.getMessage()
-                + (mayNeedCredentials ? " (the node may require credentials)" : "");
+        if (credentials == null && cause instanceof SocketException && !(cause instanceof ConnectException)) {
+            return message + " (the node may require credentials)";
+        }
+        // A plain port reads a TLS handshake as an unfinished request line.
+        if (credentials != null && cause instanceof SocketTimeoutException) {
+            return message + " (if the node does not use TLS, connect without credentials)";
+        }
+        return message;
     }
 
     private HttpURLConnection openConnection(String method, String path) throws IOException, URISyntaxException {
