@@ -36,12 +36,16 @@ public final class TextTable {
         output.println(formatRow(header));
         List<String> rules = Arrays.stream(columnWidths).mapToObj("-"::repeat).toList();
         output.println("-" + String.join("-+-", rules) + "-");
-        rows.forEach(row -> output.println(formatRow(row)));
+        // println would flush each row.
+        rows.forEach(row -> output.append(formatRow(row)).append(System.lineSeparator()));
         output.flush();
     }
 
     /** Keeps each row on one line, and keeps stored escape sequences from reaching the terminal. */
     public static String escapeControlCharacters(String text) {
+        if (isPrintableAscii(text)) {
+            return text;
+        }
         StringBuilder escaped = new StringBuilder(text.length());
         for (int index = 0; index < text.length(); index++) {
             char character = text.charAt(index);
@@ -57,16 +61,29 @@ public final class TextTable {
     }
 
     private String formatRow(List<String> row) {
-        List<String> cells = new ArrayList<>();
+        var line = new StringBuilder();
         for (int index = 0; index < row.size(); index++) {
             String value = row.get(index);
-            cells.add(value + " ".repeat(columnWidths[index] - measureWidth(value)));
+            line.append(index == 0 ? " " : " | ").append(value).repeat(' ', columnWidths[index] - measureWidth(value));
         }
-        return (" " + String.join(" | ", cells)).stripTrailing();
+        return line.toString().stripTrailing();
+    }
+
+    private static boolean isPrintableAscii(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            if (character < ' ' || character > '~') {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns the number of terminal columns: two for a CJK character or an emoji, none for a combining mark. */
     private static int measureWidth(String value) {
+        if (isPrintableAscii(value)) {
+            return value.length();
+        }
         return value.codePoints()
                 .map(codePoint -> Math.max(0, WCWidth.wcwidth(codePoint)))
                 .sum();
