@@ -1,5 +1,7 @@
 package io.rangeview.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.cli.benchmark.BenchCommand;
 import io.rangeview.cli.benchmark.BenchShapesCommand;
 import io.rangeview.cli.chaos.ChaosCommand;
@@ -33,6 +35,7 @@ import io.rangeview.cli.transfer.CompareCommand;
 import io.rangeview.cli.transfer.ExportCommand;
 import io.rangeview.cli.transfer.ImportCommand;
 import io.rangeview.server.BuildVersion;
+import java.util.List;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -51,8 +54,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
         description = "A replicated table store whose secondary views stay exact through failures.",
         scope = ScopeType.INHERIT,
         sortOptions = false,
-        sortSynopsis = false,
-        subcommands = {
+        sortSynopsis = false)
+public final class RangeviewCommand {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             InitCommand.class,
@@ -79,9 +83,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ChaosCommand.class,
             DrillCommand.class,
             DebugCommand.class,
-            HelpCommand.class
-        })
-public final class RangeviewCommand {
+            HelpCommand.class);
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -97,12 +100,13 @@ public final class RangeviewCommand {
 
     public static void main(String[] arguments) {
         System.getProperties().putIfAbsent("logback.configurationFile", "logback-cli.xml");
-        System.exit(createCommandLine().execute(arguments));
+        System.exit(createCommandLine(arguments).execute(arguments));
     }
 
-    static CommandLine createCommandLine() {
+    static CommandLine createCommandLine(String... arguments) {
         var command = new RangeviewCommand();
         var commandLine = new CommandLine(command);
+        selectSubcommands(arguments).forEach(commandLine::addSubcommand);
         commandLine.getCommandSpec().version("rangeview " + BuildVersion.readVersion());
         return commandLine
                 .registerConverter(AddressPrefix.class, createConverter(AddressPrefix::new))
@@ -116,6 +120,18 @@ public final class RangeviewCommand {
                 .setUsageHelpLongOptionsMaxWidth(30)
                 .setParameterExceptionHandler(RangeviewCommand::handleUsageError)
                 .setExecutionExceptionHandler(command::handleFailure);
+    }
+
+    /** Returns only the subcommand that {@code arguments} name, if that suffices. Reading the options of all slows every start. */
+    private static List<Class<?>> selectSubcommands(String[] arguments) {
+        for (Class<?> subcommand : SUBCOMMANDS) {
+            String name =
+                    requireNonNull(subcommand.getAnnotation(Command.class)).name();
+            if (arguments.length > 0 && arguments[0].equals(name) && subcommand != HelpCommand.class) {
+                return List.of(subcommand);
+            }
+        }
+        return SUBCOMMANDS;
     }
 
     private static <T> ITypeConverter<T> createConverter(Function<String, T> parser) {

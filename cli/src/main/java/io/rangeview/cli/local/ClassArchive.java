@@ -32,7 +32,7 @@ public final class ClassArchive {
         return "-XX:ArchiveClassesAtExit=" + file;
     }
 
-    /** Returns the archive that the launcher gives to {@code shell}, {@code import} and {@code export}. */
+    /** Returns the archive that the launcher gives to the JVM of a command. */
     public static Path getClientFile() {
         return getFile().resolveSibling("client.jsa");
     }
