@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@code import}, {@code export} and {@code shell} in this JVM against one node process. */
@@ -330,6 +331,33 @@ class TransferIT {
                     .containsExactlyInAnyOrder("2997 [2997]", "2998 [2998]", "2999 [2999]");
         }
         runCommand("import", "--table=k.by_driver", file).assertFailure(1, "is a view");
+    }
+
+    /** In one batch the greater value would win, so the values fall. */
+    @ParameterizedTest
+    @CsvSource({"equal_keys, int, int, 1", "static_cells, int, int STATIC, 2", "decimal_keys, decimal, int, 1.00"})
+    void keepsTheLastValueOfACellThatAdjacentLinesShare(String table, String keyType, String valueType, String firstKey)
+            throws IOException {
+        session.execute("CREATE TABLE k.%s (id int, position %s, amount %s, PRIMARY KEY (id, position))"
+                .formatted(table, keyType, valueType));
+        Path file = writeLines(
+                "id,position,amount", 200, index -> index / 2 + "," + (index % 2 == 0 ? firstKey + ",9" : "1,7"));
+
+        runCommand("import", "--table=k." + table, file).assertSuccess();
+
+        assertThat(session.execute("SELECT amount FROM k." + table).map(row -> row.getInt(0)))
+                .containsOnly(7);
+    }
+
+    @Test
+    void rejectsOnlyTheInvalidLineOfABatch() throws IOException {
+        session.execute("CREATE TABLE k.labels (id int PRIMARY KEY, label ascii)");
+        Path file = writeLines("id,label", 500, index -> index + (index == 200 ? ",å" : ",a"));
+
+        CommandResult result = runCommand("import", "--table=k.labels", file).assertExitCode(1);
+
+        assertThat(result.errorOutput()).contains("line 202: ", "1 line was rejected");
+        assertThat(readEncodedRows("SELECT id FROM k.labels")).hasSize(499);
     }
 
     @Test

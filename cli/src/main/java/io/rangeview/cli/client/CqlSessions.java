@@ -4,6 +4,7 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
+import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import com.datastax.oss.driver.api.core.ssl.ProgrammaticSslEngineFactory;
 import com.datastax.oss.driver.api.core.ssl.SslEngineFactory;
 import io.rangeview.admin.ClientCredentials;
@@ -61,6 +62,16 @@ public final class CqlSessions {
                     .withAuthCredentials(credentials.userName(), credentials.password());
         }
         return builder;
+    }
+
+    /** Returns false for any other CQL server. */
+    public static boolean isRangeview(CqlSession session) {
+        try {
+            session.prepare("SELECT * FROM system_views.view_status");
+            return true;
+        } catch (InvalidQueryException _) {
+            return false;
+        }
     }
 
     /** Without {@code verifiesAddress}, the holder of any certificate of a trusted authority can receive the password. */

@@ -38,6 +38,7 @@ final class CellWriter {
     private final RetryingSession session;
     private final TableLayout table;
     private final boolean writesMarkers;
+    private final WriteBatcher batcher;
     private final int primaryKeySize;
     private final CellReader reader;
     private final PreparedStatement markerInsert;
@@ -45,10 +46,11 @@ final class CellWriter {
     private final Map<List<ByteBuffer>, CompletableFuture<?>> runningListWrites = new ConcurrentHashMap<>();
 
     /** Without {@code writesMarkers}, only a row without cells gets a marker. */
-    CellWriter(RetryingSession session, TableLayout table, boolean writesMarkers) {
+    CellWriter(RetryingSession session, TableLayout table, boolean writesMarkers, WriteBatcher batcher) {
         this.session = session;
         this.table = table;
         this.writesMarkers = writesMarkers;
+        this.batcher = batcher;
         this.primaryKeySize = table.getPrimaryKey().size();
         this.reader = new CellReader(session, table);
         this.markerInsert =
@@ -77,7 +79,11 @@ final class CellWriter {
 
     private CompletableFuture<?> writeRow(CellRow row, OptionalLong markerMicros) {
         if (row.cells().keySet().stream().noneMatch(this::isList)) {
-            return session.retryOperation(() -> sendStatements(bindRow(row, row, markerMicros)));
+            // Each attempt binds the row again, because its TTLs shrink.
+            return batcher.addWrite(new WriteBatcher.Write(
+                    row.key(),
+                    bindRow(row, row, markerMicros),
+                    _ -> session.retryOperation(() -> sendStatements(bindRow(row, row, markerMicros)))));
         }
         // Two concurrent writes of one list would both find its elements missing.
         CompletableFuture<?> write = runningListWrites.compute(

@@ -1,7 +1,7 @@
 package io.rangeview.cli.transfer;
 
 import com.datastax.oss.driver.api.core.CqlSession;
-import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
+import io.rangeview.cli.client.CqlSessions;
 import io.rangeview.cli.command.QualifiedName;
 import io.rangeview.cli.command.SourceConnectionArguments;
 import io.rangeview.cli.command.TablePart;
@@ -115,12 +115,11 @@ public final class CompareCommand extends TableCommand {
 
     /** Refuses any target but Rangeview, so that swapped hosts cannot damage a Cassandra source. */
     private RowFixer createFixer(RetryingSession target, TableLayout table) {
-        try {
-            target.session().prepare("SELECT * FROM system_views.view_status");
-        } catch (InvalidQueryException failure) {
-            throw new TransferException("--fix writes to --host, which is not a Rangeview node", failure);
+        if (!CqlSessions.isRangeview(target.session())) {
+            throw new TransferException("--fix writes to --host, which is not a Rangeview node");
         }
-        return new RowFixer(target, table, new CellWriter(target, table, !omitsRowMarkers));
+        var batcher = new WriteBatcher(target.session(), /* maxWriteCount= */ 1);
+        return new RowFixer(target, table, new CellWriter(target, table, !omitsRowMarkers, batcher));
     }
 
     private static TableLayout loadBaseTable(CqlSession session, QualifiedName name, String clusterRole) {

@@ -23,7 +23,8 @@ final class CsvRecords extends CsvCallbackHandler<CsvRecords.CsvRecord> {
         }
     }
 
-    record CsvRecord(long lineNumber, List<Field> fields) {}
+    /** @param characterCount includes one separator for each field */
+    record CsvRecord(long lineNumber, List<Field> fields, long characterCount) {}
 
     private CsvRecords() {}
 
@@ -74,6 +75,6 @@ final class CsvRecords extends CsvCallbackHandler<CsvRecords.CsvRecord> {
 
     @Override
     protected CsvRecord buildRecord() {
-        return new CsvRecord(lineNumber, fields);
+        return new CsvRecord(lineNumber, fields, characterCount + fields.size());
     }
 }

@@ -64,10 +64,10 @@ final class CsvSource implements RowSource {
     }
 
     @Override
-    public @Nullable InputRow readRow(long firstLineNumber) {
+    public @Nullable UnparsedRow readRow(long firstLineNumber) {
         for (CsvRecord record = readRecord(); record != null; record = readRecord()) {
             if (record.lineNumber() >= firstLineNumber && record.lineNumber() > header.lineNumber() && isData(record)) {
-                return convertRecord(record);
+                return toUnparsedRow(record);
             }
         }
         return null;
@@ -108,6 +108,10 @@ final class CsvSource implements RowSource {
             isEmpty = field.isBlank() || (isHeaderQuoted && field.text().isEmpty());
         }
         return !isEmpty && !record.fields().equals(header.fields());
+    }
+
+    private UnparsedRow toUnparsedRow(CsvRecord record) {
+        return new UnparsedRow(record.characterCount(), () -> convertRecord(record));
     }
 
     private InputRow convertRecord(CsvRecord record) {

@@ -1,5 +1,6 @@
 package io.rangeview.cli.transfer;
 
+import io.rangeview.cli.client.CqlSessions;
 import io.rangeview.cli.command.CommandException;
 import io.rangeview.cli.transfer.TableLayout.TableColumn;
 import io.rangeview.cli.value.Notation;
@@ -25,6 +26,8 @@ import picocli.CommandLine.Option;
             "Of rows with the same key, the last wins. Invalid lines are reported by number, and the exit code is then 1."
         })
 public final class ImportCommand extends TransferCommand {
+    private static final int MIN_CONCURRENT_BATCH_COUNT = 16;
+
     @Option(
             names = "--columns",
             split = ",",
@@ -89,7 +92,7 @@ public final class ImportCommand extends TransferCommand {
             names = "--concurrency",
             paramLabel = "N",
             defaultValue = "1000",
-            description = "The most writes in flight. Lower it on a busy cluster (default: ${DEFAULT-VALUE}).")
+            description = "The most rows in flight. Lower it on a busy cluster (default: ${DEFAULT-VALUE}).")
     int concurrency;
 
     @Option(
@@ -170,8 +173,12 @@ public final class ImportCommand extends TransferCommand {
         if (table.isView()) {
             throw new TransferException(table.name() + " is a view; import into its base table");
         }
+        // Cassandra warns of batches on several partitions, and refuses large ones.
+        int maxWriteCount =
+                CqlSessions.isRangeview(session.session()) ? Math.ceilDiv(concurrency, MIN_CONCURRENT_BATCH_COUNT) : 1;
+        var batcher = new WriteBatcher(session.session(), maxWriteCount);
         if (!keepsWriteTime) {
-            return new RowInserter(session, table);
+            return new RowInserter(session, table, batcher);
         }
         List<TableColumn> lists =
                 table.columns().stream().filter(TableColumn::isMultiCellList).toList();
@@ -182,6 +189,6 @@ public final class ImportCommand extends TransferCommand {
                             + "; pass --append-only-lists if the application makes none until the import ends");
         }
         return new RowMerger(
-                table, new CellWriter(session, table, !omitsRowMarkers), !ignoresExportAge, getErrorOutput());
+                table, new CellWriter(session, table, !omitsRowMarkers, batcher), !ignoresExportAge, getErrorOutput());
     }
 }

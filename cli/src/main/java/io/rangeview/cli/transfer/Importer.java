@@ -19,7 +19,7 @@ import org.apache.commons.io.input.BoundedInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the records of one file to a table. One thread parses the file and keeps a window of writes in flight. Writes
+ * Writes the records of one file to a table. One thread reads the file and keeps a window of writes in flight. Writes
  * leave the window in file order, so rejections are reported in that order and one line number is a complete checkpoint.
  */
 public final class Importer {
@@ -73,9 +73,9 @@ public final class Importer {
         if (isResumed) {
             checkpoints.savePosition(position);
         }
-        long firstLineNumber = position.nextLineNumber();
+        var parser = new ParallelParser(source, position.nextLineNumber(), /* readsAhead= */ byteCount > 0);
         for (long rowCount = 1; ; rowCount++) {
-            InputRow row = readRow(source, firstLineNumber);
+            InputRow row = readRow(parser);
             if (row == null) {
                 break;
             }
@@ -97,10 +97,9 @@ public final class Importer {
         return new Result(position.importedRowCount(), position.rejectedRowCount());
     }
 
-    private @Nullable InputRow readRow(RowSource source, long firstLineNumber)
-            throws IOException, InterruptedException {
+    private @Nullable InputRow readRow(ParallelParser parser) throws IOException, InterruptedException {
         try {
-            return source.readRow(firstLineNumber);
+            return parser.readRow();
         } catch (TransferException failure) {
             drainWindow();
             checkpoints.deleteCheckpoint();

@@ -9,8 +9,9 @@ import io.rangeview.cli.value.ValueParser;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
-import java.util.HashMap;
+import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.commons.io.input.ProxyReader;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ final class JsonLinesSource implements RowSource {
     private final BufferedReader reader;
     private final ValueParser valueParser;
     private final NameMatcher matcher;
-    private final Map<String, Integer> columnIndexes = new HashMap<>();
+    private final Map<String, Integer> columnIndexes = new ConcurrentHashMap<>();
     private long lineNumber;
     private long lineLength;
     private boolean hasRecords;
@@ -48,7 +49,7 @@ final class JsonLinesSource implements RowSource {
     }
 
     @Override
-    public @Nullable InputRow readRow(long firstLineNumber) throws IOException {
+    public @Nullable UnparsedRow readRow(long firstLineNumber) throws IOException {
         for (String line = reader.readLine(); line != null; line = reader.readLine()) {
             lineNumber++;
             lineLength = 0;
@@ -62,14 +63,19 @@ final class JsonLinesSource implements RowSource {
             }
             hasRecords = true;
             if (lineNumber >= firstLineNumber) {
-                return convertLine(line);
+                return toUnparsedRow(line);
             }
         }
         return null;
     }
 
-    private InputRow convertLine(String line) throws IOException {
-        var row = new InputRow(lineNumber, table.columns().size());
+    private UnparsedRow toUnparsedRow(String line) {
+        long rowLineNumber = lineNumber;
+        return new UnparsedRow(line.length(), () -> convertLine(line, rowLineNumber));
+    }
+
+    private InputRow convertLine(String line, long rowLineNumber) {
+        var row = new InputRow(rowLineNumber, table.columns().size());
         if (InputText.hasInvalidBytes(line)) {
             row.reject(InputText.INVALID_BYTES_MESSAGE);
             return row;
@@ -87,17 +93,28 @@ final class JsonLinesSource implements RowSource {
             }
         } catch (JsonProcessingException failure) {
             row.reject("invalid JSON: " + failure.getOriginalMessage());
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
         } catch (IllegalArgumentException failure) {
             row.reject(String.valueOf(failure.getMessage()));
         }
         return row;
     }
 
-    private void readColumn(String name, JsonParser parser, InputRow row) throws IOException {
-        if (columnIndexes.size() > MAX_CACHED_NAME_COUNT) {
-            columnIndexes.clear();
+    private int findColumnIndex(String name) {
+        Integer columnIndex = columnIndexes.get(name); // Unlike computeIfAbsent, this never locks.
+        if (columnIndex == null) {
+            if (columnIndexes.size() > MAX_CACHED_NAME_COUNT) {
+                columnIndexes.clear();
+            }
+            columnIndex = matcher.findIndex(name);
+            columnIndexes.put(name, columnIndex);
         }
-        int columnIndex = columnIndexes.computeIfAbsent(name, matcher::findIndex);
+        return columnIndex;
+    }
+
+    private void readColumn(String name, JsonParser parser, InputRow row) throws IOException {
+        int columnIndex = findColumnIndex(name);
         if (columnIndex < 0) {
             if (!options.ignoresExtraColumns()) {
                 throw new IllegalArgumentException(

@@ -1,40 +1,46 @@
 package io.rangeview.cli.transfer;
 
+import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.BoundStatementBuilder;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.driver.api.core.type.DataTypes;
 import io.rangeview.cli.transfer.TableLayout.ColumnKind;
 import io.rangeview.cli.transfer.TableLayout.TableColumn;
+import io.rangeview.cli.value.ValueTypes;
+import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Sends one {@code INSERT} for each row, or for each TTL in it. Driver timestamps rise in file order, and a retry keeps its timestamp. The
- * server orders one session's writes by timestamp, so the last of duplicate keys wins in whatever order they arrive.
- */
+/** Writes one {@code INSERT} for each row, or for each TTL in it. Of duplicate keys the last wins ({@link WriteBatcher}). */
 final class RowInserter implements RowSink {
     private final RetryingSession session;
     private final List<TableColumn> columns;
     private final Insert rowInsert;
     private final @Nullable Insert staticInsert;
     private final @Nullable ExpiringRowSplitter splitter;
-    private long lastTimestampMicros;
+    private final WriteBatcher batcher;
+    private final int[] conflictKeyIndexes;
 
     private record Insert(PreparedStatement statement, int[] columnIndexes) {}
 
-    RowInserter(RetryingSession session, TableLayout table) {
+    RowInserter(RetryingSession session, TableLayout table, WriteBatcher batcher) {
         this.session = session;
+        this.batcher = batcher;
         this.columns = table.columns();
         this.rowInsert = prepareInsert(session, table, column -> column.kind() != ColumnKind.EXPIRY);
         this.splitter = table.hasExpiryColumns() ? new ExpiringRowSplitter(columns) : null;
         boolean hasStaticColumns = columns.stream().anyMatch(column -> column.kind() == ColumnKind.STATIC);
         this.staticInsert = hasStaticColumns ? prepareInsert(session, table, RowInserter::belongsToPartition) : null;
+        this.conflictKeyIndexes = IntStream.range(0, columns.size())
+                .filter(index -> isInConflictKey(columns.get(index), hasStaticColumns))
+                .toArray();
     }
 
     /** Rejects {@code row} instead if it lacks a key. */
@@ -50,7 +56,7 @@ final class RowInserter implements RowSink {
             return CompletableFuture.completedFuture(null);
         }
         if (splitter == null) {
-            return sendStatement(bindValues(insert, row, _ -> true));
+            return sendStatement(row, bindValues(insert, row, _ -> true));
         }
         long nowSeconds = Instant.now().getEpochSecond();
         return CompletableFuture.allOf(splitter.splitRow(row, hasOnlyPartitionValues(row), nowSeconds).stream()
@@ -67,7 +73,7 @@ final class RowInserter implements RowSink {
         if (part.ttl() != ExpiringRowSplitter.DEFAULT_TTL) {
             builder = builder.setInt(insert.columnIndexes().length, part.ttl());
         }
-        return sendStatement(builder);
+        return sendStatement(row, builder);
     }
 
     private Insert getInsert(boolean isStatic) {
@@ -85,12 +91,26 @@ final class RowInserter implements RowSink {
         return builder;
     }
 
-    private CompletableFuture<?> sendStatement(BoundStatementBuilder builder) {
-        // Replacing a collection deletes its elements one microsecond earlier, so each row takes two.
-        lastTimestampMicros =
-                Math.max(lastTimestampMicros + 2, TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
-        return session.executeStatement(
-                builder.setQueryTimestamp(lastTimestampMicros).build());
+    private CompletableFuture<?> sendStatement(InputRow row, BoundStatementBuilder builder) {
+        List<ByteBuffer> conflictKey = new ArrayList<>(conflictKeyIndexes.length);
+        for (int columnIndex : conflictKeyIndexes) {
+            conflictKey.add(Objects.requireNonNull(row.getValue(columnIndex)));
+        }
+        BoundStatement statement = builder.build();
+        return batcher.addWrite(new WriteBatcher.Write(
+                conflictKey,
+                List.of(statement),
+                micros -> session.executeStatement(statement.setQueryTimestamp(micros))));
+    }
+
+    /**
+     * Returns whether rows whose bytes differ in {@code column} share no cell. The rows of a partition share its static cells, and equal
+     * decimals or composite values can have different encodings.
+     */
+    private static boolean isInConflictKey(TableColumn column, boolean hasStaticColumns) {
+        return (hasStaticColumns ? column.kind() == ColumnKind.PARTITION_KEY : column.isKey())
+                && !ValueTypes.isComposite(column.type())
+                && !column.type().equals(DataTypes.DECIMAL);
     }
 
     /** A partition with static values and no rows is exported as one row without a clustering key. */

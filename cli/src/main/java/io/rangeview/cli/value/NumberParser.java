@@ -11,13 +11,17 @@ record NumberParser(Notation notation) {
     /** Bounds the quadratic cost of decimal conversion. A value of 8,192 bytes has 19,729 digits. */
     static final int MAX_LENGTH = 20_000;
 
+    /** Every integer with this many characters fits a long. */
+    private static final int MAX_LONG_LENGTH = 18;
+
+    private static final int DIGIT_GROUP_LENGTH = 3;
     private static final Pattern POINT_NUMBER = compileSyntax("\\.", ",");
     private static final Pattern COMMA_NUMBER = compileSyntax(",", ".");
     private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("[+-]?[1-9]\\d{0,2}([.,])\\d{3}");
 
     BigInteger parseInteger(String text) {
         if (isPlainInteger(text)) {
-            return new BigInteger(text);
+            return text.length() <= MAX_LONG_LENGTH ? BigInteger.valueOf(Long.parseLong(text)) : new BigInteger(text);
         }
         BigDecimal number = new BigDecimal(normalizeNumber(text, true));
         if (number.scale() < 0) {
@@ -52,6 +56,9 @@ record NumberParser(Notation notation) {
         if (originalText.length() > MAX_LENGTH) {
             throw new IllegalArgumentException("it has more than " + MAX_LENGTH + " characters");
         }
+        if (isPlainFraction(originalText, isPointAmbiguous)) {
+            return originalText;
+        }
         String text = originalText.replace('\u2212', '-');
         Character separator = notation.decimalSeparator();
         Matcher ambiguity = AMBIGUOUS_NUMBER.matcher(text);
@@ -74,13 +81,29 @@ record NumberParser(Notation notation) {
     }
 
     private static boolean isPlainInteger(String text) {
-        int startIndex = text.startsWith("-") ? 1 : 0;
-        for (int index = startIndex; index < text.length(); index++) {
+        return text.length() <= MAX_LENGTH && areDigits(text, text.startsWith("-") ? 1 : 0, text.length());
+    }
+
+    /** Returns whether {@code text} is a number such as {@code -12.5} whose point cannot separate thousands. */
+    private boolean isPlainFraction(String text, boolean isPointAmbiguous) {
+        int pointIndex = text.indexOf('.');
+        Character separator = notation.decimalSeparator();
+        boolean isDecimalPoint = separator == null
+                ? !isPointAmbiguous || text.length() - pointIndex - 1 != DIGIT_GROUP_LENGTH
+                : separator == '.';
+        return isDecimalPoint
+                && areDigits(text, text.startsWith("-") ? 1 : 0, pointIndex)
+                && areDigits(text, pointIndex + 1, text.length());
+    }
+
+    /** Returns false for an empty interval. */
+    private static boolean areDigits(String text, int startIndex, int endIndex) {
+        for (int index = startIndex; index < endIndex; index++) {
             if (text.charAt(index) < '0' || text.charAt(index) > '9') {
                 return false;
             }
         }
-        return text.length() > startIndex && text.length() <= MAX_LENGTH;
+        return startIndex < endIndex;
     }
 
     /** One character separates all groups, so the comma in {@code 18 000,125} can only start a fraction. */

@@ -195,6 +195,23 @@ class RowSourceTest {
                 .containsExactly("=\"driver_name\"", "=\"00150\"", "=\"\"\"&A1&\"\"\"");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"1,\"unclosed,1", "1,escaped\\nline,1"})
+    void returnsAllRowsInOrderBeforeTheLineThatStopsTheImport(String invalidLine) throws IOException {
+        int rowCount = 80_000; // More than the parser reads ahead.
+        var text = new StringBuilder("id,driver_name,weight\n");
+        for (int id = 0; id < rowCount; id++) {
+            text.append(id).append(",a,1.5\n");
+        }
+        text.append(invalidLine).append("\n2,a,1.5\n");
+        ParallelParser parser = openParser(text.toString().getBytes(UTF_8), createOptions(FileFormat.CSV));
+
+        for (int id = 0; id < rowCount; id++) {
+            assertThat(parser.readRow().getValue(0).getInt(0)).isEqualTo(id);
+        }
+        assertThatThrownBy(parser::readRow).hasMessageStartingWith("line " + (rowCount + 2));
+    }
+
     private static ByteArrayOutputStream encodeRows(RowEncoder encoder, List<List<byte[]>> rows) throws IOException {
         var output = new ByteArrayOutputStream();
         output.write(encoder.encodeHeader());
@@ -211,16 +228,21 @@ class RowSourceTest {
     }
 
     private static List<String> readRows(byte[] content, InputOptions options) throws IOException {
-        RowSource source = RowSource.openSource(
-                new ByteArrayInputStream(content), TABLE, options, new PrintWriter(Writer.nullWriter()));
+        ParallelParser parser = openParser(content, options);
         List<String> rows = new ArrayList<>();
-        for (InputRow row = source.readRow(1); row != null; row = source.readRow(1)) {
+        for (InputRow row = parser.readRow(); row != null; row = parser.readRow()) {
             rows.add(
                     row.getRejection() == null
                             ? formatRow(row)
                             : "line " + row.getLineNumber() + ": " + row.getRejection());
         }
         return rows;
+    }
+
+    private static ParallelParser openParser(byte[] content, InputOptions options) throws IOException {
+        RowSource source = RowSource.openSource(
+                new ByteArrayInputStream(content), TABLE, options, new PrintWriter(Writer.nullWriter()));
+        return new ParallelParser(source, 1, /* readsAhead= */ true);
     }
 
     private static String formatRow(InputRow row) {
