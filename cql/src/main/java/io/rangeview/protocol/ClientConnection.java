@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.rangeview.codec.DecodingException;
@@ -102,6 +103,17 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
             input.release();
         }
         queue.pauseReadingIfBacklogIsLarge();
+    }
+
+    /**
+     * The Python driver sends a request in parts of 4 KiB without {@code TCP_NODELAY}, so the second part waits until the first is
+     * acknowledged. The kernel would delay that acknowledgement by 40 ms. Channels other than epoll's ignore the option.
+     */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (splitter.getIncompleteFrameNumber() != 0 && channel.isActive()) {
+            channel.config().setOption(EpollChannelOption.TCP_QUICKACK, true);
+        }
     }
 
     @Override
