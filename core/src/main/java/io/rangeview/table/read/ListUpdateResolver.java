@@ -43,6 +43,10 @@ public final class ListUpdateResolver {
      */
     public static List<ElementUpdate> resolveUpdates(
             Column column, List<byte[]> storedValues, List<ElementUpdate> updates, Consumer<String> errorHandler) {
+        // Decoding the list for each statement would make a batch of index assignments quadratic.
+        if (updates.size() == 1 && setsStoredElement(updates.getFirst(), storedValues.size())) {
+            return updates;
+        }
         ListUpdateResolver resolver = new ListUpdateResolver(column, storedValues);
         for (ElementUpdate update : updates) {
             switch (update.kind()) {
@@ -57,6 +61,14 @@ public final class ListUpdateResolver {
         resolver.emitNewElements(ElementUpdate.Kind.PREPEND, PREPENDED);
         resolver.emitNewElements(ElementUpdate.Kind.ADD, APPENDED);
         return resolver.resolvedUpdates;
+    }
+
+    private static boolean setsStoredElement(ElementUpdate update, int storedCount) {
+        if (update.kind() != ElementUpdate.Kind.SET) {
+            return false;
+        }
+        byte[] key = requireNonNull(update.key());
+        return key.length == Integer.BYTES && Values.decodeInteger(key) >= 0 && Values.decodeInteger(key) < storedCount;
     }
 
     private List<Element> decodeElements(ElementUpdate update, int origin) {
