@@ -50,7 +50,15 @@ final class ShapeClient {
         List<ByteBuffer> values = new ArrayList<>(write.values());
         values.addAll(record.getKey(write.rowIndex()));
         Statement<?> statement = isPrepared ? bindValues(update, values) : inlineValues(update, values);
-        executeStatement("write", statement.setQueryTimestamp(write.timestampMicros()));
+        try {
+            executeStatement("write", statement.setQueryTimestamp(write.timestampMicros()));
+        } catch (WorkloadException failure) {
+            // Rangeview refuses a retry that a later write of its cell has overtaken. The record expects the later
+            // value.
+            if (!String.valueOf(failure.getMessage()).contains("is below timestamp")) {
+                throw failure;
+            }
+        }
     }
 
     /** Reads and checks a base row, which must have no write in flight. */
