@@ -80,10 +80,8 @@ final class CellWriter {
     private CompletableFuture<?> writeRow(CellRow row, OptionalLong markerMicros) {
         if (row.cells().keySet().stream().noneMatch(this::isList)) {
             // Each attempt binds the row again, because its TTLs shrink.
-            return batcher.addWrite(new WriteBatcher.Write(
-                    row.key(),
-                    bindRow(row, row, markerMicros),
-                    _ -> session.retryOperation(() -> sendStatements(bindRow(row, row, markerMicros)))));
+            return batcher.addUnorderedWrite(new WriteBatcher.Write(
+                    row.key(), bindRow(row, row, markerMicros), _ -> sendStatements(bindRow(row, row, markerMicros))));
         }
         // Two concurrent writes of one list would both find its elements missing.
         CompletableFuture<?> write = runningListWrites.compute(

@@ -118,7 +118,7 @@ public final class CompareCommand extends TableCommand {
         if (!CqlSessions.isRangeview(target.session())) {
             throw new TransferException("--fix writes to --host, which is not a Rangeview node");
         }
-        var batcher = new WriteBatcher(target.session(), /* maxWriteCount= */ 1);
+        var batcher = new WriteBatcher(target, /* maxWriteCount= */ 1);
         return new RowFixer(target, table, new CellWriter(target, table, !omitsRowMarkers, batcher));
     }
 

@@ -176,7 +176,7 @@ public final class ImportCommand extends TransferCommand {
         // Cassandra warns of batches on several partitions, and refuses large ones.
         int maxWriteCount =
                 CqlSessions.isRangeview(session.session()) ? Math.ceilDiv(concurrency, MIN_CONCURRENT_BATCH_COUNT) : 1;
-        var batcher = new WriteBatcher(session.session(), maxWriteCount);
+        var batcher = new WriteBatcher(session, maxWriteCount);
         if (!keepsWriteTime) {
             return new RowInserter(session, table, batcher);
         }

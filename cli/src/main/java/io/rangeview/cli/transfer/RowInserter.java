@@ -97,10 +97,10 @@ final class RowInserter implements RowSink {
             conflictKey.add(Objects.requireNonNull(row.getValue(columnIndex)));
         }
         BoundStatement statement = builder.build();
-        return batcher.addWrite(new WriteBatcher.Write(
+        return batcher.addOrderedWrite(new WriteBatcher.Write(
                 conflictKey,
                 List.of(statement),
-                micros -> session.executeStatement(statement.setQueryTimestamp(micros))));
+                micros -> session.session().executeAsync(statement.setQueryTimestamp(micros))));
     }
 
     /**
