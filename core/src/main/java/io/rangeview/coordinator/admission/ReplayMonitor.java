@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Decides when a shard that has just started has applied its own log and the entries that it missed. Until then that
- * work takes all its CPU time, so the node accepts no clients, and its peers give it no reads, feeds or leadership.
+ * Decides when a shard that has just started has applied its own log, and the entries or the snapshots of what it missed. Until
+ * then that work takes all its CPU time, so the node accepts no clients, and its peers give it no reads, feeds or leadership.
  *
  * <p>Only latency depends on this, so every wait is bounded.
  */
@@ -67,13 +67,13 @@ public final class ReplayMonitor {
         if (member == null) {
             return true;
         }
-        BaseReplica replica = member.getReplica();
-        if (replica == null) {
-            return false; // A snapshot may take minutes, and is copied below foreground priority.
-        }
         RaftGroup group = member.getRaftGroup();
         if (group.getLeaderId() == ShardRuntime.NO_NODE) {
             return runtime.getNowNanos() - startNanos < LEADER_TIMEOUT_NANOS;
+        }
+        BaseReplica replica = member.getReplica();
+        if (replica == null) {
+            return true;
         }
         // A follower's commit index stops at the end of its log. It is verified once that has reached the leader's.
         return !group.isVerified() || group.getCommitIndex() - replica.getAppliedIndex() > MAX_UNAPPLIED_ENTRIES;

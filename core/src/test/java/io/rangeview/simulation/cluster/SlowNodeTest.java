@@ -106,6 +106,10 @@ final class SlowNodeTest {
         }
         cluster.runFor(Duration.ofSeconds(20));
         assertThat(usedChannels).contains(Channel.SNAPSHOT);
+        boolean isReportedAsUp = cluster.waitFor(cluster.call(
+                cluster.getMachine(0),
+                node -> CompletableFuture.completedFuture(node.getDatabase().isReachable(returnedId))));
+        assertThat(isReportedAsUp).isEqualTo(outage == Outage.PARTITION);
 
         requests.clear();
         setSlow(cluster, cluster.getMachine(slowMachineIndex), Cause.DISK, true);
