@@ -24,6 +24,8 @@ final class BucketMerger {
     /** With this margin, a bucket holds more of the requested rows than it returns in about 1 of 1,000 reads. */
     private static final double MARGIN_IN_STANDARD_DEVIATIONS = 3;
 
+    private static final double MIN_UNSKEWED_FRACTION = 0.7;
+
     private final ReadRequest request;
     private final List<ReadResult> results;
     private final PriorityQueue<RowCursor> cursors;
@@ -113,6 +115,16 @@ final class BucketMerger {
             }
         }
         return createResult(rowCount, rows, boundary == null ? null : ViewBuckets.toPlainKey(boundary));
+    }
+
+    /**
+     * Returns whether {@code bucketRowLimit} has ended {@code mergedResult} far too early for chance. While a partition is emptied or
+     * filled in key order, one bucket that lags or leads holds all rows of a page, and each further read would return only its share.
+     */
+    boolean isSkewed(ReadResult mergedResult, int bucketRowLimit) {
+        return mergedResult.remainingKeys() != null
+                && mergedResult.rowCount() < MIN_UNSKEWED_FRACTION * request.rowLimit()
+                && results.stream().anyMatch(result -> result.rowCount() == bucketRowLimit);
     }
 
     /** Returns the stored key at which the unread keys of the least advanced bucket begin, or null if all finished. */

@@ -249,14 +249,30 @@ public final class ClusterDatabase implements Database {
             return CompletableFuture.completedFuture(new ReadResult(0, new byte[0], null, List.of()));
         }
         ReadRequest mergedRead = request.withKeys(buckets.limitToOneRange(keys, layout));
-        return readWithRetention(mergedRead, read -> mergeBuckets(view, buckets, read))
+        return readWithRetention(mergedRead, read -> readBucketShares(view, buckets, read))
                 .thenApply(result -> addLaterRanges(requireNonNull(result), mergedRead.keys(), keys));
     }
 
+    /** Asks each bucket for its share of the rows and, if those prove to be skewed, once more for all of them. */
+    private CompletableFuture<@Nullable ReadResult> readBucketShares(
+            Table view, ViewBuckets buckets, ReadRequest request) {
+        int bucketRowLimit = BucketMerger.computeBucketRowLimit(request.rowLimit(), buckets.getBucketCount());
+        return readEachBucket(view, buckets, request, bucketRowLimit).thenCompose(results -> {
+            BucketMerger merger = new BucketMerger(request, results);
+            ReadResult result = merger.mergeResults();
+            if (!merger.isSkewed(result, bucketRowLimit)) {
+                return CompletableFuture.completedFuture(result);
+            }
+            ReadRequest repeatedRead = request.withSnapshots(request.retention(), result.snapshotIds());
+            return readEachBucket(view, buckets, repeatedRead, request.rowLimit())
+                    .thenApply(fullResults -> new BucketMerger(request, fullResults).mergeResults());
+        });
+    }
+
     /** All buckets retain their snapshots or none does, because the next read continues in each of them. */
-    private CompletableFuture<@Nullable ReadResult> mergeBuckets(Table view, ViewBuckets buckets, ReadRequest request) {
+    private CompletableFuture<List<ReadResult>> readEachBucket(
+            Table view, ViewBuckets buckets, ReadRequest request, int rowLimit) {
         int bucketCount = buckets.getBucketCount();
-        int rowLimit = BucketMerger.computeBucketRowLimit(request.rowLimit(), bucketCount);
         SnapshotRetention retention =
                 request.retention() == SnapshotRetention.ALWAYS ? SnapshotRetention.ALWAYS : SnapshotRetention.NEVER;
         List<CompletableFuture<@Nullable ReadResult>> reads = new ArrayList<>(bucketCount);
@@ -269,12 +285,8 @@ public final class ClusterDatabase implements Database {
             reads.add(readRange(view, bucketRead.withSnapshots(retention, snapshotIds)));
         }
         return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> {
-                    List<ReadResult> results = reads.stream()
-                            .map(read -> requireNonNull(read.join()))
-                            .toList();
-                    return new BucketMerger(request, results).mergeResults();
-                });
+                .thenApply(_ ->
+                        reads.stream().map(read -> requireNonNull(read.join())).toList());
     }
 
     /** Reads stored keys that lie within one range. */

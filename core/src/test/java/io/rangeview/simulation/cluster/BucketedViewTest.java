@@ -7,17 +7,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.cluster.job.JobKind;
+import io.rangeview.request.ReadRequest;
+import io.rangeview.request.ReadResult;
+import io.rangeview.request.SnapshotRetention;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
+import io.rangeview.schema.ViewBuckets;
+import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares a view that has buckets with the same view without them. */
@@ -41,6 +48,26 @@ final class BucketedViewTest {
                     .hasSize(ROW_COUNT)
                     .isEqualTo(cluster.readPages(DRIVER_VIEW, getAllKeys(DRIVER_VIEW), false, rowLimit));
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource(SnapshotRetention.class)
+    void fillsAPageWhoseRowsAreAllInOneBucket(SnapshotRetention retention) {
+        Table view = Shipments.withBuckets(DRIVER_VIEW, 8);
+        ViewBuckets buckets = ViewBuckets.findBuckets(view);
+        cluster.createView(view);
+        IntStream.range(0, 1_000)
+                .filter(id -> buckets.computeBucket(encodeBaseKey(id)) == 0)
+                .forEach(id -> cluster.waitFor(
+                        cluster.startWrite(cluster.getMachine(0), id, List.of(createUpsert(0, HOT_DRIVER, 10)))));
+        cluster.runFor(Duration.ofSeconds(1));
+        ReadRequest request = ModelRow.createRequest(view, 0, getPartitionKeys(view), false, 80, false)
+                .withSnapshots(retention, List.of());
+
+        ReadResult page = cluster.waitFor(
+                cluster.call(cluster.getMachine(0), node -> node.getDatabase().read(request)));
+
+        assertThat(page.rowCount()).isEqualTo(80);
     }
 
     @Test
@@ -108,6 +135,10 @@ final class BucketedViewTest {
         }
         cluster.runFor(Duration.ofSeconds(1));
         return view;
+    }
+
+    private static byte[] encodeBaseKey(int id) {
+        return RowKeys.encodeRowKey(Shipments.TABLE, List.of(Values.encodeInt(id)), List.of(Values.encodeInt(0)));
     }
 
     private static KeyRange getPartitionKeys(Table view) {
