@@ -156,8 +156,9 @@ public final class RocksStores implements AutoCloseable {
     private void updatePacer(boolean hasBacklog) {
         BufferedStore.WriteVolume base = baseStore.getWriteVolume();
         BufferedStore.WriteVolume view = viewStore.getWriteVolume();
-        BufferedStore.WriteVolume volume = new BufferedStore.WriteVolume(
-                base.writeCount() + view.writeCount(), base.byteCount() + view.byteCount());
+        // Only base writes pass through the log. A view build without them has no sync to protect.
+        BufferedStore.WriteVolume volume =
+                new BufferedStore.WriteVolume(base.writeCount(), base.byteCount() + view.byteCount());
         pacer.updateRate(
                 volume.byteCount() - lastVolume.byteCount(),
                 STATISTICS_INTERVAL,
