@@ -60,7 +60,7 @@ final class PromotionMonitor {
         environment
                 .views()
                 .<TargetSegments.Readiness>callAllShards(
-                        (host, done) -> done.accept(host.getTargetSegments().computeReadiness()), reports -> {
+                        (host, done) -> done.accept(host.getTargetSegments().computeReadiness(ranges)), reports -> {
                             if (reports.stream().allMatch(report -> report.metadataVersion() >= metadata.version())) {
                                 readyVersionsByRange.clear();
                                 ranges.forEach(range -> updateRange(

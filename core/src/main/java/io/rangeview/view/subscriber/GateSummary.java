@@ -14,8 +14,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +53,7 @@ final class GateSummary {
     /** The base ranges of the groups that have the same view ranges, by status. */
     private static final class StatusIndex {
         final BitSet viewRanges;
-        final Map<StatusKey, SortedSet<Integer>> baseRangesByStatus = new LinkedHashMap<>();
+        final Map<StatusKey, BitSet> baseRangesByStatus = new LinkedHashMap<>();
 
         StatusIndex(BitSet viewRanges) {
             this.viewRanges = viewRanges;
@@ -63,9 +61,9 @@ final class GateSummary {
 
         GateStatus computeStatus() {
             GateStatus status = GateStatus.NO_SEGMENTS;
-            for (Map.Entry<StatusKey, SortedSet<Integer>> entry : baseRangesByStatus.entrySet()) {
+            for (Map.Entry<StatusKey, BitSet> entry : baseRangesByStatus.entrySet()) {
                 status =
-                        status.combine(entry.getKey().getStatus(entry.getValue().getFirst()));
+                        status.combine(entry.getKey().getStatus(entry.getValue().nextSetBit(0)));
             }
             return status;
         }
@@ -103,7 +101,7 @@ final class GateSummary {
         for (SegmentGroup group : feed.getGroups()) {
             StatusIndex index = feed.getGroups().size() == 1 ? common : getOrCreateIndex(group.getViewRanges());
             StatusKey key = StatusKey.fromGroup(group);
-            index.baseRangesByStatus.computeIfAbsent(key, _ -> new TreeSet<>()).add(baseRange);
+            index.baseRangesByStatus.computeIfAbsent(key, _ -> new BitSet()).set(baseRange);
             entries.add(new IndexEntry(index, key));
         }
         entriesByBaseRange.put(baseRange, entries);
@@ -120,8 +118,8 @@ final class GateSummary {
 
     private void removeEntry(IndexEntry entry, int baseRange) {
         StatusIndex index = entry.index();
-        Set<Integer> baseRanges = requireNonNull(index.baseRangesByStatus.get(entry.key()));
-        baseRanges.remove(baseRange);
+        BitSet baseRanges = requireNonNull(index.baseRangesByStatus.get(entry.key()));
+        baseRanges.clear(baseRange);
         if (baseRanges.isEmpty()) {
             index.baseRangesByStatus.remove(entry.key());
         }

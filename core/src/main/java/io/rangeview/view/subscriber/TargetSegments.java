@@ -158,16 +158,28 @@ public final class TargetSegments {
         });
     }
 
-    /** Leaves out the views whose first build is paused, because nobody expects them to answer. */
-    public Readiness computeReadiness() {
+    /**
+     * Returns a result that is complete only for {@code ranges}. It leaves out the views whose first build is paused, because
+     * nobody expects them to answer.
+     */
+    public Readiness computeReadiness(List<Integer> ranges) {
         Readiness readiness = new Readiness(environment.getMetadata().version(), new BitSet(), new BitSet());
         for (ViewFeeds view : registry.listViews()) {
             if (!hasPausedBuild(view.getViewId())) {
-                view.getFeeds().forEach(feed -> feed.getGroups().forEach(group -> addGroup(group, readiness)));
+                addFeedsUntilAllBusy(view, ranges, readiness);
             }
         }
         unflushedCopies.forEach(id -> readiness.busyRanges().set(id.range()));
         return readiness;
+    }
+
+    private void addFeedsUntilAllBusy(ViewFeeds view, List<Integer> ranges, Readiness readiness) {
+        for (IncomingFeed feed : view.getFeeds()) {
+            if (ranges.stream().allMatch(readiness.busyRanges()::get)) {
+                return;
+            }
+            feed.getGroups().forEach(group -> addGroup(group, readiness));
+        }
     }
 
     private void addGroup(SegmentGroup group, Readiness readiness) {
