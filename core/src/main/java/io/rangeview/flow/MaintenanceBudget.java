@@ -19,9 +19,15 @@ public final class MaintenanceBudget {
     private static final long PROBE_INTERVAL_NANOS = ServiceLimits.WRITE_LATENCY_NANOS;
     private static final long SLOW_WRITE_NANOS = 2 * ServiceLimits.WRITE_LATENCY_NANOS;
 
+    private static final long MIN_PAUSE_LAG_NANOS = ServiceLimits.MIN_REFUSAL_LAG_NANOS / 3;
+
+    /** A pause delays each chunk by at most this, so that no transfer times out. */
+    private static final long MAX_CHUNK_PAUSE_NANOS = ServiceLimits.VIEW_LAG_NANOS;
+
     private final MaintenanceBucket bucket;
     private final ShardRuntime runtime;
     private final QueueProbe probe;
+    private final MaintenancePause pause;
     private long lastChunkNanos;
     private long lastSlowWriteNanos;
     private boolean isProbing;
@@ -31,6 +37,12 @@ public final class MaintenanceBudget {
         this.runtime = runtime;
         this.lastSlowWriteNanos = runtime.getNowNanos();
         this.probe = new QueueProbe(runtime, raftLog);
+        this.pause = new MaintenancePause(runtime.getNowNanos());
+    }
+
+    /** Takes a periodic sample of how far live writes are behind, in this shard's queues or in any view range. */
+    public void recordWriteLag(long lagNanos) {
+        pause.addSample(runtime.getNowNanos(), lagNanos >= MIN_PAUSE_LAG_NANOS && bucket.hasForegroundWork());
     }
 
     /** Records that this node coordinates or serves a client's request. Cheap. */
@@ -71,7 +83,16 @@ public final class MaintenanceBudget {
     }
 
     private void addChunk(MaintenancePriority priority, long costBytes, boolean isAtMinRate, Runnable next) {
-        bucket.addChunk(new MaintenanceBucket.Chunk(priority, costBytes, isAtMinRate, runtime.loop(), next));
+        var chunk = new MaintenanceBucket.Chunk(priority, costBytes, isAtMinRate, runtime.loop(), next);
+        addChunkAfterPause(chunk, runtime.getNowNanos() + MAX_CHUNK_PAUSE_NANOS);
+    }
+
+    private void addChunkAfterPause(MaintenanceBucket.Chunk chunk, long deadlineNanos) {
+        if (pause.isPaused() && runtime.getNowNanos() - deadlineNanos < 0) {
+            runtime.loop().schedule(PROBE_INTERVAL_NANOS, () -> addChunkAfterPause(chunk, deadlineNanos));
+            return;
+        }
+        bucket.addChunk(chunk);
         lastChunkNanos = runtime.getNowNanos();
         if (!isProbing) {
             scheduleProbe();

@@ -4,7 +4,7 @@ import static io.rangeview.flow.ServiceLimits.VIEW_LAG_NANOS;
 
 /** The kinds of work that share a node's {@link MaintenanceBudget}, most urgent first. */
 public enum MaintenancePriority {
-    /** Copies that restore a replica. Its minimum rate copies a receiver's 105 GB of a 2 TB node within the hour. */
+    /** Copies that restore a replica. Half of its minimum rate copies a receiver's 105 GB of a 2 TB node within the hour. */
     RESTORE(0, 64 << 20),
 
     /** Builds and rebuilds of views, and deletes that a client waits for. */

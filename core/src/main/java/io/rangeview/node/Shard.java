@@ -330,6 +330,7 @@ final class Shard {
         long gateLagNanos = lagMeter.measureLagNanos(metadata.schema().getViews(), health.getQueueNanos());
         LoadReport load = new LoadReport(Math.max(queueLagNanos, gateLagNanos), replayMonitor.pollReplay());
         loads.publishReport(load, metadata.ranges());
+        maintenanceBudget.recordWriteLag(Math.max(queueLagNanos, loads.getMaxViewLagNanos()));
         coordinator.adjustWriteLimit();
     }
 

@@ -110,6 +110,23 @@ final class MaintenanceBudgetTest {
         assertThat(measureBytesPerSecond(RESTORE)).isPositive();
     }
 
+    @Test
+    void pausesWhileLiveWritesLagButKeepsHalfOfTheMinimumRateIfTheyAlwaysDo() {
+        workerDelayNanos = 100 * MILLISECOND;
+        recordClientRequests();
+        recordLaggingWrites();
+        copyChunks(budget, RESTORE);
+        assertThat(measureBytesPerSecond(RESTORE)).isBetween(1L, MIB);
+
+        simulator.runFor(Duration.ofSeconds(30));
+        assertThat(measureBytesPerSecond(RESTORE)).isBetween(29 * MIB, 40 * MIB);
+    }
+
+    private void recordLaggingWrites() {
+        budget.recordWriteLag(ServiceLimits.MIN_REFUSAL_LAG_NANOS);
+        simulator.schedule(LoadDirectory.TICK_NANOS, this::recordLaggingWrites);
+    }
+
     private MaintenanceBudget createBudget() {
         DirectRuntime direct = new DirectRuntime();
         ShardRuntime runtime = new ShardRuntime(
