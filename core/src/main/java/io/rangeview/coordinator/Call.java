@@ -2,6 +2,7 @@ package io.rangeview.coordinator;
 
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.coordinator.admission.ConcurrencyLimiter;
+import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
 import io.rangeview.runtime.ShardRuntime;
@@ -42,6 +43,11 @@ final class Call {
         /** Returns the node for the first attempt, or 0 for any replica. */
         default long getPreferredNodeId() {
             return ShardRuntime.NO_NODE;
+        }
+
+        /** Returns the request if it reads a view, or else null. */
+        default @Nullable ReadRequest findViewRead() {
+            return null;
         }
 
         /** Returns the node that has the request's snapshot, and gets every attempt while it is reachable, or 0. */

@@ -7,6 +7,7 @@ import io.rangeview.metrics.Counters;
 import io.rangeview.metrics.ShardStatistics;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Transport;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
@@ -14,6 +15,7 @@ import java.util.function.Supplier;
  * What the coordinator of one shard takes from its shard.
  *
  * @param metadata returns the metadata that the shard's components have been told of
+ * @param doViewsExceedCache whether this node's view replicas are larger than their cache
  * @param queueBytes the size limit of each of the shard's queues
  */
 public record CoordinatorEnvironment(
@@ -22,6 +24,7 @@ public record CoordinatorEnvironment(
         Supplier<ClusterMetadata> metadata,
         LoadDirectory loads,
         LongPredicate isSlowNode,
+        BooleanSupplier doViewsExceedCache,
         MaintenanceBudget maintenanceBudget,
         Counters counters,
         ShardStatistics statistics,

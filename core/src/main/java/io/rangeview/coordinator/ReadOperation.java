@@ -38,6 +38,11 @@ record ReadOperation(RangeRequest request, CompletableFuture<@Nullable ReadResul
     }
 
     @Override
+    public @Nullable ReadRequest findViewRead() {
+        return request instanceof RangeRequest.ViewRead viewRead ? viewRead.read() : null;
+    }
+
+    @Override
     public long getSnapshotNodeId() {
         if (request instanceof RangeRequest.ViewRead viewRead
                 && !viewRead.read().snapshotIds().isEmpty()) {

@@ -2,7 +2,9 @@ package io.rangeview.coordinator;
 
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.flow.ServiceLimits;
+import io.rangeview.request.ReadRequest;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.view.gate.CacheAffinity;
 import java.util.List;
 import java.util.Set;
 import org.agrona.collections.Long2LongHashMap;
@@ -10,6 +12,8 @@ import org.agrona.collections.Long2LongHashMap;
 /**
  * Chooses the replica for each attempt of a read, and of a write whose leader is unknown: the local one first, unless it is
  * behind, and then the reachable ones in turn.
+ *
+ * <p>Once the views have outgrown this node's cache, a page goes first to the replica that {@link CacheAffinity} names.
  *
  * <p>In the first round of a view read, a replica without a recent proof declines. When all do, that round would only
  * quadruple the reads of a cluster that already lags, so reads of that view skip it for a second.
@@ -35,8 +39,14 @@ final class ReplicaSelector {
         return defaultNodeId;
     }
 
+    int chooseFirstSlot(int range, Call.Operation operation) {
+        ReadRequest viewRead = operation.findViewRead();
+        return chooseFirstSlot(
+                range, viewRead == null ? operation.getPreferredNodeId() : findCachingReplica(range, viewRead));
+    }
+
     /** @param preferredNodeId takes precedence over this node, unless it is 0 */
-    int chooseFirstSlot(int range, long preferredNodeId) {
+    private int chooseFirstSlot(int range, long preferredNodeId) {
         ShardRuntime runtime = environment.runtime();
         List<Long> replicaIds = getReplicaIds(range);
         int preferredSlot =
@@ -82,6 +92,16 @@ final class ReplicaSelector {
                     call.getOperation().getTableId(),
                     environment.runtime().getNowNanos() + ServiceLimits.VIEW_LAG_NANOS);
         }
+    }
+
+    /** Returns the replica that caches the partition of {@code viewRead}, or 0 if that is not worth a hop. */
+    private long findCachingReplica(int range, ReadRequest viewRead) {
+        if (viewRead.rowLimit() == 1
+                || !environment.doViewsExceedCache().getAsBoolean()
+                || environment.isSlowNode().test(environment.runtime().nodeId())) {
+            return ShardRuntime.NO_NODE;
+        }
+        return CacheAffinity.findCachingReplica(environment.metadata().get(), range, viewRead);
     }
 
     /** A slow coordinator gains nothing from another replica, whose answer would pass through the same link and queues. */

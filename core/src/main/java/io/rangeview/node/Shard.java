@@ -28,6 +28,7 @@ import io.rangeview.replication.RaftHost;
 import io.rangeview.restore.RestoreShard;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.storage.Store;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.table.replica.ApplyBacklog;
@@ -160,7 +161,7 @@ final class Shard {
                 environment.viewStore(),
                 gate,
                 shared.viewControl());
-        this.coordinator = createCoordinator(viewReader, readThrottle, options);
+        this.coordinator = createCoordinator(environment.viewStore(), viewReader, readThrottle, options);
         this.replayMonitor = new ReplayMonitor(runtime, this::getMetadata, replicas);
         runtime.loop().scheduleRepeatedly(LoadDirectory.TICK_NANOS, this::publishLoad);
         raftHost.setLeadershipListener(coordinator::announceLeadership);
@@ -295,13 +296,15 @@ final class Shard {
                 cleanupSteps);
     }
 
-    private ShardCoordinator createCoordinator(ViewReader viewReader, ReadThrottle readThrottle, NodeOptions options) {
+    private ShardCoordinator createCoordinator(
+            Store viewStore, ViewReader viewReader, ReadThrottle readThrottle, NodeOptions options) {
         var environment = new CoordinatorEnvironment(
                 runtime,
                 transport,
                 this::getMetadata,
                 loads,
                 health::isSlow,
+                viewStore::exceedsScanCache,
                 maintenanceBudget,
                 shared.counters(),
                 statistics,

@@ -13,6 +13,11 @@ public interface Store extends StoreReader {
 
     StoreSnapshot openSnapshot();
 
+    /** As {@link #openSnapshot}, but scans of rows use and fill the scan cache. No other read uses that cache. */
+    default StoreSnapshot openCachingSnapshot() {
+        return openSnapshot();
+    }
+
     /** Returns when all earlier writes are durable. Cheap when they already are. */
     void flush();
 
@@ -28,6 +33,11 @@ public interface Store extends StoreReader {
     /** Returns whether flushes or compactions lag at all, so that bulk writes should slow down. Never blocks. */
     default boolean hasWriteBacklog() {
         return isNearWriteStall();
+    }
+
+    /** Returns whether the store is larger than its cache of scanned rows. Never blocks. */
+    default boolean exceedsScanCache() {
+        return false;
     }
 
     /** Starts the background work that frees the space of deleted records. A node calls this once. Never blocks. */

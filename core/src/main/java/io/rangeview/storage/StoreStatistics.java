@@ -8,4 +8,9 @@ package io.rangeview.storage;
  * @param liveBlobBytes the part of them that had references at the latest count
  * @param relocatedBlobBytes what the garbage collection has copied since the start
  */
-public record StoreStatistics(long flushBytesPerSecond, long blobBytes, long liveBlobBytes, long relocatedBlobBytes) {}
+public record StoreStatistics(
+        long flushBytesPerSecond,
+        long blobBytes,
+        long liveBlobBytes,
+        long relocatedBlobBytes,
+        ScanCacheUsage viewCache) {}

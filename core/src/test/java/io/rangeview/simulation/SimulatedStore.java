@@ -25,6 +25,7 @@ public final class SimulatedStore implements Store {
     private double automaticFlushProbability = 0.01;
     private Consumer<WriteSet> writeListener = _ -> {};
     private boolean isNearWriteStall;
+    private boolean exceedsScanCache;
     private long flushCount;
     private long automaticFlushCount;
     private long readBytes;
@@ -96,6 +97,11 @@ public final class SimulatedStore implements Store {
     }
 
     @Override
+    public boolean exceedsScanCache() {
+        return exceedsScanCache;
+    }
+
+    @Override
     public long getDiskBytes() {
         if (!Arrays.equals(measuredTrees, durableTrees)) {
             measuredTrees = durableTrees;
@@ -129,6 +135,10 @@ public final class SimulatedStore implements Store {
     /** Passes every write to {@code listener} once it is visible. */
     public void setWriteListener(Consumer<WriteSet> listener) {
         writeListener = listener;
+    }
+
+    public void setExceedsScanCache(boolean exceedsScanCache) {
+        this.exceedsScanCache = exceedsScanCache;
     }
 
     public void setNearWriteStall(boolean isNearWriteStall) {

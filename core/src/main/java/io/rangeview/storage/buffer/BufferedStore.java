@@ -4,6 +4,7 @@ import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.storage.Backlog;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.MaintenancePacer;
+import io.rangeview.storage.ScanCacheUsage;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreIterator;
@@ -16,6 +17,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +68,7 @@ final class BufferedStore implements Store, AutoCloseable {
     private final long bufferBytes;
     private final ChunkPool chunkPool;
     private final RowCache rowCache;
+    private final IntervalCache intervalCache;
     private final Thread flushThread;
 
     // The monitor guards the changes of all mutable fields.
@@ -80,10 +83,12 @@ final class BufferedStore implements Store, AutoCloseable {
     private long rotatedBytes;
     private int ticksUntilRefresh;
 
-    /** Takes over {@code database} and {@code rowCache}. The two buffers take up to {@code bufferBytes} of heap each. */
-    BufferedStore(BlobStore database, RowCache rowCache, long bufferBytes, String threadName) {
+    /** Takes over {@code database} and both caches. The two buffers take up to {@code bufferBytes} of heap each. */
+    BufferedStore(
+            BlobStore database, RowCache rowCache, IntervalCache intervalCache, long bufferBytes, String threadName) {
         this.database = database;
         this.rowCache = rowCache;
+        this.intervalCache = intervalCache;
         this.bufferBytes = bufferBytes;
         this.chunkPool = new ChunkPool(bufferBytes);
         this.layers = new Layers(createBuffer(), createBuffer(), FlushStage.DURABLE);
@@ -138,15 +143,23 @@ final class BufferedStore implements Store, AutoCloseable {
 
     @Override
     public StoreSnapshot openSnapshot() {
-        return database.resolveSnapshot(this::openLayeredSnapshot);
+        return openSnapshot(database::openSnapshot);
     }
 
-    private StoreSnapshot openLayeredSnapshot() {
+    @Override
+    public StoreSnapshot openCachingSnapshot() {
+        return openSnapshot(() -> intervalCache.openSnapshot(database::openSnapshot));
+    }
+
+    private StoreSnapshot openSnapshot(Supplier<StoreSnapshot> databaseOpener) {
+        return database.resolveSnapshot(() -> openLayeredSnapshot(databaseOpener));
+    }
+
+    private StoreSnapshot openLayeredSnapshot(Supplier<StoreSnapshot> databaseOpener) {
         while (true) {
             Layers currentLayers = layers;
             WriteBuffer flushingBuffer = currentLayers.stage() == FlushStage.COPYING ? currentLayers.previous() : null;
-            StoreSnapshot snapshot =
-                    new LayeredSnapshot(currentLayers.active(), flushingBuffer, database.openSnapshot());
+            StoreSnapshot snapshot = new LayeredSnapshot(currentLayers.active(), flushingBuffer, databaseOpener.get());
             // After a rotation, RocksDB's snapshot might hold later writes, and a pin might have come too late.
             if (layers.active() == currentLayers.active()) {
                 return snapshot;
@@ -199,6 +212,15 @@ final class BufferedStore implements Store, AutoCloseable {
         return database.getDiskBytes();
     }
 
+    @Override
+    public boolean exceedsScanCache() {
+        return getDiskBytes() > intervalCache.getCapacityBytes();
+    }
+
+    ScanCacheUsage getScanCacheUsage() {
+        return intervalCache.getUsage();
+    }
+
     BlobUsage getBlobUsage() {
         return database.getBlobUsage();
     }
@@ -243,6 +265,7 @@ final class BufferedStore implements Store, AutoCloseable {
             Thread.currentThread().interrupt();
         }
         rowCache.close();
+        intervalCache.close();
         database.close();
     }
 
@@ -314,6 +337,7 @@ final class BufferedStore implements Store, AutoCloseable {
         ThreadPriority.BACKGROUND.applyToCurrentThread();
         try {
             for (WriteBuffer buffer = takeBuffer(); buffer != null; buffer = takeBuffer()) {
+                intervalCache.beginFlush();
                 flushBuffer(buffer);
                 synchronized (monitor) {
                     layers = new Layers(layers.active(), buffer, FlushStage.DURABLE);
@@ -340,6 +364,7 @@ final class BufferedStore implements Store, AutoCloseable {
     }
 
     private void markPreviousInMemtable() {
+        intervalCache.applyBuffer(layers.previous());
         synchronized (monitor) {
             layers = new Layers(layers.active(), layers.previous(), FlushStage.IN_MEMTABLE);
         }

@@ -34,6 +34,9 @@ public final class RocksStores implements AutoCloseable {
     /** The row cache's index takes up to an eighth of this from the heap. */
     private static final long MAX_ROW_CACHE_BYTES = 4L << 30;
 
+    /** The interval cache's index takes up to a sixteenth of this from the heap. */
+    private static final long MAX_INTERVAL_CACHE_BYTES = 4L << 30;
+
     private static final Duration STATISTICS_INTERVAL = Duration.ofMillis(200);
 
     private final Cache cache;
@@ -61,7 +64,7 @@ public final class RocksStores implements AutoCloseable {
     /**
      * Opens or creates both stores.
      *
-     * @param memoryBytes native memory: half is row cache and block cache, and the rest covers flushes and compactions. The write
+     * @param memoryBytes native memory: half is row cache, interval cache and block cache, and the rest covers flushes and compactions. The write
      *     buffers take up to half as much again of the heap
      * @throws CorruptionException if a file is missing or damaged
      */
@@ -72,16 +75,29 @@ public final class RocksStores implements AutoCloseable {
         }
         RocksLibrary.load();
         long rowCacheBytes = Math.min(memoryBytes / 4, MAX_ROW_CACHE_BYTES);
-        Cache cache = new LRUCache(memoryBytes / 2 - rowCacheBytes, 3, false, 0.5);
+        long intervalCacheBytes = Math.min(memoryBytes * 3 / 16, MAX_INTERVAL_CACHE_BYTES);
+        Cache cache = new LRUCache(memoryBytes / 2 - rowCacheBytes - intervalCacheBytes, 3, false, 0.5);
         long bufferBytes = Math.min(memoryBytes / 8, MAX_BUFFER_BYTES);
         RocksOptions.startBackgroundThreads(bufferBytes);
         FlushPacer pacer = new FlushPacer();
         BufferedStore baseStore = null;
         try {
             baseStore = openStore(
-                    dataDirectory, RocksOptions.Role.BASE, cache, new RowCache(rowCacheBytes), pacer, bufferBytes);
-            BufferedStore viewStore =
-                    openStore(dataDirectory, RocksOptions.Role.VIEW, cache, new RowCache(0), pacer, bufferBytes);
+                    dataDirectory,
+                    RocksOptions.Role.BASE,
+                    cache,
+                    new RowCache(rowCacheBytes),
+                    new IntervalCache(0),
+                    pacer,
+                    bufferBytes);
+            BufferedStore viewStore = openStore(
+                    dataDirectory,
+                    RocksOptions.Role.VIEW,
+                    cache,
+                    new RowCache(0),
+                    new IntervalCache(intervalCacheBytes),
+                    pacer,
+                    bufferBytes);
             return new RocksStores(cache, pacer, baseStore, viewStore);
         } catch (RuntimeException exception) {
             if (baseStore != null) {
@@ -108,7 +124,8 @@ public final class RocksStores implements AutoCloseable {
                 pacer.getBytesPerSecond(),
                 base.fileBytes() + view.fileBytes(),
                 base.liveBytes() + view.liveBytes(),
-                base.relocatedBytes() + view.relocatedBytes());
+                base.relocatedBytes() + view.relocatedBytes(),
+                viewStore.getScanCacheUsage());
     }
 
     /** Flushes and closes both stores. Workers that still use them get a {@link StorageException}. */
@@ -132,13 +149,14 @@ public final class RocksStores implements AutoCloseable {
             RocksOptions.Role role,
             Cache cache,
             RowCache rowCache,
+            IntervalCache intervalCache,
             FlushPacer pacer,
             long bufferBytes) {
         String name = role.name().toLowerCase(Locale.ROOT);
         RocksStore database =
                 new RocksStore(dataDirectory.resolve(name), new RocksOptions(role, cache, pacer, bufferBytes));
         BlobStore blobStore = new BlobStore(database, pacer, BlobOptions.forStore(role, bufferBytes));
-        return new BufferedStore(blobStore, rowCache, bufferBytes, name + "-flush");
+        return new BufferedStore(blobStore, rowCache, intervalCache, bufferBytes, name + "-flush");
     }
 
     private void tickStores() {

@@ -38,6 +38,7 @@ public final class ViewReader {
     /** The coordinator asks other replicas meanwhile, but each of those has to wait for a new proof from the start. */
     private static final long SERIAL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1300);
 
+    private final long nodeId;
     private final EventLoop loop;
     private final Supplier<ClusterMetadata> shardMetadata;
     private final MetadataService metadataService;
@@ -71,6 +72,7 @@ public final class ViewReader {
             Store store,
             ViewGate gate,
             ViewReplicaControl control) {
+        this.nodeId = runtime.nodeId();
         this.loop = runtime.loop();
         this.shardMetadata = shardMetadata;
         this.metadataService = metadataService;
@@ -238,7 +240,7 @@ public final class ViewReader {
                 return new ReadOutcome(createRefusal(status), null);
             }
             ViewGenerations generations = gate.getGenerations(request.tableId());
-            StoreSnapshot snapshot = store.openSnapshot();
+            StoreSnapshot snapshot = shouldUseCache(read) ? store.openCachingSnapshot() : store.openSnapshot();
             ViewSnapshot retainedSnapshot = null;
             try {
                 if (gate.getCloseCount() == closeCount) {
@@ -255,6 +257,13 @@ public final class ViewReader {
                 }
             }
         }
+    }
+
+    /** The reads that another replica sheds for a few seconds would displace this one's rows for minutes. */
+    private boolean shouldUseCache(GatedRead read) {
+        return !store.exceedsScanCache()
+                || CacheAffinity.findCachingReplica(metadataService.getMetadata(), read.viewRange(), read.request())
+                        == nodeId;
     }
 
     private KeyRange getRangeKeys(GatedRead read) {

@@ -57,6 +57,9 @@ final class ClusterSimulation {
                         : ClusterShape.draw(simulator.getRandom()));
         cluster.setCostFactor(scenario.isLarge() || scenario == Scenario.SLOW_NODES ? 1 : 0);
         cluster.setWorkerPressure(Math.floorMod(seed, 3) / 2.0);
+        // With odd seeds, coordinators forward view pages although they have a replica.
+        cluster.getMachines()
+                .forEach(machine -> machine.getDisk().getViewStore().setExceedsScanCache(seed % 2 != 0));
         this.clients = new Clients(cluster);
         this.ledgerClients = workload == Workload.LEDGER ? new LedgerClients(cluster, clients) : null;
     }

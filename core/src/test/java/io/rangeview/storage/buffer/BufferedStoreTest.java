@@ -80,7 +80,7 @@ final class BufferedStoreTest {
             for (int round = 0; round < 600; round++) {
                 store.write(createWrites(random, expected));
                 if (random.nextInt(10) == 0) {
-                    versions.addLast(new Version(store.openSnapshot(), new TreeMap<>(expected)));
+                    versions.addLast(new Version(store.openCachingSnapshot(), new TreeMap<>(expected)));
                 }
                 if (!versions.isEmpty() && round % 20 == 0) {
                     versions.getLast()
@@ -104,7 +104,7 @@ final class BufferedStoreTest {
         WriteSet writes = new WriteSet();
         writes.put(Family.ROWS, new byte[] {1}, new byte[] {1});
         try (BufferedStore store = openStore(30_000);
-                StoreSnapshot snapshot = store.openSnapshot()) {
+                StoreSnapshot snapshot = store.openCachingSnapshot()) {
             for (int rotation = 0; rotation < 2; rotation++) {
                 assertThat(snapshot.pinsObsoleteMemory()).isFalse();
                 store.write(writes);
@@ -142,9 +142,9 @@ final class BufferedStoreTest {
         try (BufferedStore store = openStore(100 << 20)) {
             writeKeys(store, 0, 20_000, new byte[1], expected);
             store.flush();
-            Version beforeDeletion = new Version(store.openSnapshot(), new TreeMap<>(expected));
+            Version beforeDeletion = new Version(store.openCachingSnapshot(), new TreeMap<>(expected));
             writeKeys(store, keptCount, 20_000 - keptCount, null, expected);
-            Version afterDeletion = new Version(store.openSnapshot(), new TreeMap<>(expected));
+            Version afterDeletion = new Version(store.openCachingSnapshot(), new TreeMap<>(expected));
             writeKeys(store, 9_000, 9_010, new byte[2], expected);
 
             for (int round = 0; round < 2; round++) {
@@ -235,7 +235,8 @@ final class BufferedStoreTest {
         int previousRound = 0;
         while (previousRound < lastRound) {
             List<Integer> rounds = new ArrayList<>();
-            try (StoreIterator iterator = store.openIterator(Family.ROWS, new byte[0], END_KEY, false, false)) {
+            try (StoreSnapshot snapshot = store.openCachingSnapshot();
+                    StoreIterator iterator = snapshot.openIterator(Family.ROWS, new byte[0], END_KEY, false, false)) {
                 while (iterator.next()) {
                     rounds.add(ByteBuffer.wrap(iterator.getValue()).getInt());
                 }
@@ -252,6 +253,7 @@ final class BufferedStoreTest {
         return new BufferedStore(
                 new BlobStore(openDatabase(), pacer, new BlobOptions(bufferBytes, 0, 0)),
                 new RowCache(256 << 10),
+                new IntervalCache(256 << 10),
                 bufferBytes,
                 "test-flush");
     }

@@ -13,6 +13,7 @@ import io.rangeview.metrics.TableLatencies;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Table;
+import io.rangeview.storage.ScanCacheUsage;
 import io.rangeview.storage.StoreStatistics;
 import io.rangeview.view.subscriber.SegmentCounts;
 import java.util.Comparator;
@@ -247,6 +248,10 @@ public record NodeMetrics(
         metrics.addGauge("blob_live_bytes", "Their part that was in use at the latest count.", stores.liveBlobBytes());
         metrics.addCounter(
                 "blob_relocated_bytes", "Large cells that garbage collection has copied.", stores.relocatedBlobBytes());
+        ScanCacheUsage viewCache = stores.viewCache();
+        metrics.addCounter("view_cache_hits", "View reads that needed no table file.", viewCache.hitCount());
+        metrics.addCounter("view_cache_misses", "View reads that needed table files.", viewCache.missCount());
+        metrics.addGauge("view_cache_bytes", "Memory of the cached view rows.", viewCache.usedBytes());
     }
 
     private void addResourceMetrics(MetricSet metrics) {

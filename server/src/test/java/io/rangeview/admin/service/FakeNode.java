@@ -31,6 +31,7 @@ import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.ViewDefinition;
 import io.rangeview.server.backup.LocationStorage;
+import io.rangeview.storage.ScanCacheUsage;
 import io.rangeview.storage.StoreStatistics;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.transport.netty.TrafficFilter;
@@ -226,7 +227,7 @@ final class FakeNode implements AdministeredNode, MetadataService {
 
     @Override
     public DiskStatistics getDiskStatistics() {
-        return new DiskStatistics(LatencyHistogram.EMPTY, new StoreStatistics(0, 0, 0, 0));
+        return new DiskStatistics(LatencyHistogram.EMPTY, new StoreStatistics(0, 0, 0, 0, new ScanCacheUsage(0, 0, 0)));
     }
 
     @Override

@@ -1,0 +1,29 @@
+package io.rangeview.storage.buffer;
+
+import io.rangeview.schema.KeyRange;
+
+/** All records of a key range, as an entry of an {@link IntervalMap}. The records never change. */
+final class CachedInterval {
+    final KeyRange keys;
+
+    /** The first epoch of the {@link IntervalCache} whose snapshots may read the records. */
+    final long epoch;
+
+    final int[] blocks;
+    final int byteCount;
+    final int checksum;
+
+    /** Set before {@code blocks} are freed. */
+    volatile boolean isRemoved;
+
+    /** The number of flushes that have rewritten these keys since they were last read. */
+    volatile int unreadRewriteCount;
+
+    CachedInterval(KeyRange keys, long epoch, int[] blocks, int byteCount, int checksum) {
+        this.keys = keys;
+        this.epoch = epoch;
+        this.blocks = blocks;
+        this.byteCount = byteCount;
+        this.checksum = checksum;
+    }
+}
