@@ -9,13 +9,15 @@ record ChainReport(Kind kind, int range, int epoch, long index, long chain) impl
     private static final Kind[] KINDS = Kind.values();
 
     enum Kind {
-        /** Asks for an {@link #ANNOUNCEMENT} at the same index. */
+        /** Asks for a {@link #REPLY} at the same index. */
         CHECK,
         ANNOUNCEMENT,
         /** A chain that two voters agree on. A receiver with another value has drifted. */
         MAJORITY,
         /** Asks the receiver to keep its change log after the index. The chain is unused. */
-        PIN
+        PIN,
+        /** Answers a check, or an announcement to a leader that has withheld its own. */
+        REPLY
     }
 
     @Override

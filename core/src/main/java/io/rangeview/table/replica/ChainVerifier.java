@@ -18,10 +18,16 @@ import org.slf4j.LoggerFactory;
  *
  * <p>One match is enough, and the leader applies first. So a follower announces each chain to the leader, and to the other followers only
  * once in a check interval, which their {@link AbsenceDetector} needs, or while it disagrees with a voter.
+ *
+ * <p>Under pressure, a follower's batch spans many of the leader's ({@link ApplyPacer}), and needs only the last of their chains. So
+ * the leader then withholds its announcements, and answers those of the followers.
  */
 public final class ChainVerifier {
     private static final Logger LOGGER = LoggerFactory.getLogger(ChainVerifier.class);
     private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** Below this, the followers' delay is too short to pay for the round trip that a reply adds to the view lag. */
+    private static final double MIN_WITHHOLDING_PRESSURE = 0.25;
 
     private final ShardRuntime runtime;
     private final ChainSender sender;
@@ -36,6 +42,7 @@ public final class ChainVerifier {
     private long lastCheckNanos;
     private long lastBroadcastNanos;
     private long mismatchIndex;
+    private long lastWithheldNanos;
 
     ChainVerifier(ShardRuntime runtime, ChainSender sender, BaseReplica replica, ReplicaObserver observer) {
         this.runtime = runtime;
@@ -45,6 +52,7 @@ public final class ChainVerifier {
         this.openingIndex = replica.getAppliedIndex();
         this.lastCheckNanos = runtime.getNowNanos() - CHECK_INTERVAL_NANOS;
         this.lastBroadcastNanos = lastCheckNanos;
+        this.lastWithheldNanos = lastCheckNanos;
     }
 
     /** Waits until the replica has applied {@code index} and its chain has matched at that index or later. */
@@ -73,12 +81,16 @@ public final class ChainVerifier {
         return followerLag.getLagNanos(runtime.getNowNanos());
     }
 
-    /** Announces the chain after a batch with view deltas. Its recipients do the same, so no reply is needed. */
+    /** Announces the chain after a batch with view deltas. Its recipients do the same, or reply if they have not. */
     void announceChain() {
         if (replica.isClosed()) {
             return;
         }
         ChainReport report = startReport(ChainReport.Kind.ANNOUNCEMENT);
+        if (mayWithholdAnnouncement()) {
+            lastWithheldNanos = runtime.getNowNanos();
+            return;
+        }
         for (long nodeId : selectAnnouncementRecipients()) {
             if (nodeId != runtime.nodeId()) {
                 // Only view deltas wait for it. A read that needs a confirmation starts a check.
@@ -102,9 +114,9 @@ public final class ChainVerifier {
     }
 
     void handleReport(long senderId, ChainReport report) {
-        if (report.kind() != ChainReport.Kind.ANNOUNCEMENT) {
+        if (report.kind() == ChainReport.Kind.CHECK || report.kind() == ChainReport.Kind.MAJORITY) {
             replica.requestApply(report.index());
-        } else if (report.index() <= verifiedIndex) {
+        } else if (report.index() <= verifiedIndex && !isAnnouncementAwaitingReply(report)) {
             return;
         }
         replica.addApplyWaiter(report.index(), isApplied -> {
@@ -150,7 +162,18 @@ public final class ChainVerifier {
         if (isOnlyVoter(replica.getRaftGroup().getMembership())) {
             markVerified(index, chain);
         }
-        return new ChainReport(kind, replica.getRange(), replica.getEpoch(), index, chain);
+        return createReport(kind, index, chain);
+    }
+
+    private boolean mayWithholdAnnouncement() {
+        return replica.getRaftGroup().isLeader()
+                && runtime.foregroundWorkers().getPressure() >= MIN_WITHHOLDING_PRESSURE
+                && runtime.getNowNanos() - lastBroadcastNanos < CHECK_INTERVAL_NANOS;
+    }
+
+    private boolean isAnnouncementAwaitingReply(ChainReport report) {
+        return report.kind() == ChainReport.Kind.ANNOUNCEMENT
+                && runtime.getNowNanos() - lastWithheldNanos < CHECK_INTERVAL_NANOS;
     }
 
     private List<Long> selectAnnouncementRecipients() {
@@ -177,7 +200,9 @@ public final class ChainVerifier {
 
     private void compareChains(long senderId, ChainReport report, long ownChain) {
         if (report.kind() == ChainReport.Kind.CHECK) {
-            sendReport(senderId, ChainReport.Kind.ANNOUNCEMENT, report.index(), ownChain);
+            sendReport(senderId, ChainReport.Kind.REPLY, report.index(), ownChain);
+        } else if (isAnnouncementAwaitingReply(report)) {
+            sender.sendDeferrable(senderId, createReport(ChainReport.Kind.REPLY, report.index(), ownChain));
         }
         if (!replica.getRaftGroup().getMembership().isVoter(senderId)) {
             if (report.chain() != ownChain) {
@@ -227,7 +252,11 @@ public final class ChainVerifier {
 
     private void sendReport(long nodeId, ChainReport.Kind kind, long index, long chain) {
         if (nodeId != runtime.nodeId()) {
-            sender.sendNow(nodeId, new ChainReport(kind, replica.getRange(), replica.getEpoch(), index, chain));
+            sender.sendNow(nodeId, createReport(kind, index, chain));
         }
+    }
+
+    private ChainReport createReport(ChainReport.Kind kind, long index, long chain) {
+        return new ChainReport(kind, replica.getRange(), replica.getEpoch(), index, chain);
     }
 }

@@ -19,6 +19,8 @@ import java.util.Set;
  * <p>Invariant: the stream of every live feed has been given all of that feed's deltas up to {@link #getReleasedPosition}.
  */
 final class RangeSource {
+    private static final long MAX_SHARED_FRAME_BYTES = 64 << 10;
+
     private final BaseReplica replica;
     private final RecentDeltas.RangeDeltas recentDeltas;
     private final FeedIndex feedIndex;
@@ -28,6 +30,43 @@ final class RangeSource {
     private RangeSchema checkedSchema;
     private int liveFeedCount;
     private long confirmedRound;
+
+    /** The deltas from one released position to the next. Small batches share their frames. */
+    private final class Release {
+        private final long afterIndex;
+        private final List<OutgoingFeed> dueFeeds = new ArrayList<>();
+        private FeedPosition end = released;
+        private long byteCount;
+
+        Release(long afterIndex) {
+            this.afterIndex = afterIndex;
+        }
+
+        void addBatch(DeltaBatch batch) {
+            for (ViewDelta delta : batch.deltas()) {
+                if (delta.index() > afterIndex && delta.index() <= released.cursor()) {
+                    feedIndex.distributeDelta(replica.getRange(), delta, dueFeeds);
+                    byteCount += delta.mutation().getByteCount();
+                }
+            }
+            end = getReleasedEnd(batch);
+            if (byteCount >= MAX_SHARED_FRAME_BYTES) {
+                sendFrames();
+            }
+        }
+
+        void sendFrames() {
+            for (OutgoingFeed feed : dueFeeds) {
+                if (feed.getSender().isLiveQueueFull()) {
+                    control.rejectFeed(feed, RejectionCause.QUEUE_FULL);
+                } else {
+                    feed.sendLiveFrame(end);
+                }
+            }
+            dueFeeds.clear();
+            byteCount = 0;
+        }
+    }
 
     RangeSource(BaseReplica replica, RecentDeltas.RangeDeltas recentDeltas, FeedIndex feedIndex, FeedControl control) {
         this.replica = replica;
@@ -157,23 +196,9 @@ final class RangeSource {
                     .filter(feed -> feed.getStage() == OutgoingFeed.Stage.LIVE && !canStartLiveFrames(feed))
                     .forEach(feed -> control.rejectFeed(feed, RejectionCause.QUEUE_FULL));
         }
-        recentDeltas.releaseBatches(verifiedIndex, batch -> sendReleasedDeltas(batch, previousIndex));
-    }
-
-    private void sendReleasedDeltas(DeltaBatch batch, long afterIndex) {
-        List<OutgoingFeed> dueFeeds = new ArrayList<>();
-        for (ViewDelta delta : batch.deltas()) {
-            if (delta.index() > afterIndex && delta.index() <= released.cursor()) {
-                feedIndex.distributeDelta(replica.getRange(), delta, dueFeeds);
-            }
-        }
-        for (OutgoingFeed feed : dueFeeds) {
-            if (feed.getSender().isLiveQueueFull()) {
-                control.rejectFeed(feed, RejectionCause.QUEUE_FULL);
-            } else {
-                feed.sendLiveFrame(getReleasedEnd(batch));
-            }
-        }
+        Release release = new Release(previousIndex);
+        recentDeltas.releaseBatches(verifiedIndex, release::addBatch);
+        release.sendFrames();
     }
 
     private FeedPosition getReleasedEnd(DeltaBatch batch) {
