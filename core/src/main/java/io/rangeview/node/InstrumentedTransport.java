@@ -1,5 +1,6 @@
 package io.rangeview.node;
 
+import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.Encodable;
 import io.rangeview.metrics.Counters;
 import io.rangeview.table.FaultInjector;
@@ -7,6 +8,7 @@ import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the messages to other nodes, and discards the incoming ones that the {@link FaultInjector} asks for. */
@@ -15,10 +17,18 @@ record InstrumentedTransport(Transport delegate, long localNodeId, FaultInjector
     @Override
     public void setHandler(Channel channel, MessageHandler handler) {
         delegate.setHandler(channel, (senderId, reader) -> {
-            if (faults.consumeDroppedMessage(channel)) {
-                counters.increment(Counters.Counter.DROPPED_MESSAGES);
-            } else {
+            if (!consumeDroppedMessage(channel)) {
                 handler.handleMessage(senderId, reader);
+            }
+        });
+    }
+
+    @Override
+    public <T extends Encodable> void setDecodingHandler(
+            Channel channel, Class<T> type, Function<ByteReader, T> decoder, DecodedMessageHandler<T> handler) {
+        delegate.setDecodingHandler(channel, type, decoder, (senderId, message) -> {
+            if (!consumeDroppedMessage(channel)) {
+                handler.handleMessage(senderId, message);
             }
         });
     }
@@ -84,6 +94,14 @@ record InstrumentedTransport(Transport delegate, long localNodeId, FaultInjector
     @Override
     public void setPeerAddresses(List<InetSocketAddress> addresses) {
         delegate.setPeerAddresses(addresses);
+    }
+
+    private boolean consumeDroppedMessage(Channel channel) {
+        boolean isDropped = faults.consumeDroppedMessage(channel);
+        if (isDropped) {
+            counters.increment(Counters.Counter.DROPPED_MESSAGES);
+        }
+        return isDropped;
     }
 
     private void countMessage(long recipientId) {

@@ -4,6 +4,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.Encodable;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,12 @@ public interface Transport {
     interface MessageHandler {
         /** Handles one message. The bytes behind {@code reader} are valid only during this call. */
         void handleMessage(long senderId, ByteReader reader);
+    }
+
+    /** Receives the decoded messages of one channel. */
+    @FunctionalInterface
+    interface DecodedMessageHandler<T> {
+        void handleMessage(long senderId, T message);
     }
 
     /** Observes {@link #isReachable}. */
@@ -70,6 +77,15 @@ public interface Transport {
     void runWhenBulkWritable(long nodeId, Runnable sender);
 
     void setHandler(Channel channel, MessageHandler handler);
+
+    /**
+     * Like {@link #setHandler}, for a channel whose messages are immutable instances of {@code type}, and whose senders bound the
+     * bytes in flight. Messages from this node to itself may then skip encoding.
+     */
+    default <T extends Encodable> void setDecodingHandler(
+            Channel channel, Class<T> type, Function<ByteReader, T> decoder, DecodedMessageHandler<T> handler) {
+        setHandler(channel, (senderId, reader) -> handler.handleMessage(senderId, decoder.apply(reader)));
+    }
 
     void addPeerListener(PeerListener listener);
 

@@ -10,7 +10,11 @@ import io.rangeview.transport.DeferralSchedule;
 import io.rangeview.transport.Transport;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Transport} of one shard. {@link Preamble} describes the wire protocol. */
@@ -18,6 +22,7 @@ public final class NettyTransport implements Transport {
     private final long nodeId;
     private final NettyEventLoop loop;
     private final @Nullable MessageHandler[] handlers = new MessageHandler[Channel.values().length];
+    private final Map<Channel, Consumer<Encodable>> localHandlers = new EnumMap<>(Channel.class);
     private final PeerTable peers = new PeerTable();
     private final List<Connection> unflushedConnections = new ArrayList<>();
     private final List<Connection> deferredConnections = new ArrayList<>();
@@ -40,7 +45,7 @@ public final class NettyTransport implements Transport {
     public void send(long recipientId, Channel channel, Encodable message) {
         loop.recordMessage();
         if (recipientId == nodeId) {
-            localQueue.queueFrame(channel.ordinal(), message);
+            sendLocally(channel, message);
             return;
         }
         Connection connection = peers.findConnection(recipientId);
@@ -85,7 +90,7 @@ public final class NettyTransport implements Transport {
         loop.recordMessage();
         Connection connection = peers.findConnection(recipientId);
         if (recipientId == nodeId) {
-            localQueue.queueFrame(channel.ordinal(), message);
+            sendLocally(channel, message);
         } else if (connection != null) {
             connection.queueBulkFrame(channel.ordinal(), message);
         }
@@ -106,6 +111,13 @@ public final class NettyTransport implements Transport {
     @Override
     public void setHandler(Channel channel, MessageHandler handler) {
         handlers[channel.ordinal()] = handler;
+    }
+
+    @Override
+    public <T extends Encodable> void setDecodingHandler(
+            Channel channel, Class<T> type, Function<ByteReader, T> decoder, DecodedMessageHandler<T> handler) {
+        Transport.super.setDecodingHandler(channel, type, decoder, handler);
+        localHandlers.put(channel, message -> handler.handleMessage(nodeId, type.cast(message)));
     }
 
     @Override
@@ -152,6 +164,15 @@ public final class NettyTransport implements Transport {
         connectionManager.handleTick();
         localQueue.shrinkBuffers();
         loop.setNodeCount(peers.getConnectionCount() + 1);
+    }
+
+    private void sendLocally(Channel channel, Encodable message) {
+        Consumer<Encodable> handler = localHandlers.get(channel);
+        if (handler == null) {
+            localQueue.queueFrame(channel.ordinal(), message);
+        } else {
+            loop.execute(() -> handler.accept(message));
+        }
     }
 
     private void flushConnections() {

@@ -3,7 +3,6 @@ package io.rangeview.view.subscriber;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.cluster.RangePlacement;
-import io.rangeview.codec.ByteReader;
 import io.rangeview.metrics.Counters;
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.ShardRuntime;
@@ -71,7 +70,8 @@ final class SubscriptionManager {
                 writer::markProofsChanged);
         this.nextUrgentProbeNanos = runtime.getNowNanos();
         this.lastProofRequestNanos = runtime.getNowNanos() - StreamTiming.PROOF_TIMEOUT_NANOS;
-        transport.setHandler(Channel.FEED_SUBSCRIBER, this::handleMessage);
+        transport.setDecodingHandler(
+                Channel.FEED_SUBSCRIBER, SubscriberMessage.class, SubscriberMessage::readFrom, this::handleMessage);
         transport.addPeerListener(this::handleReachabilityChange);
         runtime.loop().scheduleRepeatedly(StreamTiming.PROBE_INTERVAL_NANOS, this::handleTick);
     }
@@ -191,8 +191,7 @@ final class SubscriptionManager {
         }
     }
 
-    private void handleMessage(long senderId, ByteReader reader) {
-        SubscriberMessage message = SubscriberMessage.readFrom(reader);
+    private void handleMessage(long senderId, SubscriberMessage message) {
         IncomingStream stream = streamsBySourceId.get(senderId);
         if (stream == null || stream.getId() != message.streamId()) {
             if (!message.isReset()) {

@@ -1,10 +1,12 @@
 package io.rangeview.transport.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.rangeview.codec.Encodable;
 import io.rangeview.runtime.netty.SocketProvider;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
@@ -20,6 +22,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -74,6 +78,26 @@ class NettyTransportTest {
         });
         assertThat(wasDeliveredInsideSend).isFalse();
         assertThat(node.deliveries.take().payload()).containsExactly(7);
+    }
+
+    @Test
+    void passesItsOwnMessagesToADecodingHandlerInOrderWithoutEncodingThem() throws Exception {
+        TransportNode node = startNode(1);
+        BlockingQueue<Encodable> received = new LinkedBlockingQueue<>();
+        Encodable liveMessage = _ -> fail("the live message was encoded");
+        Encodable bulkMessage = _ -> fail("the bulk message was encoded");
+        boolean wasDeliveredInsideSend = node.callOnShard(0, transport -> {
+            transport.setDecodingHandler(
+                    Channel.FEED_SUBSCRIBER,
+                    Encodable.class,
+                    _ -> fail("a message was decoded"),
+                    (_, message) -> received.add(message));
+            transport.sendDeferrable(1, Channel.FEED_SUBSCRIBER, liveMessage);
+            transport.sendBulk(1, Channel.FEED_SUBSCRIBER, bulkMessage);
+            return !received.isEmpty();
+        });
+        assertThat(wasDeliveredInsideSend).isFalse();
+        assertThat(List.of(received.take(), received.take())).containsExactly(liveMessage, bulkMessage);
     }
 
     @Test
