@@ -26,6 +26,9 @@ public final class NodeHealth {
     private static final long NOTICE_INTERVAL_NANOS = 4 * ROUND_NANOS;
     private static final long NOTICE_LIFETIME_NANOS = 4 * NOTICE_INTERVAL_NANOS;
 
+    /** A backlog is sampled once a round, so a peer that reports none may have almost a round of it. */
+    private static final long MIN_SLOW_BACKLOG_NANOS = SlownessDetector.MIN_SLOW_RATIO * ROUND_NANOS;
+
     private final ShardRuntime runtime;
     private final Transport transport;
     private final QueueProbe probe;
@@ -66,10 +69,12 @@ public final class NodeHealth {
     private void runRound() {
         long nowNanos = runtime.getNowNanos();
         noticeNanosByNodeId.values().removeIf(noticeNanos -> nowNanos - noticeNanos > NOTICE_LIFETIME_NANOS);
-        delayNanos = roundTripNanos + measureQueueNanos(nowNanos) + applyBacklogNanos.getAsLong();
+        long writeDelayNanos = roundTripNanos + measureQueueNanos(nowNanos);
+        long backlogNanos = applyBacklogNanos.getAsLong();
+        delayNanos = writeDelayNanos + backlogNanos;
         List<Long> peerIds = transport.getReachablePeers();
         if (!peerIds.isEmpty()) {
-            judgeDelay(nowNanos);
+            judgeDelay(nowNanos, backlogNanos < MIN_SLOW_BACKLOG_NANOS ? writeDelayNanos : delayNanos);
             sendPings(nowNanos, peerIds);
         }
         if (detector.isSlow() && nowNanos - nextNoticeNanos >= 0) {
@@ -92,10 +97,10 @@ public final class NodeHealth {
         return probeNanos;
     }
 
-    private void judgeDelay(long nowNanos) {
+    private void judgeDelay(long nowNanos, long judgedDelayNanos) {
         boolean wasSlow = detector.isSlow();
         long peerDelayNanos = Math.max(latestPeerDelayNanos, previousPeerDelayNanos);
-        detector.addSample(nowNanos, delayNanos, peerDelayNanos);
+        detector.addSample(nowNanos, judgedDelayNanos, peerDelayNanos);
         if (detector.isSlow() && !wasSlow) {
             LOGGER.info(
                     "Shard {} is slow and hands over its work: its delay is {} ms, of which {} ms are a round trip and {} ms the workers and the log's sync, against {} ms on its peers",

@@ -16,10 +16,10 @@ import java.util.concurrent.TimeUnit;
  */
 final class SlownessDetector {
     static final long MIN_RECOVERY_NANOS = ServiceLimits.MAX_VIEW_LAG_NANOS;
+    static final int MIN_SLOW_RATIO = 4;
 
     private static final long MAX_RECOVERY_NANOS = TimeUnit.MINUTES.toNanos(5);
     private static final long MIN_SLOW_DELAY_NANOS = ServiceLimits.WRITE_LATENCY_NANOS / 2;
-    private static final int MIN_SLOW_RATIO = 4;
     private static final int WINDOW_MASK = 0xFF;
     private static final int MIN_SLOW_SAMPLE_COUNT = 6;
 
