@@ -1,10 +1,14 @@
 package io.rangeview.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.cluster.InternalCommand.AdvanceMove;
 import io.rangeview.raft.Membership;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Transport;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,6 +31,9 @@ public final class ReplicaReconciler {
 
     private static final int MAX_TRANSFERS_PER_TICK = 4;
 
+    /** A settled range changes only through an election, and a new leader waits longer than this before a transfer anyway. */
+    private static final int TICKS_PER_FULL_PASS = 5;
+
     private static final class HeldRange {
         RangePlacement placement;
         long reportedVersion;
@@ -44,6 +51,8 @@ public final class ReplicaReconciler {
     private final IntFunction<@Nullable LocalReplica> localReplicas;
     private final LongPredicate isSlow;
     private final Map<Integer, HeldRange> heldRanges = new TreeMap<>();
+    private List<Integer> unsettledRanges = List.of();
+    private int ticksUntilFullPass;
     private int remainingTransferCount;
 
     /** Creates a reconciler. {@code localReplicas} returns the open replica of a range, or null; {@code isSlow} tests a node id. */
@@ -63,13 +72,26 @@ public final class ReplicaReconciler {
     /** Starts reconciling. Any thread may call it. */
     public void start() {
         metadataService.addListener(runtime.loop(), this::handleMetadata);
-        runtime.loop().scheduleRepeatedly(TICK_NANOS, () -> {
-            remainingTransferCount = MAX_TRANSFERS_PER_TICK;
-            heldRanges.forEach(this::reconcileRange);
-        });
+        runtime.loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
+    }
+
+    private void handleTick() {
+        remainingTransferCount = MAX_TRANSFERS_PER_TICK;
+        Collection<Integer> dueRanges = unsettledRanges;
+        if (--ticksUntilFullPass <= 0 || isSlow.test(runtime.nodeId())) {
+            ticksUntilFullPass = TICKS_PER_FULL_PASS;
+            dueRanges = heldRanges.keySet();
+        }
+        unsettledRanges = new ArrayList<>();
+        for (Integer range : dueRanges) {
+            if (!reconcileRange(range, requireNonNull(heldRanges.get(range)))) {
+                unsettledRanges.add(range);
+            }
+        }
     }
 
     private void handleMetadata(ClusterMetadata metadata) {
+        ticksUntilFullPass = 0;
         List<RangePlacement> ranges = metadata.ranges();
         for (int range = runtime.shardIndex(); range < ranges.size(); range += runtime.shardCount()) {
             RangePlacement placement = ranges.get(range);
@@ -86,10 +108,11 @@ public final class ReplicaReconciler {
         }
     }
 
-    private void reconcileRange(int range, HeldRange held) {
+    /** Returns whether the range is settled: it has no move, and this node follows or is its preferred leader. */
+    private boolean reconcileRange(int range, HeldRange held) {
         LocalReplica replica = localReplicas.apply(range);
         if (replica == null) {
-            return;
+            return false;
         }
         ReplicaMove move = held.placement.move();
         boolean isCopyTarget = move != null && move.awaitsTarget() && move.targetId() == runtime.nodeId();
@@ -99,9 +122,12 @@ public final class ReplicaReconciler {
         RaftGroup group = replica.getRaftGroup();
         if (!group.isLeader() || !reconcileMembership(range, held, group)) {
             held.leadership.clearTarget();
-        } else if (remainingTransferCount > 0 && held.leadership.transferIfDue(held.placement, group)) {
+            return move == null && !group.isLeader();
+        }
+        if (remainingTransferCount > 0 && held.leadership.transferIfDue(held.placement, group)) {
             remainingTransferCount--;
         }
+        return move == null && held.placement.preferredLeaderId() == runtime.nodeId();
     }
 
     /** Takes the next step toward the expected membership, and returns whether none is outstanding. */

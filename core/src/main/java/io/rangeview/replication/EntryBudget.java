@@ -17,6 +17,7 @@ final class EntryBudget {
     private long maxBytes = Long.MAX_VALUE;
     private long equalShareBytes = Long.MAX_VALUE;
     private long loadBytes;
+    private boolean isCacheEmpty;
 
     EntryBudget(ShardRuntime runtime, RaftLog raftLog) {
         this.runtime = runtime;
@@ -25,11 +26,15 @@ final class EntryBudget {
 
     void setMaxBytes(long byteCount) {
         maxBytes = byteCount;
+        markCacheChanged();
     }
 
     /** Any group may use the free part of the cache until the next call. If none is free, each gets an equal share. */
     void divideCache(Collection<HostedGroup> groups) {
         equalShareBytes = maxBytes / Math.max(groups.size(), 1);
+        if (isCacheEmpty) {
+            return;
+        }
         long freeBytes = maxBytes;
         for (HostedGroup group : groups) {
             freeBytes -= group.getCachedBytes();
@@ -37,6 +42,12 @@ final class EntryBudget {
         for (HostedGroup group : groups) {
             group.limitCachedBytes(freeBytes < 0 ? equalShareBytes : group.getCachedBytes() + freeBytes);
         }
+        isCacheEmpty = freeBytes == maxBytes;
+    }
+
+    /** Notes that a group has opened or has cached more entries. Until then, {@link #divideCache} skips an empty cache. */
+    void markCacheChanged() {
+        isCacheEmpty = false;
     }
 
     /**

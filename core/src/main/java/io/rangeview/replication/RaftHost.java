@@ -106,6 +106,7 @@ public final class RaftHost {
         GroupLog log = new GroupLog(raftLog, keys, groupId);
         HostedGroup group = new HostedGroup(context, groupId, epoch, log, applied, stateMachine);
         groups.put(groupId, group);
+        entryBudget.markCacheChanged();
         group.maintainLog();
         group.scheduleFlush();
         return group;

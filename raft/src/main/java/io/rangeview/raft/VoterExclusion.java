@@ -46,6 +46,9 @@ final class VoterExclusion {
     @Nullable
     Membership findNextMembership() {
         Membership current = replica.getMembership();
+        if (current.suspendedVoters().isEmpty() && !hasAbsentMember()) {
+            return null;
+        }
         boolean hasActiveMajority =
                 current.hasMajority(nodeId -> !current.suspendedVoters().contains(nodeId) && isActive(nodeId));
         List<Long> suspendedIds = new ArrayList<>();
@@ -74,8 +77,20 @@ final class VoterExclusion {
 
     private boolean isAbsent(long nodeId) {
         ReplicationStream stream = members.findStream(nodeId);
-        return stream != null
-                && members.getTickCount() - stream.progress.responseTick.getVerifiedValue()
-                        >= replica.options.getExclusionTicks();
+        return stream != null && isAbsent(stream);
+    }
+
+    private boolean isAbsent(ReplicationStream stream) {
+        return members.getTickCount() - stream.progress.responseTick.getVerifiedValue()
+                >= replica.options.getExclusionTicks();
+    }
+
+    private boolean hasAbsentMember() {
+        for (ReplicationStream stream : members.getStreams()) {
+            if (isAbsent(stream)) {
+                return true;
+            }
+        }
+        return false;
     }
 }
