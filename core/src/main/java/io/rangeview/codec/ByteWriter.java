@@ -105,8 +105,8 @@ public final class ByteWriter {
 
     public <T> ByteWriter writeList(List<T> elements, BiConsumer<T, ByteWriter> elementEncoder) {
         writeVarLong(elements.size());
-        for (T element : elements) {
-            elementEncoder.accept(element, this);
+        for (int index = 0; index < elements.size(); index++) { // Most lists are empty or have one element.
+            elementEncoder.accept(elements.get(index), this);
         }
         return this;
     }

@@ -1,7 +1,6 @@
 package io.rangeview.metrics;
 
 import io.rangeview.runtime.Clock;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * so far divided by {@link #SAMPLE_RATIO}, and a sample counts for its distance. So a few accesses are counted exactly,
  * and a million take about 8,000 samples. The distances are random, so a periodic workload does not bias the result.
  *
- * <p>Samples go into a Misra-Gries summary of {@link #CAPACITY} counters. It never overcounts, and undercounts by at most
+ * <p>Samples go into a Misra-Gries summary of {@link #CAPACITY} to twice as many counters. It never overcounts, and undercounts by at most
  * 1/{@link #CAPACITY} of the window's accesses.
  */
 public final class PartitionSampler {
@@ -72,11 +71,13 @@ public final class PartitionSampler {
         return rates;
     }
 
+    /** Evicts half of the counters at once. Weights differ, so subtracting the minimum would evict one for each sample. */
     private void evictIfFull() {
-        if (counts.size() > CAPACITY) {
-            long minCount = Collections.min(counts.values());
-            counts.replaceAll((_, count) -> count - minCount);
-            counts.values().removeIf(count -> count == 0);
+        if (counts.size() >= 2 * CAPACITY) {
+            long medianCount =
+                    counts.values().stream().mapToLong(Long::longValue).sorted().toArray()[CAPACITY - 1];
+            counts.values().removeIf(count -> count <= medianCount);
+            counts.replaceAll((_, count) -> count - medianCount);
         }
     }
 

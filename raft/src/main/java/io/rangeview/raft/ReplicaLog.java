@@ -42,7 +42,7 @@ final class ReplicaLog {
     }
 
     long getBaseIndex() {
-        return terms.getBase().index();
+        return terms.getBaseIndex();
     }
 
     long getLastIndex() {

@@ -10,18 +10,24 @@ final class TermIndex {
 
     private long lastIndex;
 
+    // Copies from the ends of termStarts. Nearly every message reads them, and the list costs three cache misses.
+    private long baseIndex;
+    private long lastTerm;
+    private long lastTermStartIndex;
+
     TermIndex(RecoveredState state) {
         termStarts.add(state.base());
         for (LogPosition start : state.termStarts()) {
-            if (start.term() != getLastTerm()) {
+            if (start.term() != termStarts.getLast().term()) {
                 termStarts.add(start);
             }
         }
         lastIndex = state.lastIndex();
+        copyEnds();
     }
 
-    LogPosition getBase() {
-        return termStarts.getFirst();
+    long getBaseIndex() {
+        return baseIndex;
     }
 
     long getLastIndex() {
@@ -29,14 +35,17 @@ final class TermIndex {
     }
 
     long getLastTerm() {
-        return termStarts.getLast().term();
+        return lastTerm;
     }
 
     boolean contains(long index, long term) {
-        return index >= getBase().index() && index <= lastIndex && getTerm(index) == term;
+        return index >= baseIndex && index <= lastIndex && getTerm(index) == term;
     }
 
     long getTerm(long index) {
+        if (index >= lastTermStartIndex && index <= lastIndex) {
+            return lastTerm;
+        }
         if (index <= lastIndex) {
             for (int position = termStarts.size() - 1; position >= 0; position--) {
                 if (termStarts.get(position).index() <= index) {
@@ -44,8 +53,7 @@ final class TermIndex {
                 }
             }
         }
-        throw new IllegalArgumentException(
-                "index " + index + " is outside [" + getBase().index() + ", " + lastIndex + "]");
+        throw new IllegalArgumentException("index " + index + " is outside [" + baseIndex + ", " + lastIndex + "]");
     }
 
     /** Returns the highest index whose index and term are at most those of {@code limit}, or -1. */
@@ -66,6 +74,7 @@ final class TermIndex {
         lastIndex++;
         if (term != getLastTerm()) {
             termStarts.add(new LogPosition(lastIndex, term));
+            copyEnds();
         }
     }
 
@@ -74,17 +83,26 @@ final class TermIndex {
             termStarts.removeLast();
         }
         lastIndex = index - 1;
+        copyEnds();
     }
 
-    void compactTo(long baseIndex) {
-        LogPosition base = new LogPosition(baseIndex, getTerm(baseIndex));
-        termStarts.removeIf(start -> start.index() <= baseIndex);
+    void compactTo(long index) {
+        LogPosition base = new LogPosition(index, getTerm(index));
+        termStarts.removeIf(start -> start.index() <= index);
         termStarts.addFirst(base);
+        copyEnds();
     }
 
     void reset(LogPosition base) {
         termStarts.clear();
         termStarts.add(base);
         lastIndex = base.index();
+        copyEnds();
+    }
+
+    private void copyEnds() {
+        baseIndex = termStarts.getFirst().index();
+        lastTerm = termStarts.getLast().term();
+        lastTermStartIndex = termStarts.getLast().index();
     }
 }

@@ -29,8 +29,11 @@ final class AbsenceDetector {
             firstIndexesByVoterId.clear();
         }
         lastReportNanos = nowNanos;
-        boolean isNewVoter = firstIndexesByVoterId.putIfAbsent(voterId, index) == null;
-        return isNewVoter && firstIndexesByVoterId.size() == REQUIRED_VOTER_COUNT
+        if (firstIndexesByVoterId.size() == REQUIRED_VOTER_COUNT) {
+            return OptionalLong.empty();
+        }
+        firstIndexesByVoterId.putIfAbsent(voterId, index);
+        return firstIndexesByVoterId.size() == REQUIRED_VOTER_COUNT
                 ? OptionalLong.of(Collections.min(firstIndexesByVoterId.values()))
                 : OptionalLong.empty();
     }

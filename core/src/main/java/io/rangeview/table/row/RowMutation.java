@@ -79,6 +79,12 @@ public record RowMutation(
         } else {
             writes.put(Family.ROWS, key, record);
         }
+        if (!largeValues.isEmpty() || !removedLargeColumnIds.isEmpty()) {
+            addLargeCellsTo(writes);
+        }
+    }
+
+    private void addLargeCellsTo(WriteSet writes) {
         for (LargeValue largeValue : largeValues) {
             writes.put(Family.LARGE_CELLS, LargeCells.encodeKey(key, largeValue.columnId()), largeValue.value());
         }
@@ -89,8 +95,8 @@ public record RowMutation(
 
     public int getByteCount() {
         int byteCount = key.length + (record == null ? 0 : record.length);
-        for (LargeValue largeValue : largeValues) {
-            byteCount += largeValue.value().length;
+        for (int index = 0; index < largeValues.size(); index++) {
+            byteCount += largeValues.get(index).value().length;
         }
         return byteCount;
     }

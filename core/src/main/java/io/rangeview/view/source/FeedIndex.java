@@ -3,7 +3,6 @@ package io.rangeview.view.source;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.table.apply.ViewDelta;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -20,6 +19,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 final class FeedIndex {
     private static final Interest[] NO_INTERESTS = {};
+    private static final OutgoingFeed[] NO_FEEDS = {};
 
     private final int rangeCount;
     private final Map<InterestKey, Interest> interests = new HashMap<>();
@@ -29,7 +29,7 @@ final class FeedIndex {
 
     /** The feeds that have one {@link InterestKey}. */
     private static final class Interest {
-        final Int2ObjectHashMap<List<OutgoingFeed>> feedsByBaseRange = new Int2ObjectHashMap<>();
+        final Int2ObjectHashMap<OutgoingFeed[]> feedsByBaseRange = new Int2ObjectHashMap<>();
     }
 
     FeedIndex(int rangeCount) {
@@ -43,8 +43,8 @@ final class FeedIndex {
             return;
         }
         for (Interest interest : interestsByRange[delta.viewRange()]) {
-            for (OutgoingFeed feed : interest.feedsByBaseRange.getOrDefault(baseRange, List.of())) {
-                if (delta.index() > feed.getPosition().cursor() && feed.addDelta(delta.mutation())) {
+            for (OutgoingFeed feed : interest.feedsByBaseRange.getOrDefault(baseRange, NO_FEEDS)) {
+                if (delta.index() > feed.getSubscriberCursor() && feed.addDelta(delta.mutation())) {
                     dueFeeds.add(feed);
                 }
             }
@@ -52,21 +52,19 @@ final class FeedIndex {
     }
 
     void addFeed(OutgoingFeed feed) {
-        interests
-                .computeIfAbsent(getKey(feed), this::createInterest)
-                .feedsByBaseRange
-                .computeIfAbsent(feed.getReplica().getRange(), _ -> new ArrayList<>(1))
-                .add(feed);
+        Interest interest = interests.computeIfAbsent(getKey(feed), this::createInterest);
+        int baseRange = feed.getReplica().getRange();
+        OutgoingFeed[] feeds = interest.feedsByBaseRange.getOrDefault(baseRange, NO_FEEDS);
+        interest.feedsByBaseRange.put(baseRange, ArrayUtil.add(feeds, feed));
     }
 
     void removeFeed(OutgoingFeed feed) {
         InterestKey key = getKey(feed);
         Interest interest = requireNonNull(interests.get(key));
-        List<OutgoingFeed> feeds =
-                requireNonNull(interest.feedsByBaseRange.get(feed.getReplica().getRange()));
-        feeds.remove(feed);
-        if (feeds.isEmpty()) {
-            interest.feedsByBaseRange.remove(feed.getReplica().getRange());
+        int baseRange = feed.getReplica().getRange();
+        OutgoingFeed[] feeds = ArrayUtil.remove(requireNonNull(interest.feedsByBaseRange.remove(baseRange)), feed);
+        if (feeds.length > 0) {
+            interest.feedsByBaseRange.put(baseRange, feeds);
         }
         if (interest.feedsByBaseRange.isEmpty()) {
             interests.remove(key);

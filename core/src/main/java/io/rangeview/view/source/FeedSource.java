@@ -3,6 +3,7 @@ package io.rangeview.view.source;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.ByteReader;
+import io.rangeview.runtime.IntMaps;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.table.apply.AppliedBatch;
 import io.rangeview.table.replica.BaseReplica;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the streams of one shard from its base replicas, and passes each feed to the producer of its next frames. */
@@ -35,7 +37,7 @@ public final class FeedSource implements ReplicaObserver {
     private final Transport transport;
     private final IntFunction<@Nullable BaseReplica> replicaFinder;
     private final Map<Long, OutgoingStream> streamsById = new LinkedHashMap<>();
-    private final Map<Integer, RangeSource> sourcesByRange = new LinkedHashMap<>();
+    private final Int2ObjectHashMap<RangeSource> sourcesByRange = IntMaps.createMap();
     /** The feeds that become live once their subscriber has stored their last copy or catch-up frame. */
     private final Set<OutgoingFeed> drainingFeeds = new HashSet<>();
 

@@ -113,6 +113,11 @@ final class OutgoingFeed {
         return position;
     }
 
+    /** Returns the cursor that the subscriber has once it has applied every event sent so far. */
+    long getSubscriberCursor() {
+        return subscriberCursor;
+    }
+
     /** Returns whether the subscriber is ready for another copy or catch-up frame. */
     boolean hasCredit() {
         return unacknowledgedFrameCount < MAX_UNACKNOWLEDGED_FRAMES && !sender.isBulkQueueFull();

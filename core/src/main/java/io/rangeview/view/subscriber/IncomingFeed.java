@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * key      view id (4 bytes), first and last token of the base range (8 each)
  * value    epoch, rebuild number (varints), list of groups
- * group    the number of view ranges and the difference of each from the previous one (varints), {@link FeedPosition}
+ * group    view ranges ({@link RangeSetCodec}), {@link FeedPosition}
  * </pre>
  */
 public final class IncomingFeed {
@@ -43,6 +43,7 @@ public final class IncomingFeed {
     private long rebuildNumber;
     private long copiedRowCount;
     private long removedHighWaterMark;
+    private boolean isRecordOutdated;
 
     IncomingFeed(int viewId, int baseRange, RangeLayout layout) {
         this.viewId = viewId;
@@ -166,7 +167,15 @@ public final class IncomingFeed {
         copiedRowCount += rowCount;
     }
 
-    void writeRecord(WriteSet writes) {
+    /** Returns whether this is the first change since {@link #writeRecord}. */
+    boolean markRecordOutdated() {
+        boolean isFirstChange = !isRecordOutdated;
+        isRecordOutdated = true;
+        return isFirstChange;
+    }
+
+    void writeRecord(RangeSetCodec rangeSetCodec, WriteSet writes) {
+        isRecordOutdated = false;
         SegmentGroup stagingGroup = findStagingGroup();
         boolean isFirstEmpty =
                 stagingGroup != null && stagingGroup.getViewRanges().isEmpty();
@@ -176,9 +185,10 @@ public final class IncomingFeed {
             return;
         }
         ByteWriter writer = new ByteWriter().writeVarLong(epoch).writeVarLong(rebuildNumber);
-        writer.writeList(
-                storedGroups,
-                (group, output) -> group.getPosition().writeTo(writeRanges(group.getViewRanges(), output)));
+        writer.writeVarLong(storedGroups.size());
+        for (SegmentGroup group : storedGroups) {
+            group.getPosition().writeTo(rangeSetCodec.writeRanges(group.getViewRanges(), writer));
+        }
         writes.put(Family.STATE, key, writer.toByteArray());
     }
 
@@ -216,30 +226,7 @@ public final class IncomingFeed {
     private void readRecord(ByteReader reader, RangeLayout layout) {
         epoch = reader.readVarInt();
         rebuildNumber = reader.readVarLong();
-        groups.addAll(reader.readList(
-                input -> new SegmentGroup(this, readRanges(input, layout), FeedPosition.readFrom(input))));
-    }
-
-    private static ByteWriter writeRanges(BitSet ranges, ByteWriter writer) {
-        writer.writeVarLong(ranges.cardinality());
-        int previousRange = 0;
-        for (int range = ranges.nextSetBit(0); range >= 0; range = ranges.nextSetBit(range + 1)) {
-            writer.writeVarLong(range - previousRange);
-            previousRange = range;
-        }
-        return writer;
-    }
-
-    private static BitSet readRanges(ByteReader reader, RangeLayout layout) {
-        BitSet ranges = new BitSet(layout.rangeCount());
-        long range = 0;
-        for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
-            range += reader.readVarInt();
-            if (range < 0 || range >= layout.rangeCount()) {
-                throw new DecodingException("view range " + range + " must be below " + layout.rangeCount());
-            }
-            ranges.set((int) range);
-        }
-        return ranges;
+        groups.addAll(reader.readList(input ->
+                new SegmentGroup(this, RangeSetCodec.readRanges(input, layout), FeedPosition.readFrom(input))));
     }
 }

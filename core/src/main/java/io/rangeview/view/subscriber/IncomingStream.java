@@ -1,6 +1,7 @@
 package io.rangeview.view.subscriber;
 
 import io.rangeview.runtime.CoalescedTask;
+import io.rangeview.runtime.IntMaps;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +32,7 @@ final class IncomingStream {
     private final long id;
     private final Consumer<SegmentGroup> proofListener;
     private final StreamReceiver receiver = new StreamReceiver();
-    private final Map<Integer, SegmentGroup> groupsByFeedNumber = new LinkedHashMap<>();
+    private final Int2ObjectHashMap<SegmentGroup> groupsByFeedNumber = IntMaps.createMap();
     private final Set<SegmentGroup> unsentJoins = new LinkedHashSet<>();
     /** The groups whose subscription is {@code LIVE}, and not {@code COVERED}. */
     private final Set<SegmentGroup> uncoveredGroups = new LinkedHashSet<>();

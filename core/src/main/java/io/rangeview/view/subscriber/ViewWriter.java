@@ -29,9 +29,10 @@ final class ViewWriter {
     private final ViewGate gate;
     private final GatePublisher gatePublisher;
     private final CoalescedTask dispatcher;
+    private final RangeSetCodec rangeSetCodec = new RangeSetCodec();
     private final Set<IncomingFeed> advancedFeeds = new LinkedHashSet<>();
     private final Set<IncomingFeed> changedGenerationFeeds = new LinkedHashSet<>();
-    private Set<IncomingFeed> changedFeeds = new LinkedHashSet<>();
+    private final List<IncomingFeed> changedFeeds = new ArrayList<>();
     private WriteSet writes = new WriteSet();
     private List<Runnable> callbacks = new ArrayList<>();
     private boolean isWriting;
@@ -70,7 +71,9 @@ final class ViewWriter {
 
     /** Stores the feed's record with the next batch. */
     void markFeedChanged(IncomingFeed feed) {
-        changedFeeds.add(feed);
+        if (feed.markRecordOutdated()) {
+            changedFeeds.add(feed);
+        }
         dispatcher.requestRun();
     }
 
@@ -152,8 +155,8 @@ final class ViewWriter {
         List<Runnable> batchCallbacks = callbacks;
         writes = new WriteSet();
         callbacks = new ArrayList<>();
-        changedFeeds.forEach(feed -> feed.writeRecord(batch));
-        changedFeeds = new LinkedHashSet<>(); // Clearing costs as much as the set's largest size so far.
+        changedFeeds.forEach(feed -> feed.writeRecord(rangeSetCodec, batch));
+        changedFeeds.clear();
         batchCallbacks.addAll(0, writeGenerations(batch));
         Map<Integer, GateState> gateStates = gatePublisher.prepareStates();
         isWriting = true;
