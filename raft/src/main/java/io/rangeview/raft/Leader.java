@@ -14,6 +14,7 @@ final class Leader implements Role {
     private final VoterExclusion exclusion;
     private final long termStartIndex;
     private boolean isHeartbeatDue = true;
+private boolean isVoter;
     private int removedTicks;
     private long commitIndexAtLastHeartbeat;
 
@@ -25,7 +26,7 @@ final class Leader implements Role {
         termStartIndex = replica.log.getLastIndex() + 1;
         replica.log.append(new Entry(termStartIndex, replica.getTerm(), EntryType.NO_OP, EMPTY_PAYLOAD));
         members = new MemberTable(replica);
-        members.updateMembers();
+adoptMembership();
         confirmations = new LeadershipConfirmations(replica, members, termStartIndex);
         transfer = new LeadershipTransfer(replica, members);
         exclusion = new VoterExclusion(replica, members);
@@ -171,8 +172,8 @@ final class Leader implements Role {
     }
 
     private void advanceExclusion() {
-        Membership next = mayChangeMembership() ? exclusion.findNextMembership() : null;
-        if (next != null) {
+        Membership next = exclusion.findNextMembership();
+        if (next != null && mayChangeMembership()) {
             appendMembership(next);
         }
     }
@@ -199,7 +200,7 @@ final class Leader implements Role {
     }
 
     private boolean isRemoved() {
-        return !replica.getMembership().isVoter(replica.id) && isMembershipSettled();
+        return !isVoter && isMembershipSettled();
     }
 
     private long getCaughtUpIndex() {
@@ -208,8 +209,13 @@ final class Leader implements Role {
 
     private void appendMembership(Membership membership) {
         appendEntry(EntryType.MEMBERSHIP, membership.toBytes());
-        members.updateMembers();
+adoptMembership();
     }
+
+private void adoptMembership() {
+members.updateMembers();
+isVoter = replica.getMembership().isVoter(replica.id);
+}
 
     private long appendEntry(EntryType type, byte[] payload) {
         long index = replica.log.getLastIndex() + 1;

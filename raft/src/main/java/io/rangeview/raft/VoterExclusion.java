@@ -42,7 +42,7 @@ final class VoterExclusion {
         return false;
     }
 
-    /** Returns the membership that follows the latest, which must be committed and not joint, or null to keep it. */
+    /** Returns the membership that may follow the latest if that is committed and not joint, or null to keep it. */
     @Nullable
     Membership findNextMembership() {
         Membership current = replica.getMembership();
