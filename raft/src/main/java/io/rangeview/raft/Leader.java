@@ -14,7 +14,7 @@ final class Leader implements Role {
     private final VoterExclusion exclusion;
     private final long termStartIndex;
     private boolean isHeartbeatDue = true;
-private boolean isVoter;
+    private boolean isVoter;
     private int removedTicks;
     private long commitIndexAtLastHeartbeat;
 
@@ -26,7 +26,7 @@ private boolean isVoter;
         termStartIndex = replica.log.getLastIndex() + 1;
         replica.log.append(new Entry(termStartIndex, replica.getTerm(), EntryType.NO_OP, EMPTY_PAYLOAD));
         members = new MemberTable(replica);
-adoptMembership();
+        adoptMembership();
         confirmations = new LeadershipConfirmations(replica, members, termStartIndex);
         transfer = new LeadershipTransfer(replica, members);
         exclusion = new VoterExclusion(replica, members);
@@ -209,13 +209,13 @@ adoptMembership();
 
     private void appendMembership(Membership membership) {
         appendEntry(EntryType.MEMBERSHIP, membership.toBytes());
-adoptMembership();
+        adoptMembership();
     }
 
-private void adoptMembership() {
-members.updateMembers();
-isVoter = replica.getMembership().isVoter(replica.id);
-}
+    private void adoptMembership() {
+        members.updateMembers();
+        isVoter = replica.getMembership().isVoter(replica.id);
+    }
 
     private long appendEntry(EntryType type, byte[] payload) {
         long index = replica.log.getLastIndex() + 1;

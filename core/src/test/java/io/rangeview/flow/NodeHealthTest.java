@@ -1,0 +1,43 @@
+package io.rangeview.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.simulation.SimulatedDisk;
+import io.rangeview.simulation.SimulatedNetwork;
+import io.rangeview.simulation.SimulatedProcess;
+import io.rangeview.simulation.Simulator;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NodeHealthTest {
+    private final Simulator simulator = new Simulator(1);
+    private final SimulatedNetwork network = new SimulatedNetwork(simulator);
+
+    @ParameterizedTest
+    @CsvSource({"750, 0, false", "1000, 0, true", "1500, 500, false", "2250, 500, true"})
+    void countsOnlyALongApplyBacklogThatThePeerDoesNotShareAsSlowness(
+            long backlogMillis, long peerBacklogMillis, boolean isSlowExpected) {
+        SimulatedProcess process = startProcess(0);
+        SimulatedProcess peer = startProcess(1);
+        process.getTransport(0).setPeerAddresses(List.of(peer.getAddress()));
+        NodeHealth health = createHealth(process, backlogMillis);
+        NodeHealth peerHealth = createHealth(peer, peerBacklogMillis);
+
+        simulator.runFor(Duration.ofSeconds(5));
+
+        assertThat(health.isSlow(process.getNodeId())).isEqualTo(isSlowExpected);
+        assertThat(peerHealth.isSlow(process.getNodeId())).isEqualTo(isSlowExpected);
+    }
+
+    private SimulatedProcess startProcess(int index) {
+        return new SimulatedProcess(network, SimulatedNetwork.getAddress(index), new SimulatedDisk(simulator), 1);
+    }
+
+    private static NodeHealth createHealth(SimulatedProcess process, long backlogMillis) {
+        QueueProbe probe = new QueueProbe(process.getShard(0), process.getRaftLog());
+        return new NodeHealth(
+                process.getShard(0), process.getTransport(0), probe, Duration.ofMillis(backlogMillis)::toNanos);
+    }
+}
