@@ -195,13 +195,16 @@ public final class LocalCluster {
         try (FileChannel _ = lockDirectory()) {
             Descriptor descriptor = readDescriptor();
             LaunchOptions options = descriptor.launchOptions();
+            MachineLayout machine = descriptor.machine();
+            List<String> jvmOptions =
+                    machine == null ? options.jvmOptions() : machine.createJvmOptions(options.jvmOptions());
             int cpuShareCount = Math.max(reservedCpuShareCount, descriptor.nodeCount());
             Map<LocalNode, Process> processes = new LinkedHashMap<>();
             for (LocalNode node : nodes) {
                 if (node.findProcess().isEmpty()) {
                     writeNodeConfiguration(descriptor, node);
                     List<Integer> cpuIndexes = options.cpus().getShare(node.number(), cpuShareCount);
-                    Process process = node.startProcess(options.jvmOptions(), cpuIndexes);
+                    Process process = node.startProcess(jvmOptions, cpuIndexes);
                     startedProcesses.add(process.toHandle());
                     processes.put(node, process);
                 }

@@ -4,6 +4,7 @@ import io.rangeview.server.config.NodeConfiguration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * This machine's part of a cluster of several machines. Its nodes share one address, and node i adds i - 1 to each
@@ -13,6 +14,17 @@ import java.util.Map;
  */
 public record MachineLayout(HostList.Host host, List<String> seedHosts) {
     private static final int MAX_SEED_COUNT = 5;
+
+    /**
+     * Makes the optimizing compiler keep untaken branches and inline less. The first failover, restore or build otherwise makes
+     * every JVM of a machine recompile its hot code at once, which saturates the machine. See journal/maintenance-bursts.md.
+     */
+    private static final List<String> SHARED_MACHINE_JVM_OPTIONS = List.of(
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0",
+            "-XX:MaxInlineLevel=6",
+            "-XX:FreqInlineSize=100",
+            "-XX:InlineSmallCode=800");
 
     public static MachineLayout of(HostList hostList, HostList.Host host) {
         return new MachineLayout(
@@ -25,6 +37,14 @@ public record MachineLayout(HostList.Host host, List<String> seedHosts) {
 
     int getCqlPort(int nodeNumber) {
         return NodeConfiguration.DEFAULT_CQL_PORT + nodeNumber - 1;
+    }
+
+    /** Returns the options of a node's JVM, in which {@code userOptions} come last and so take precedence. */
+    List<String> createJvmOptions(List<String> userOptions) {
+        return host.nodeCount() == 1
+                ? userOptions
+                : Stream.concat(SHARED_MACHINE_JVM_OPTIONS.stream(), userOptions.stream())
+                        .toList();
     }
 
     /** Returns the configuration keys that locate a node. The machine defaults to the address. */
