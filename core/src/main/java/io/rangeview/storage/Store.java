@@ -40,6 +40,14 @@ public interface Store extends StoreReader {
         return false;
     }
 
+    /** Returns whether reads by key have lately waited for the disk, so that {@link #prefetchRow} is useful. Never blocks. */
+    default boolean hasSlowReads() {
+        return false;
+    }
+
+    /** Hints that {@code key} of {@link Family#ROWS} will soon be read. Never blocks. */
+    default void prefetchRow(byte[] key) {}
+
     /** Starts the background work that frees the space of deleted records. A node calls this once. Never blocks. */
     default void startMaintenance(MaintenancePacer pacer) {}
 

@@ -81,6 +81,12 @@ public final class SimulatedStore implements Store {
         flushCount++;
     }
 
+    /** Makes leaders derive the keys to prefetch from every simulated write. */
+    @Override
+    public boolean hasSlowReads() {
+        return true;
+    }
+
     @Override
     public long getNextFlushNumber() {
         return flushCount + automaticFlushCount + 1;

@@ -70,6 +70,7 @@ final class BufferedStore implements Store, AutoCloseable {
     private final RowCache rowCache;
     private final IntervalCache intervalCache;
     private final Thread flushThread;
+    private final RowPrefetcher prefetcher;
 
     // The monitor guards the changes of all mutable fields.
     private final Object monitor = new Object();
@@ -91,6 +92,7 @@ final class BufferedStore implements Store, AutoCloseable {
         this.intervalCache = intervalCache;
         this.bufferBytes = bufferBytes;
         this.chunkPool = new ChunkPool(bufferBytes);
+        this.prefetcher = new RowPrefetcher(key -> database.get(Family.ROWS, key), RowPrefetcher.createExecutor());
         this.layers = new Layers(createBuffer(), createBuffer(), FlushStage.DURABLE);
         this.flushThread = Thread.ofPlatform().name(threadName).daemon().start(this::flushUntilClosed);
     }
@@ -193,6 +195,16 @@ final class BufferedStore implements Store, AutoCloseable {
     }
 
     @Override
+    public boolean hasSlowReads() {
+        return prefetcher.hasSlowReads();
+    }
+
+    @Override
+    public void prefetchRow(byte[] key) {
+        prefetcher.prefetchRow(key, this::isOnlyInDatabase);
+    }
+
+    @Override
     public boolean isNearWriteStall() {
         return getBacklog() == Backlog.NEAR_STALL;
     }
@@ -280,7 +292,17 @@ final class BufferedStore implements Store, AutoCloseable {
         if (lookup != null) {
             return lookup.value();
         }
-        return cachedValue == null ? database.get(family, key) : cachedValue;
+        if (cachedValue != null) {
+            return cachedValue;
+        }
+        return family == Family.ROWS ? prefetcher.readRow(key) : database.get(family, key);
+    }
+
+    private boolean isOnlyInDatabase(byte[] rowKey) {
+        Layers currentLayers = layers;
+        return !currentLayers.active().mayContainRow(rowKey)
+                && !currentLayers.previous().mayContainRow(rowKey)
+                && !rowCache.mayContainRow(rowKey);
     }
 
     /** Reading them is a large part of an idle node's work, and only a flush can raise the backlog quickly. */
@@ -310,6 +332,7 @@ final class BufferedStore implements Store, AutoCloseable {
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Every caller holds the monitor.
     private void rotateBuffers() {
+        prefetcher.discardRows();
         rotatedBytes += layers.active().getByteCount();
         WriteBuffer oldestBuffer = layers.previous();
         layers = new Layers(createBuffer(), layers.active(), FlushStage.COPYING);

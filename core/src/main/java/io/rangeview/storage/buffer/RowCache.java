@@ -43,6 +43,12 @@ final class RowCache implements AutoCloseable {
         return getShard(hash).findValue(hash, key);
     }
 
+    /** Predicts whether {@link #findValue} finds {@code key}, without reading its record. Never blocks. */
+    boolean mayContainRow(byte[] key) {
+        long hash = HASHER.hashBytesToLong(key);
+        return isCached(Family.ROWS) && getShard(hash).mayContainHash(hash);
+    }
+
     /** Removes the rows that {@code deletions} cover, in one scan of the cache. */
     void removeRanges(List<WriteBuffer.RangeDeletion> deletions) {
         if (!deletions.isEmpty()) {

@@ -76,6 +76,17 @@ final class RowCacheShard {
         }
     }
 
+    boolean mayContainHash(long hash) {
+        if (!lock.tryLock()) {
+            return true;
+        }
+        try {
+            return addressesByHash.containsKey(hash);
+        } finally {
+            lock.unlock();
+        }
+    }
+
     void putRecord(long hash, byte[] key, byte[] value) {
         int requiredBytes = KEY_OFFSET + key.length + value.length;
         if (requiredBytes > MAX_RECORD_BYTES) {

@@ -115,10 +115,15 @@ final class WriteBuffer {
         recycleIfUnpinned();
     }
 
+    /** Returns false only if this buffer has not changed {@code key} of {@link Family#ROWS}. Never blocks. */
+    boolean mayContainRow(byte[] key) {
+        return rowFilter.mayContainKey(key);
+    }
+
     /** Returns the state of {@code key} at {@code sequence}, or null if an older layer decides it. */
     @Nullable
     Lookup findKey(Family family, byte[] key, long sequence) {
-        if (family == Family.ROWS && !rowFilter.mayContainKey(key)) {
+        if (family == Family.ROWS && !mayContainRow(key)) {
             return null;
         }
         FamilyWrites writes = families[family.ordinal()];

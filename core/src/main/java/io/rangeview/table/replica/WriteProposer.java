@@ -11,6 +11,7 @@ import io.rangeview.request.WriteKind;
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.schema.Schema;
 import io.rangeview.table.apply.Command;
+import io.rangeview.table.apply.WritePrefetch;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import java.util.BitSet;
@@ -91,6 +92,9 @@ public final class WriteProposer {
                             index,
                             callback));
             addPendingBytes(write.payload().length);
+            if (replica.getStore().hasSlowReads()) {
+                WritePrefetch.listRowKeys(write, replica.getSchema()).forEach(replica.getStore()::prefetchRow);
+            }
         }
     }
 
