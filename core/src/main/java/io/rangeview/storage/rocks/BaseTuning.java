@@ -6,6 +6,12 @@ import org.rocksdb.Options;
 
 /** The options of the base store's rows and change log. Every write first reads its row by key. */
 final class BaseTuning {
+    /** A backlog starts at 40% of this, as many files after the compaction trigger as in the view store. */
+    static final int ROWS_SLOWDOWN_FILE_COUNT = 38;
+
+    /** Busy rows repeat in every file, so merging more files at once rewrites fewer bytes. See journal/base-reads.md. */
+    private static final int ROWS_COMPACTION_FILE_COUNT = 8;
+
     private static final long MIB = 1 << 20;
 
     /** A range with few writes keeps its records for longest, and they must not keep blob files from being deleted. */
@@ -16,7 +22,7 @@ final class BaseTuning {
     static void tuneRows(Options options, BlockBasedTableConfig table, long bufferBytes, NativeObjects nativeObjects) {
         // A block that starts anywhere spans two pages.
         table.setFilterPolicy(nativeObjects.register(new BloomFilter(10))).setBlockAlign(true);
-        options.setMaxBytesForLevelBase(4 * bufferBytes);
+        options.setMaxBytesForLevelBase(4 * bufferBytes).setLevel0FileNumCompactionTrigger(ROWS_COMPACTION_FILE_COUNT);
     }
 
     /**

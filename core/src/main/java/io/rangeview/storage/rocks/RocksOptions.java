@@ -43,10 +43,10 @@ public final class RocksOptions implements AutoCloseable {
 
     public static final String COMPACTION_THREAD_NAME = "rocksdb:low";
 
-    static final int LEVEL_0_SLOWDOWN_FILE_COUNT = 28;
     static final long SOFT_PENDING_COMPACTION_BYTES = 64L << 30;
     static final long LARGE_CELL_TABLE_FILE_BYTES = 8 << 20;
 
+    private static final int LEVEL_0_SLOWDOWN_FILE_COUNT = 28;
     private static final int FLUSH_THREAD_COUNT = 2;
     private static final long MIB = 1 << 20;
     private static final long UNREACHABLE_MEMTABLE_BYTES = 8L << 30;
@@ -127,6 +127,12 @@ public final class RocksOptions implements AutoCloseable {
         return descriptors;
     }
 
+    int getLevel0SlowdownFileCount(Family family) {
+        return role == Role.BASE && family == Family.ROWS
+                ? BaseTuning.ROWS_SLOWDOWN_FILE_COUNT
+                : LEVEL_0_SLOWDOWN_FILE_COUNT;
+    }
+
     @Override
     public void close() {
         nativeObjects.close();
@@ -151,8 +157,8 @@ public final class RocksOptions implements AutoCloseable {
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setWriteBufferSize(UNREACHABLE_MEMTABLE_BYTES)
                 .setArenaBlockSize(256 << 10)
-                .setLevel0SlowdownWritesTrigger(LEVEL_0_SLOWDOWN_FILE_COUNT)
-                .setLevel0StopWritesTrigger(LEVEL_0_SLOWDOWN_FILE_COUNT + 16)
+                .setLevel0SlowdownWritesTrigger(getLevel0SlowdownFileCount(family))
+                .setLevel0StopWritesTrigger(getLevel0SlowdownFileCount(family) + 16)
                 .setSoftPendingCompactionBytesLimit(SOFT_PENDING_COMPACTION_BYTES);
         switch (family) {
             case ROWS -> tuneRows(options, table);

@@ -246,10 +246,11 @@ public final class RocksStore implements StoreReader, AutoCloseable {
 
     private Backlog readCompactionBacklog() throws RocksDBException {
         double stallFraction = 0;
-        for (ColumnFamilyHandle family : families) {
-            double level0FileCount = Long.parseLong(database.getProperty(family, "rocksdb.num-files-at-level0"));
-            double pendingBytes = database.getLongProperty(family, "rocksdb.estimate-pending-compaction-bytes");
-            stallFraction = Math.max(stallFraction, level0FileCount / RocksOptions.LEVEL_0_SLOWDOWN_FILE_COUNT);
+        for (Family family : Family.values()) {
+            ColumnFamilyHandle handle = getHandle(family);
+            double level0FileCount = Long.parseLong(database.getProperty(handle, "rocksdb.num-files-at-level0"));
+            double pendingBytes = database.getLongProperty(handle, "rocksdb.estimate-pending-compaction-bytes");
+            stallFraction = Math.max(stallFraction, level0FileCount / options.getLevel0SlowdownFileCount(family));
             stallFraction = Math.max(stallFraction, pendingBytes / RocksOptions.SOFT_PENDING_COMPACTION_BYTES);
         }
         return Backlog.classify(stallFraction, GROWING_BACKLOG_FRACTION);
