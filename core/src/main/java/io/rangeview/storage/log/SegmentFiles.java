@@ -43,6 +43,7 @@ final class SegmentFiles implements Closeable {
     private final RandomGenerator random;
     private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
     private final Deque<Segment> spares = new ArrayDeque<>();
+    private final SparePolicy sparePolicy;
     private final byte[] zeros;
     private long salt;
     private volatile long diskBytes;
@@ -51,6 +52,7 @@ final class SegmentFiles implements Closeable {
         this.directory = directory;
         this.options = options;
         this.random = random;
+        this.sparePolicy = new SparePolicy(options.getTargetSegmentCount());
         this.zeros = new byte[Math.min(MAX_GROWTH_STEP_BYTES, options.segmentBytes() / 4)];
     }
 
@@ -127,13 +129,14 @@ final class SegmentFiles implements Closeable {
     void removeOldestSegment() throws IOException {
         long sequence = segments.firstKey();
         Segment segment = segments.pollFirstEntry().getValue();
-        boolean isSpareNeeded = spares.isEmpty() || segments.size() + spares.size() <= options.getTargetSegmentCount();
+        boolean isSpareNeeded = sparePolicy.isSpareNeeded(segments.size(), spares.size());
         if (isSpareNeeded && segment.size <= 2L * options.segmentBytes()) {
             spares.add(segment);
             rename(segment, sequence, "spare");
         } else {
             segment.file.close();
             directory.deleteFile(segment.name);
+            sparePolicy.recordDeletion();
             directory.syncNames();
             updateDiskBytes();
         }
@@ -179,6 +182,7 @@ final class SegmentFiles implements Closeable {
 
     private void startSegment(long sequence) throws IOException {
         Segment segment = spares.poll();
+        sparePolicy.recordSegmentStart(spares.size());
         if (segment == null) {
             // No segment has sequence 0, so recycling never renames another file to this name.
             String name = formatName(0, "spare");
