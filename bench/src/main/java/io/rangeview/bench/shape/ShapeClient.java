@@ -1,5 +1,6 @@
 package io.rangeview.bench.shape;
 
+import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.BoundStatementBuilder;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
@@ -50,15 +51,7 @@ final class ShapeClient {
         List<ByteBuffer> values = new ArrayList<>(write.values());
         values.addAll(record.getKey(write.rowIndex()));
         Statement<?> statement = isPrepared ? bindValues(update, values) : inlineValues(update, values);
-        try {
-            executeStatement("write", statement.setQueryTimestamp(write.timestampMicros()));
-        } catch (WorkloadException failure) {
-            // Rangeview refuses a retry that a later write of its cell has overtaken. The record expects the later
-            // value.
-            if (!String.valueOf(failure.getMessage()).contains("is below timestamp")) {
-                throw failure;
-            }
-        }
+        Retries.callWithRetries("write", () -> attemptWrite(statement.setQueryTimestamp(write.timestampMicros())));
     }
 
     /** Reads and checks a base row, which must have no write in flight. */
@@ -117,14 +110,29 @@ final class ShapeClient {
     }
 
     private ResultSet executeStatement(String description, Statement<?> statement) {
-        return Retries.callWithRetries(description, () -> {
-            try {
-                return session.execute(statement);
-            } catch (RuntimeException exception) {
-                retryCount.increment();
-                throw exception;
+        return Retries.callWithRetries(description, () -> attemptStatement(statement));
+    }
+
+    /** Returns false if Rangeview refuses a retry that a later write of its cell has overtaken. The record expects the later value. */
+    private boolean attemptWrite(Statement<?> statement) {
+        try {
+            attemptStatement(statement);
+            return true;
+        } catch (InvalidQueryException refusal) {
+            if (!String.valueOf(refusal.getMessage()).contains("is below timestamp")) {
+                throw refusal;
             }
-        });
+            return false;
+        }
+    }
+
+    private ResultSet attemptStatement(Statement<?> statement) {
+        try {
+            return session.execute(statement);
+        } catch (RuntimeException exception) {
+            retryCount.increment();
+            throw exception;
+        }
     }
 
     private static Statement<?> bindValues(PreparedStatement statement, List<ByteBuffer> values) {
