@@ -29,6 +29,13 @@ had not finished after six times the usual time. With the check removed too, one
 | A second cluster could back up to an occupied location, and a restore then returned its rows | The first cluster reserves the location |
 | The S3 client was created lazily, and assumed to cost nothing. But both JVMs of a node's start opened its 30 jars: a median of 4.08 s against 3.78 s without them, in nine alternating starts on two busy cores. Memory was equal | The jars are in `lib/s3`, with a class loader of their own, and a starting node opens none. A second series gave 4.23 s against 4.33 s, within its noise |
 
+## Clock steps
+
+The S3 client keeps an offset from the store's clock, and measures it again after status 401 or 403. rclone refuses an expired signature with
+400, so the offset outlived the correction of a node's clock. `S3ClockSkewInterceptor` turns a 400 whose `Date` is far from the signing time into a 403.
+Replacing the client after each refusal would have cost a failed attempt, and would not help a clock that is behind. Without the interceptor,
+`S3ClockSkewTest` fails with the message of the original fault. No real clock was stepped again.
+
 ## Checks
 
 `BackupFaultTest` passed 218 further seeds. `drill backup` passed with a directory and with SeaweedFS 4.18; with

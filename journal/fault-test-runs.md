@@ -48,5 +48,13 @@ A tester that had not written the code ran all but the simulation. Its own clien
 | 2d31ae4 | Separate machines, own client, with 236 such pages | 70,359 | 76,362 | 0 |
 | 2d31ae4 | Simulation, 1,500 seeds from 5,000,000 | 3,151,610 | 2,747,351 | 0 |
 
-Open: after a node had used S3 with its clock 3 hours ahead, restores got `AccessDenied` until it restarted, probably because the client keeps
-its clock offset. Three view reads were refused during an unthrottled load, for an unknown reason.
+After a node had used S3 with its clock 3 hours ahead, restores got `AccessDenied` until it restarted. That is [fixed](backup.md#clock-steps).
+
+Three view reads were refused during an unthrottled load, and their messages were not recorded. The same client and load, on six nodes that
+shared eight cores with them, got about 100 refusals beside 2,756 answered view reads:
+
+| Count | Cause | Outcome |
+| --- | --- | --- |
+| 78 | The view's proof was 1.3 to 4.8 s old. That is within `max_staleness`, so we infer `SERIAL` reads, which wait 1.3 s | Open. Admission slows writes only at a higher lag. The message no longer blames only a lost majority |
+| 22 | A row of a page with references [moved to another part](page-snapshots.md) while the view lagged | By design |
+| At least 5 | The read reached its deadline before a worker took it, and was reported as "1 waiting reads" | The message names the timeout |
