@@ -31,7 +31,13 @@ public record CqlServerOptions(
     public static CqlServerOptions createDefault(InetSocketAddress bindAddress) {
         CqlLimits limits = CqlLimits.createForHeap(Runtime.getRuntime().maxMemory());
         return new CqlServerOptions(
-                bindAddress, null, false, null, limits, List.of(), SlowRequestLog.DEFAULT_THRESHOLD);
+                bindAddress,
+                null,
+                false,
+                null,
+                limits,
+                List.of(),
+                Duration.ofMillis(SlowRequestLog.DEFAULT_THRESHOLD_MILLIS));
     }
 
     public CqlServerOptions withSslContext(@Nullable SslContext newSslContext) {

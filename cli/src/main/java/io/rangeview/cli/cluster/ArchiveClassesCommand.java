@@ -77,11 +77,12 @@ public final class ArchiveClassesCommand extends BaseCommand {
                     CqlSessions.openSession(List.of(node.getCqlAddress()), node.readCredentials(), TIMEOUT, null)) {
                 TRAINING_STATEMENTS.forEach(session::execute);
             }
-            recordClientClasses(node, temporaryCluster.getCluster().getCredentialsDirectory(), recordedClientFile);
+            recordClientClasses(node, temporaryCluster.getDirectory(), recordedClientFile);
             controller.stopNodes(List.of(node));
         }
     }
 
+    /** The client reads the configuration in {@code clusterDirectory}, and so loads the YAML classes that {@code node} needs. */
     private static void recordClientClasses(LocalNode node, Path clusterDirectory, Path recordedFile)
             throws IOException, InterruptedException {
         var builder = new ProcessBuilder(

@@ -11,7 +11,8 @@ import org.slf4j.LoggerFactory;
 
 /** Logs the CQL requests that take at least a threshold, at a bounded rate. Thread-safe. */
 public final class SlowRequestLog {
-    public static final Duration DEFAULT_THRESHOLD = Duration.ofMillis(500);
+    /** A compile-time constant, so that reading a configuration does not start the logging system. */
+    public static final long DEFAULT_THRESHOLD_MILLIS = 500;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SlowRequestLog.class);
     private static final int BURST_LINE_COUNT = 20;

@@ -82,7 +82,8 @@ public record NodeConfiguration(
                         .toList(),
                 MemoryBudget.parseSize(reader.readString("memory", "1g")),
                 reader.readPositiveDuration("request_timeout", NodeOptions.DEFAULT.requestTimeout()),
-                reader.readDuration("slow_request_threshold", SlowRequestLog.DEFAULT_THRESHOLD),
+                reader.readDuration(
+                        "slow_request_threshold", Duration.ofMillis(SlowRequestLog.DEFAULT_THRESHOLD_MILLIS)),
                 reader.readPositiveDuration("node_down_timeout", MetadataOptions.DEFAULT_NODE_DOWN_TIMEOUT),
                 reader.readDuration("background_repair_interval", MetadataOptions.DEFAULT_BACKGROUND_REPAIR_INTERVAL),
                 reader.readPositiveDuration("change_log_retention", NodeOptions.DEFAULT.changeLogRetention()),
