@@ -4,14 +4,19 @@ import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.Store;
 import io.rangeview.table.replica.StoreFlusher;
 import io.rangeview.view.stream.SegmentState;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
  * Flushes the view store while segments are being built, so that a crash repeats only the last few seconds of a task
  * (invariant I9). A task counts as finished only once it is flushed.
+ *
+ * <p>Any flush of the store completes a checkpoint, so the shard asks for one only if none has followed it in time. Each flush
+ * adds files to compact, and a fast copy fills the write buffer sooner anyway.
  */
 final class BuildCheckpointer {
     private static final long BUILD_FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -19,22 +24,28 @@ final class BuildCheckpointer {
     private static final long IDLE_FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     private final ShardRuntime runtime;
+    private final Store store;
     private final ViewWriter writer;
     private final StoreFlusher flusher;
+    private final ArrayDeque<Checkpoint> checkpoints = new ArrayDeque<>();
     private List<Runnable> flushCallbacks = new ArrayList<>();
     private long lastFlushNanos;
-    private boolean hasUnflushedProgress;
+    private boolean hasNewProgress;
     private boolean isFlushing;
+
+    /** The progress up to {@code startNanos}, whose callbacks run once it is durable. */
+    private record Checkpoint(long flushNumber, long startNanos, List<Runnable> callbacks) {}
 
     BuildCheckpointer(ShardRuntime runtime, Store store, ViewWriter writer) {
         this.runtime = runtime;
+        this.store = store;
         this.writer = writer;
         this.flusher = new StoreFlusher(runtime, store);
         this.lastFlushNanos = runtime.getNowNanos();
     }
 
     void recordProgress() {
-        hasUnflushedProgress = true;
+        hasNewProgress = true;
     }
 
     /** As {@link #flushStore}, but with the next timed flush. */
@@ -49,26 +60,51 @@ final class BuildCheckpointer {
     }
 
     void flushIfDue(Supplier<List<SegmentGroup>> groups) {
-        long elapsedNanos = runtime.getNowNanos() - lastFlushNanos;
-        boolean isDue = hasUnflushedProgress
-                ? elapsedNanos >= BUILD_FLUSH_INTERVAL_NANOS
-                        || groups.get().stream().allMatch(group -> group.getState() == SegmentState.COMPLETE)
-                : elapsedNanos >= IDLE_FLUSH_INTERVAL_NANOS;
-        if (isFlushing || !isDue) {
+        completeCheckpoints(store::isFlushComplete);
+        if (isFlushing) {
             return;
         }
-        isFlushing = true;
-        hasUnflushedProgress = false;
-        lastFlushNanos = runtime.getNowNanos();
-        List<SegmentGroup> completedGroups = groups.get().stream()
-                .filter(group -> group.getState() == SegmentState.COMPLETE && !group.isCompletionFlushed())
-                .toList();
+        long nowNanos = runtime.getNowNanos();
+        boolean isDue = checkpoints.isEmpty()
+                ? nowNanos - lastFlushNanos >= IDLE_FLUSH_INTERVAL_NANOS
+                : nowNanos - checkpoints.element().startNanos() >= BUILD_FLUSH_INTERVAL_NANOS;
+        if (hasNewProgress) {
+            List<SegmentGroup> currentGroups = groups.get();
+            addCheckpoint(currentGroups);
+            isDue |= currentGroups.stream().allMatch(group -> group.getState() == SegmentState.COMPLETE);
+        }
+        if (isDue) {
+            startFlush();
+        }
+    }
+
+    private void addCheckpoint(List<SegmentGroup> groups) {
+        hasNewProgress = false;
         List<Runnable> callbacks = flushCallbacks;
         flushCallbacks = new ArrayList<>();
+        for (SegmentGroup group : groups) {
+            if (group.getState() == SegmentState.COMPLETE && !group.isCompletionFlushed()) {
+                callbacks.add(group::markCompletionFlushed);
+            }
+        }
+        long startNanos = runtime.getNowNanos();
+        writer.runAfterWrite(() -> checkpoints.add(new Checkpoint(store.getNextFlushNumber(), startNanos, callbacks)));
+    }
+
+    /** No checkpoint starts during this flush, so it completes all of them, even if the store has nothing to write. */
+    private void startFlush() {
+        isFlushing = true;
+        lastFlushNanos = runtime.getNowNanos();
         flushStore(() -> {
             isFlushing = false;
-            callbacks.forEach(Runnable::run);
-            completedGroups.forEach(SegmentGroup::markCompletionFlushed);
+            completeCheckpoints(_ -> true);
         });
+    }
+
+    private void completeCheckpoints(LongPredicate isFlushComplete) {
+        while (!checkpoints.isEmpty()
+                && isFlushComplete.test(checkpoints.element().flushNumber())) {
+            checkpoints.remove().callbacks().forEach(Runnable::run);
+        }
     }
 }
