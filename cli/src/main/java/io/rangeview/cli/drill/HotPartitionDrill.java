@@ -12,7 +12,7 @@ import java.util.concurrent.Semaphore;
  * its shipments as fast as the cluster accepts them. Every page is checked, and no read may fail.
  */
 public final class HotPartitionDrill {
-    private static final int MAX_WRITES_IN_FLIGHT = 1_024;
+    private static final int LOAD_CONCURRENCY = 1_024;
     private static final int ROWS_PER_PROGRESS_LINE = 1_000_000;
 
     private final ChaosCluster cluster;
@@ -20,16 +20,21 @@ public final class HotPartitionDrill {
     private final DrillReport report;
     private final DepotRecord record;
     private final DepotStatistics statistics = new DepotStatistics();
-    private final Semaphore writesInFlight = new Semaphore(MAX_WRITES_IN_FLIGHT);
 
     /**
      * The size of a drill.
      *
      * @param ordinaryRowCount the shipments outside the hub, which move at {@code movesPerSecond} throughout
+     * @param closureConcurrency the closure's writes in flight
      * @param phaseDuration of the measurements before and after the closure
      */
     public record Options(
-            int hubRowCount, int ordinaryRowCount, int bucketCount, int movesPerSecond, Duration phaseDuration) {}
+            int hubRowCount,
+            int ordinaryRowCount,
+            int bucketCount,
+            int movesPerSecond,
+            int closureConcurrency,
+            Duration phaseDuration) {}
 
     public HotPartitionDrill(ChaosCluster cluster, Options options, DrillReport report) {
         this.cluster = cluster;
@@ -69,6 +74,7 @@ public final class HotPartitionDrill {
     @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
     private void loadRows(DepotClient client) throws InterruptedException {
         long startNanos = System.nanoTime();
+        Semaphore writesInFlight = new Semaphore(LOAD_CONCURRENCY);
         for (int id = 0; id < record.getRowCount(); id++) {
             int loadedId = id;
             int depot = id < options.ordinaryRowCount() ? DepotTraffic.drawDepot() : DepotRecord.HUB;
@@ -81,24 +87,25 @@ public final class HotPartitionDrill {
             });
             printProgress("Loaded", id + 1);
         }
-        waitForWrites();
+        writesInFlight.acquire(LOAD_CONCURRENCY);
         statistics.finishPhase("Load: " + formatRate(record.getRowCount(), startNanos), report);
     }
 
     /** Ascending order is the worst for a reader who starts at the hub's first row, behind which all deletions lie. */
     private void closeHub(DepotTraffic traffic) throws InterruptedException {
         long startNanos = System.nanoTime();
+        Semaphore movesInFlight = new Semaphore(options.closureConcurrency());
         for (int index = 0; index < options.hubRowCount(); index++) {
-            writesInFlight.acquire();
+            movesInFlight.acquire();
             traffic.moveShipment(
                     "move of the closure",
                     options.ordinaryRowCount() + index,
                     DepotRecord.NEW_HUB,
                     System.nanoTime(),
-                    writesInFlight);
+                    movesInFlight);
             printProgress("Moved", index + 1);
         }
-        waitForWrites();
+        movesInFlight.acquire(options.closureConcurrency());
         statistics.finishPhase("Closure: " + formatRate(options.hubRowCount(), startNanos), report);
     }
 
@@ -109,11 +116,6 @@ public final class HotPartitionDrill {
                 + client.readDepot("5,000 rows of the " + name + DepotStatistics.DESCENDING, depot, true);
         statistics.finishPhase(
                 "Paging through the " + name + " in both directions: " + formatRate(rowCount, startNanos), report);
-    }
-
-    private void waitForWrites() throws InterruptedException {
-        writesInFlight.acquire(MAX_WRITES_IN_FLIGHT);
-        writesInFlight.release(MAX_WRITES_IN_FLIGHT);
     }
 
     private void printProgress(String verb, int rowCount) {

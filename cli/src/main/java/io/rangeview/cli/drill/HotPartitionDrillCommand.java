@@ -14,6 +14,7 @@ import picocli.CommandLine.Option;
 final class HotPartitionDrillCommand extends LocalDrillCommand {
     private static final int MIN_ROW_COUNT = 1_000;
     private static final int MAX_ROW_COUNT = 100_000_000;
+    private static final int MAX_CLOSURE_CONCURRENCY = 4_096;
 
     @Option(names = "--nodes", paramLabel = "N", description = "Node processes (default: ${DEFAULT-VALUE}).")
     int nodeCount = 6;
@@ -40,6 +41,13 @@ final class HotPartitionDrillCommand extends LocalDrillCommand {
     int movesPerSecond = 5_000;
 
     @Option(
+            names = "--closure-concurrency",
+            paramLabel = "N",
+            description =
+                    "The closure's writes in flight (default: ${DEFAULT-VALUE}, which saturates a small cluster).")
+    int closureConcurrency = 1_024;
+
+    @Option(
             names = "--seconds",
             paramLabel = "N",
             description = "Of the measurements before and after the closure (default: ${DEFAULT-VALUE}).")
@@ -50,9 +58,15 @@ final class HotPartitionDrillCommand extends LocalDrillCommand {
         checkOptionRange("--hub-rows", hubRowCount, MIN_ROW_COUNT, MAX_ROW_COUNT);
         checkOptionRange("--rows", ordinaryRowCount, MIN_ROW_COUNT, MAX_ROW_COUNT);
         checkOptionRange("--rate", movesPerSecond, 1, Integer.MAX_VALUE);
+        checkOptionRange("--closure-concurrency", closureConcurrency, 1, MAX_CLOSURE_CONCURRENCY);
         checkOptionRange("--seconds", phaseSeconds, 1, 86_400);
         var options = new HotPartitionDrill.Options(
-                hubRowCount, ordinaryRowCount, bucketCount, movesPerSecond, Duration.ofSeconds(phaseSeconds));
+                hubRowCount,
+                ordinaryRowCount,
+                bucketCount,
+                movesPerSecond,
+                closureConcurrency,
+                Duration.ofSeconds(phaseSeconds));
         return runDrill(
                 nodeCount, nodeCount, (cluster, report) -> new HotPartitionDrill(cluster, options, report).runPhases());
     }
