@@ -44,7 +44,10 @@ final class BlobPrefetcher {
         }
         if (enteredWindows.add(new Window(file.number(), windowIndex))) {
             boolean isSequential = enteredWindows.contains(new Window(file.number(), windowIndex - 1));
-            file.content().prefetch(windowIndex * WINDOW_BYTES, (isSequential ? 2L : 1L) * WINDOW_BYTES);
+            boolean isPrefetched = isSequential && enteredWindows.contains(new Window(file.number(), windowIndex - 2));
+            long startIndex = isPrefetched ? windowIndex + 1 : windowIndex;
+            long endIndex = windowIndex + (isSequential ? 2 : 1);
+            file.content().prefetch(startIndex * WINDOW_BYTES, (endIndex - startIndex) * WINDOW_BYTES);
         }
     }
 }

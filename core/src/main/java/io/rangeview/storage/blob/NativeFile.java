@@ -81,7 +81,9 @@ final class NativeFile implements AutoCloseable {
                     throw createFailure("read", callState);
                 }
             }
-            return buffer.toArray(JAVA_BYTE);
+            byte[] bytes = new byte[length]; // MemorySegment.toArray uses reflection in each call.
+            MemorySegment.copy(buffer, JAVA_BYTE, 0, bytes, 0, length);
+            return bytes;
         }
     }
 
