@@ -45,3 +45,10 @@ See [scaling.md](../docs/scaling.md#hot-partitions). Before the store skipped em
 rows, its first page took 123 ms at the median during the closure (an ordinary page: 36 ms), and 26 to 32 ms with a p99 of
 165 to 237 ms in the 15 s after it (12 and 37 ms). The first run with 10,000,000 rows outgrew 7.4 GB of RAM disk a tenth
 into the closure, so the next limited the change log.
+
+## Skewed buckets
+
+During the closure, the hub's first page took 2.5 times an ordinary one at 18,000 moves/s, and 4.2 times at 47,000. We first blamed the deleted keys,
+but a reader skips at most 1,024 of those in a bucket. The margin of three standard deviations assumes that the buckets are equally old. When rows
+leave in key order, the bucket that lags most still has the lowest ones, and soon all 500. Each read then returned an eighth of the remaining rows.
+A result that a bucket's row limit ends below 70% of the page is now read once more, with the whole limit for every bucket.

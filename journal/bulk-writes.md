@@ -36,3 +36,9 @@ The memtable stays, and ingestion was not wired into the nodes, so there is no e
 | `projected` build | CPU. The profile is flat: per replica and row 1 to 3 µs each for the scan, deriving, the frames, the buffer and the flush. The best run took 32 µs a row, which is 370,000 rows/s on 12 cores |
 | `full` build | The disk. 15 times Cassandra is 51,750 rows/s, or 1.04 GB/s for three replicas, and six nodes share one disk that wrote 687 MB/s with `dd`. That allows 34,000 rows/s. The CPU, at 180 to 210 µs a row on an overloaded machine, would allow about 60,000 |
 | Restore | The receiver's flush thread, one per store: 25 µs a row is about 270 MB/s each for the base and the views |
+
+## The end of a build
+
+The CPUs were busy for only 2.2 s of a build of 4.5 s. The last flush was paced to protect the log's syncs, although the log was idle. The pacer now
+counts only base writes as activity. Six nodes on 8 cores, 1,000,000 `projected` rows, the last three of five builds on one cluster each:
+158,000 to 169,000 rows/s before, and 190,000 to 218,000 after. CPU time per row differed by 5% between those clusters, which is noise and explains a part of that.

@@ -50,3 +50,14 @@ rounds for that reason. Requests that a silent node has already received wait fo
 Its first version froze the node that had just returned and led nothing yet, and reported 170 ms. Its probes sent ten
 `SERIAL` reads a second through each node, each of which asks every base range for a proof; at 12 nodes that was most of
 the load. They now send two.
+
+With `--cpus`, `drill resize` gave the first three nodes all CPUs, and each added node the last share. It now divides them among the largest
+size. Without `--cpus`, twelve nodes have no more cores than three. On 8 cores at half of the three nodes' peak, growing then had 1.3 million
+writes refused, and 17,000 at 2,500 writes/s: nine cold JVMs compile at once. So growth is measured on separate machines.
+
+## A return without a replay
+
+In one of five rounds on a quiet machine, a write took 1,884 ms after the return and 2,178 were refused. The log showed that all 32 replicas of
+that node had skipped to incremental snapshots. Such replicas did not count as behind, so the node opened its CQL port 5 s after its start, and 18 s
+before its last snapshot. In the other rounds a few replicas replayed their logs, which kept the port closed for 14 to 17 s by luck. A replica that
+awaits a snapshot now counts, within the same 30 s.

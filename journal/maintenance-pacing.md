@@ -37,3 +37,25 @@ Strict priority would starve a scrub's transfer into its timeout, so a lower pri
 
 Bulk messages got a queue of their own, not a connection: a second connection doubles the sockets and handshakes, and can fail apart from
 the first. They leave in fragments of 128 KiB, and `TCP_NOTSENT_LOWAT` keeps them out of the kernel's buffer. Its gain was not measured.
+
+## Priority inversion
+
+A restore of 11.7 GB under load, from sources with 4 cores, ran at 91 and 100 MB/s and then fell to between 6 and 30 MB/s for its last
+transfers. Reading the bucket's code gave three causes:
+
+- A transfer asks for one chunk at a time, so the queue is often empty. Blob collection then got the bucket, and its 512 KiB at 16 MiB/s
+  blocked the next chunk of the restore for 31 ms. A chunk whose slack has passed now waits only for the cost of other such chunks.
+  A clock for each priority was simpler, but hundreds of a build's overdue acknowledgements would then have had no limit at all.
+- One stall delays the probes of all shards, and each halved the rate: 16 times with four shards. A probe that began before the last decrease is now ignored.
+- The rate fell to 16 MiB/s although the restore ran at 64, so the next 47 good probes changed nothing.
+
+The three were measured only together, in one run with 6.6 GB: 111 MB/s. The sources were 75% busy without the restore, 5 to 50% of their probes
+were slow, and they stayed at the minimum rate.
+
+| Same cluster, one run each | MB/s while copying | Write p99 of the median second, ms |
+| --- | --- | --- |
+| Probes are slow from 20 ms | 111 | 166 |
+| From 40 ms | 131 | 173 |
+| No budget, and chunks of 1 MiB | 169 | 204 |
+
+A minimum rate that grows with the cores was not built: on 36 nodes, [receivers fell behind](maintenance-bursts.md) even at 64 MiB/s.
