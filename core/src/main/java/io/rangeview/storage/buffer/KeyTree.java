@@ -2,8 +2,9 @@ package io.rangeview.storage.buffer;
 
 import static io.rangeview.storage.buffer.Arena.NULL_ADDRESS;
 
-import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class KeyTree {
+    private static final VarHandle BIG_ENDIAN_LONGS =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int SLOT_SIZE_OFFSET = 4;
     private static final int PREVIOUS_LEAF_OFFSET = 8;
     private static final int NEXT_LEAF_OFFSET = 16;
@@ -33,19 +36,34 @@ final class KeyTree {
 
     private final Arena arena;
     private final Versions versions;
+    private final SearchKey insertedKey = new SearchKey(new byte[0]);
     private long root = NULL_ADDRESS;
     private int innerLevelCount;
 
     private static final class SearchKey {
-        private final byte[] bytes;
+        private byte[] bytes;
         private final long[] prefix = new long[PREFIX_WORD_COUNT];
 
-        SearchKey(byte[] bytes) {
-            this.bytes = bytes;
-            ByteBuffer paddedBytes = ByteBuffer.wrap(Arrays.copyOf(bytes, VERSION_OFFSET));
+        SearchKey(byte[] key) {
+            setKey(key);
+        }
+
+        void setKey(byte[] key) {
+            bytes = key;
             for (int index = 0; index < PREFIX_WORD_COUNT; index++) {
-                prefix[index] = paddedBytes.getLong(index * Long.BYTES);
+                prefix[index] = readPaddedWord(index * Long.BYTES);
             }
+        }
+
+        private long readPaddedWord(int offset) {
+            if (offset + Long.BYTES <= bytes.length) {
+                return (long) BIG_ENDIAN_LONGS.get(bytes, offset);
+            }
+            long word = 0;
+            for (int index = offset; index < bytes.length; index++) {
+                word |= Byte.toUnsignedLong(bytes[index]) << (Long.SIZE - Byte.SIZE * (index - offset + 1));
+            }
+            return word;
         }
     }
 
@@ -70,15 +88,15 @@ final class KeyTree {
      * address, which the caller must replace before any other call.
      */
     long findOrInsert(byte[] key) {
-        SearchKey searchKey = new SearchKey(key);
-        long leaf = findLeafWithSpace(searchKey);
-        int index = search(leaf, 0, LEAF_SLOT_BYTES, searchKey);
+        insertedKey.setKey(key);
+        long leaf = findLeafWithSpace(insertedKey);
+        int index = search(leaf, 0, LEAF_SLOT_BYTES, insertedKey);
         if (index >= 0) {
             return getSlot(leaf, index, LEAF_SLOT_BYTES) + VERSION_OFFSET;
         }
         long slot = insertSlot(leaf, -index - 1, LEAF_SLOT_BYTES);
         for (int wordIndex = 0; wordIndex < PREFIX_WORD_COUNT; wordIndex++) {
-            arena.writeLong(slot + (long) wordIndex * Long.BYTES, searchKey.prefix[wordIndex]);
+            arena.writeLong(slot + (long) wordIndex * Long.BYTES, insertedKey.prefix[wordIndex]);
         }
         arena.writeLong(slot + VERSION_OFFSET, NULL_ADDRESS);
         return slot + VERSION_OFFSET;
