@@ -76,6 +76,21 @@ final class IntervalCacheTest {
     }
 
     @Test
+    void snapshotSeesNoLaterWriteThatWasCachedDuringFlush() {
+        SnapshotPair earlierSnapshots = openSnapshots();
+        writeKeys(0, 10, new byte[VALUE_BYTES]);
+
+        flushBuffer(() -> {
+            if (database.get(Family.ROWS, Values.encodeInt(0)) != null) {
+                scanKeys(0, 10, false);
+                openIterators(earlierSnapshots, 0, 10, false, false).compareRecords(1);
+            }
+        });
+
+        assertThat(cache.getUsage().hitCount()).isPositive();
+    }
+
+    @Test
     void cachedScanReadsNoStoredRecordAfterFlush() {
         writeAndFlush(0, 200, new byte[VALUE_BYTES]);
         scanKeys(0, 1000, false);
@@ -226,8 +241,13 @@ final class IntervalCacheTest {
         return writes;
     }
 
-    /** Writes the keys in {@code [start, end)}; a null {@code value} deletes them. */
     private void writeAndFlush(int start, int end, byte[] value) {
+        writeKeys(start, end, value);
+        flushBuffer(() -> {});
+    }
+
+    /** Writes the keys in {@code [start, end)}; a null {@code value} deletes them. */
+    private void writeKeys(int start, int end, byte[] value) {
         WriteSet writes = new WriteSet();
         for (int key = start; key < end; key++) {
             if (value == null) {
@@ -237,7 +257,6 @@ final class IntervalCacheTest {
             }
         }
         write(writes);
-        flushBuffer(() -> {});
     }
 
     private void write(WriteSet writes) {
