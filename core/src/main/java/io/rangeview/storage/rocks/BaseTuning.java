@@ -6,9 +6,6 @@ import org.rocksdb.Options;
 
 /** The options of the base store's rows and change log. Every write first reads its row by key. */
 final class BaseTuning {
-    /** A backlog starts at 40% of this, as many files after the compaction trigger as in the view store. */
-    static final int ROWS_SLOWDOWN_FILE_COUNT = 38;
-
     /** Busy rows repeat in every file, so merging more files at once rewrites fewer bytes. See journal/base-reads.md. */
     private static final int ROWS_COMPACTION_FILE_COUNT = 8;
 

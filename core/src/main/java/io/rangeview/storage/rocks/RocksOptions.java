@@ -46,6 +46,9 @@ public final class RocksOptions implements AutoCloseable {
     static final long SOFT_PENDING_COMPACTION_BYTES = 64L << 30;
     static final long LARGE_CELL_TABLE_FILE_BYTES = 8 << 20;
 
+    /** A backlog starts at 40% of this, which is twice the number of files that start a compaction of rows. */
+    private static final int ROWS_SLOWDOWN_FILE_COUNT = 38;
+
     private static final int LEVEL_0_SLOWDOWN_FILE_COUNT = 28;
     private static final int FLUSH_THREAD_COUNT = 2;
     private static final long MIB = 1 << 20;
@@ -128,9 +131,7 @@ public final class RocksOptions implements AutoCloseable {
     }
 
     int getLevel0SlowdownFileCount(Family family) {
-        return role == Role.BASE && family == Family.ROWS
-                ? BaseTuning.ROWS_SLOWDOWN_FILE_COUNT
-                : LEVEL_0_SLOWDOWN_FILE_COUNT;
+        return family == Family.ROWS ? ROWS_SLOWDOWN_FILE_COUNT : LEVEL_0_SLOWDOWN_FILE_COUNT;
     }
 
     @Override
