@@ -57,7 +57,8 @@ public final class CqlServer implements AutoCloseable {
             CqlServerOptions options) {
         QueryProcessor processor = new QueryProcessor(
                 database,
-                SystemTables.createTables(database, options.bindAddress(), options.extraTables()),
+                SystemTables.createTables(
+                        database, options.bindAddress(), options.extraTables(), options.isLeaderRoutingEnabled()),
                 options.isLoginRequired());
         this.context = new ServerContext(
                 options,

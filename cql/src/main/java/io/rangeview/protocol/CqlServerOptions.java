@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param superuser a login that may do everything and is not stored in the metadata; it hides a role of the same name
  * @param extraTables system tables whose rows come from outside the {@code Database}
  * @param slowRequestThreshold a request that takes this long is logged; zero logs none
+ * @param isLeaderRoutingEnabled whether drivers learn only of each range's preferred leader. That saves two of three requests a hop.
+ *     It is off by default, because a driver then cannot avoid a slow node. Enable it where CPU time limits the write rate.
+ *     See journal/token-advertising.md
  */
 public record CqlServerOptions(
         InetSocketAddress bindAddress,
@@ -25,7 +28,8 @@ public record CqlServerOptions(
         @Nullable Superuser superuser,
         CqlLimits limits,
         List<VirtualTable> extraTables,
-        Duration slowRequestThreshold) {
+        Duration slowRequestThreshold,
+        boolean isLeaderRoutingEnabled) {
 
     /** Returns options without TLS or login, with the default limits for this JVM's heap. */
     public static CqlServerOptions createDefault(InetSocketAddress bindAddress) {
@@ -37,36 +41,91 @@ public record CqlServerOptions(
                 null,
                 limits,
                 List.of(),
-                Duration.ofMillis(SlowRequestLog.DEFAULT_THRESHOLD_MILLIS));
+                Duration.ofMillis(SlowRequestLog.DEFAULT_THRESHOLD_MILLIS),
+                false);
     }
 
     public CqlServerOptions withSslContext(@Nullable SslContext newSslContext) {
         return new CqlServerOptions(
-                bindAddress, newSslContext, isLoginRequired, superuser, limits, extraTables, slowRequestThreshold);
+                bindAddress,
+                newSslContext,
+                isLoginRequired,
+                superuser,
+                limits,
+                extraTables,
+                slowRequestThreshold,
+                isLeaderRoutingEnabled);
     }
 
     public CqlServerOptions withLoginRequired(boolean isRequired) {
         return new CqlServerOptions(
-                bindAddress, sslContext, isRequired, superuser, limits, extraTables, slowRequestThreshold);
+                bindAddress,
+                sslContext,
+                isRequired,
+                superuser,
+                limits,
+                extraTables,
+                slowRequestThreshold,
+                isLeaderRoutingEnabled);
     }
 
     public CqlServerOptions withSuperuser(Superuser newSuperuser) {
         return new CqlServerOptions(
-                bindAddress, sslContext, isLoginRequired, newSuperuser, limits, extraTables, slowRequestThreshold);
+                bindAddress,
+                sslContext,
+                isLoginRequired,
+                newSuperuser,
+                limits,
+                extraTables,
+                slowRequestThreshold,
+                isLeaderRoutingEnabled);
     }
 
     public CqlServerOptions withLimits(CqlLimits newLimits) {
         return new CqlServerOptions(
-                bindAddress, sslContext, isLoginRequired, superuser, newLimits, extraTables, slowRequestThreshold);
+                bindAddress,
+                sslContext,
+                isLoginRequired,
+                superuser,
+                newLimits,
+                extraTables,
+                slowRequestThreshold,
+                isLeaderRoutingEnabled);
     }
 
     public CqlServerOptions withSlowRequestThreshold(Duration threshold) {
         return new CqlServerOptions(
-                bindAddress, sslContext, isLoginRequired, superuser, limits, extraTables, threshold);
+                bindAddress,
+                sslContext,
+                isLoginRequired,
+                superuser,
+                limits,
+                extraTables,
+                threshold,
+                isLeaderRoutingEnabled);
+    }
+
+    public CqlServerOptions withLeaderRouting(boolean isEnabled) {
+        return new CqlServerOptions(
+                bindAddress,
+                sslContext,
+                isLoginRequired,
+                superuser,
+                limits,
+                extraTables,
+                slowRequestThreshold,
+                isEnabled);
     }
 
     public CqlServerOptions withExtraTables(List<VirtualTable> tables) {
         return new CqlServerOptions(
-                bindAddress, sslContext, isLoginRequired, superuser, limits, tables, slowRequestThreshold);
+                bindAddress,
+                sslContext,
+                isLoginRequired,
+                superuser,
+                limits,
+                tables,
+                slowRequestThreshold,
+                isLeaderRoutingEnabled);
     }
 }

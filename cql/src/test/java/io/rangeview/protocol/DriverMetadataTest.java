@@ -56,8 +56,21 @@ class DriverMetadataTest {
             PreparedStatement insert = session.prepare("INSERT INTO shop.items (position, id) VALUES (?, ?)");
             for (int key = 0; key < 100; key++) {
                 session.execute(insert.bind(0, key));
-                assertThat(getPlacement(key).replicas())
+                assertThat(getPlacement(cluster, key).replicas())
                         .contains(cluster.database.writes.getLast().nodeId());
+            }
+        }
+    }
+
+    @Test
+    void routesPreparedWritesToThePreferredLeaderWithLeaderRouting() {
+        try (TestCluster routedCluster = new TestCluster(NODE_COUNT, options -> options.withLeaderRouting(true));
+                CqlSession session = routedCluster.createSessionBuilder().build()) {
+            PreparedStatement insert = session.prepare("INSERT INTO shop.items (position, id) VALUES (?, ?)");
+            for (int key = 0; key < 100; key++) {
+                session.execute(insert.bind(0, key));
+                assertThat(routedCluster.database.writes.getLast().nodeId())
+                        .isEqualTo(getPlacement(routedCluster, key).preferredLeaderId());
             }
         }
     }
@@ -220,7 +233,7 @@ class DriverMetadataTest {
     private void assertTokenMapMatchesRangeMap(CqlSession session) {
         TokenMap tokenMap = session.getMetadata().getTokenMap().orElseThrow();
         for (int key = 0; key < KEY_COUNT; key++) {
-            RangePlacement placement = getPlacement(key);
+            RangePlacement placement = getPlacement(cluster, key);
             List<SocketAddress> actual = new ArrayList<>();
             for (Node node : tokenMap.getReplicas("shop", ByteBuffer.wrap(Values.encodeInt(key)))) {
                 actual.add(node.getEndPoint().resolve());
@@ -233,7 +246,7 @@ class DriverMetadataTest {
         }
     }
 
-    private RangePlacement getPlacement(int key) {
+    private static RangePlacement getPlacement(TestCluster cluster, int key) {
         ClusterMetadata metadata = cluster.database.getMetadata();
         return metadata.ranges().get(metadata.getLayout().getRange(Tokens.computeToken(Values.encodeInt(key))));
     }

@@ -234,6 +234,7 @@ final class NodeInstance {
                 .withMaxFrameBytes(configuration.memory().getMaxRequestBytes());
         CqlServerOptions options = CqlServerOptions.createDefault(address)
                 .withLimits(limits)
+                .withLeaderRouting(configuration.isLeaderRoutingEnabled())
                 .withSlowRequestThreshold(configuration.slowRequestThreshold())
                 .withExtraTables(List.of(new ViewStatusTable(viewStatusSource)));
         if (security != null) {

@@ -1,7 +1,6 @@
 package io.rangeview.query.system;
 
 import io.rangeview.cluster.ClusterMetadata;
-import io.rangeview.cluster.RangePlacement;
 import io.rangeview.coordinator.Database;
 import io.rangeview.query.api.VirtualTable;
 import io.rangeview.query.ddl.RecordedOption;
@@ -33,16 +32,18 @@ final class SchemaTables {
     private static final String KEYSPACE = "system_schema";
     private static final String TEXT_LIST = "frozen<list<text>>";
     private static final String TEXT_MAP = "frozen<map<text, text>>";
-    private static final Map<String, String> REPLICATION = Map.of(
-            "class",
-            "org.apache.cassandra.locator.SimpleStrategy",
-            "replication_factor",
-            String.valueOf(RangePlacement.REPLICA_COUNT));
 
     private final Database database;
+    private final Map<String, String> replication;
 
-    SchemaTables(Database database) {
+    /** @param replicationFactor for how many of a range's {@link AdvertisedTokens} drivers take the owner as a replica */
+    SchemaTables(Database database, int replicationFactor) {
         this.database = database;
+        this.replication = Map.of(
+                "class",
+                "org.apache.cassandra.locator.SimpleStrategy",
+                "replication_factor",
+                String.valueOf(replicationFactor));
     }
 
     List<VirtualTable> createTables() {
@@ -131,7 +132,7 @@ final class SchemaTables {
                 .map(keyspace -> new SystemRow()
                         .putText("keyspace_name", keyspace.name())
                         .putBoolean("durable_writes", keyspace.hasDurableWrites())
-                        .putTextMap("replication", REPLICATION))
+                        .putTextMap("replication", replication))
                 .toList();
     }
 

@@ -1,5 +1,6 @@
 package io.rangeview.query.system;
 
+import io.rangeview.cluster.RangePlacement;
 import io.rangeview.coordinator.Database;
 import io.rangeview.query.api.VirtualTable;
 import java.net.InetSocketAddress;
@@ -17,9 +18,13 @@ public final class SystemTables {
 
     /** @param bindAddress stands in for the local node's address until the node is a member */
     public static List<VirtualTable> createTables(
-            Database database, InetSocketAddress bindAddress, List<VirtualTable> extraTables) {
+            Database database,
+            InetSocketAddress bindAddress,
+            List<VirtualTable> extraTables,
+            boolean isLeaderRoutingEnabled) {
         List<VirtualTable> tables = new ArrayList<>(new NodeTables(database, bindAddress).createTables());
-        tables.addAll(new SchemaTables(database).createTables());
+        tables.addAll(
+                new SchemaTables(database, isLeaderRoutingEnabled ? 1 : RangePlacement.REPLICA_COUNT).createTables());
         tables.addAll(extraTables);
         tables.addAll(VirtualSchemaTables.createTables(database, tables));
         return List.copyOf(tables);

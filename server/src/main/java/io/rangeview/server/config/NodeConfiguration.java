@@ -40,6 +40,7 @@ public record NodeConfiguration(
         Duration changeLogRetention,
         long changeLogMaxBytes,
         boolean requiresCredentials,
+        boolean isLeaderRoutingEnabled,
         boolean isFaultInjectionEnabled,
         String logLevel) {
 
@@ -89,6 +90,7 @@ public record NodeConfiguration(
                 reader.readPositiveDuration("change_log_retention", NodeOptions.DEFAULT.changeLogRetention()),
                 reader.readByteCount("change_log_max_size", NodeOptions.DEFAULT.changeLogMaxBytes()),
                 reader.readBoolean("require_credentials", !address.isLoopbackAddress()),
+                reader.readBoolean("leader_routing", false),
                 reader.readBoolean("fault_injection", false),
                 reader.readString("log_level", "info"));
         reader.rejectUnknownKeys();
