@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * mismatch alone changes nothing, as either side may be wrong. Each side then sends its last verified chain, and a
  * replica that contradicts such a chain is in the minority.
  *
- * <p>One match is enough, and the leader applies first. So a follower announces each chain to the leader, and to the other followers only
+ * <p>One match is enough, and the leader applies first. So a follower reports each chain to the leader, and to the other followers only
  * once in a check interval, which their {@link AbsenceDetector} needs, or while it disagrees with a voter.
  *
  * <p>Under pressure, a follower's batch spans many of the leader's ({@link ApplyPacer}), and needs only the last of their chains. So
@@ -81,9 +81,10 @@ public final class ChainVerifier {
         return followerLag.getLagNanos(runtime.getNowNanos());
     }
 
-    /** Announces the chain after a batch with view deltas. Its recipients do the same, or reply if they have not. */
+    /** Announces the chain after a batch with view deltas, unless a check has. Its recipients do the same, or reply if they have not. */
     void announceChain() {
-        if (replica.isClosed()) {
+        startCheckIfAwaited();
+        if (replica.isClosed() || checkedIndex == replica.getAppliedIndex()) {
             return;
         }
         ChainReport report = startReport(ChainReport.Kind.ANNOUNCEMENT);
@@ -91,7 +92,7 @@ public final class ChainVerifier {
             lastWithheldNanos = runtime.getNowNanos();
             return;
         }
-        for (long nodeId : selectAnnouncementRecipients()) {
+        for (long nodeId : selectRecipients()) {
             if (nodeId != runtime.nodeId()) {
                 // Only view deltas wait for it. A read that needs a confirmation starts a check.
                 sender.sendDeferrable(nodeId, report);
@@ -101,7 +102,7 @@ public final class ChainVerifier {
 
     void startCheckIfAwaited() {
         if (checkedIndex <= verifiedIndex && waiters.getLowestIndex() <= replica.getAppliedIndex()) {
-            startCheck();
+            startCheck(selectRecipients());
         }
     }
 
@@ -109,7 +110,7 @@ public final class ChainVerifier {
         long nowNanos = runtime.getNowNanos();
         waiters.failExpired(nowNanos);
         if (replica.getAppliedIndex() > verifiedIndex && nowNanos - lastCheckNanos >= CHECK_INTERVAL_NANOS) {
-            startCheck();
+            startCheck(listVoters());
         }
     }
 
@@ -140,14 +141,14 @@ public final class ChainVerifier {
         waiters.failAll();
     }
 
-    private void startCheck() {
+    private void startCheck(List<Long> recipientIds) {
         if (replica.isClosed()) {
             return;
         }
         checkedIndex = replica.getAppliedIndex();
         lastCheckNanos = runtime.getNowNanos();
         ChainReport report = startReport(ChainReport.Kind.CHECK);
-        for (long nodeId : listVoters()) {
+        for (long nodeId : recipientIds) {
             sendReport(nodeId, report.kind(), report.index(), report.chain());
         }
     }
@@ -176,7 +177,7 @@ public final class ChainVerifier {
                 && runtime.getNowNanos() - lastWithheldNanos < CHECK_INTERVAL_NANOS;
     }
 
-    private List<Long> selectAnnouncementRecipients() {
+    private List<Long> selectRecipients() {
         RaftGroup group = replica.getRaftGroup();
         long nowNanos = runtime.getNowNanos();
         boolean reliesOnLeader =
@@ -229,7 +230,7 @@ public final class ChainVerifier {
         mismatchIndex = Math.max(mismatchIndex, index);
         sendVerifiedChain(senderId);
         if (wasResolved && hasUnresolvedMismatch()) {
-            startCheck();
+            startCheck(listVoters());
         }
     }
 
