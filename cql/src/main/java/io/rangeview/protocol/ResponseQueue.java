@@ -47,7 +47,8 @@ final class ResponseQueue {
     /** As {@link #getOpenBuffer()}, for {@code byteCount} bytes. Many bytes get their own buffer, because growing one copies it. */
     ByteBuf getOpenBuffer(int byteCount) {
         requestFlush();
-        int reservedBytes = byteCount <= MAX_RESERVED_BYTES ? byteCount : 0;
+        int maxReservedBytes = shouldUseHeap() ? MAX_SHARED_BUFFER_BYTES : MAX_RESERVED_BYTES;
+        int reservedBytes = byteCount <= maxReservedBytes ? byteCount : 0;
         if (openBuffer != null
                 && (openBuffer.readableBytes() >= MAX_SHARED_BUFFER_BYTES
                         || reservedBytes > Math.max(openBuffer.writableBytes(), INITIAL_BUFFER_BYTES))) {
