@@ -352,6 +352,7 @@ final class HostedGroup implements RaftGroup {
         @Override
         public void appendEntries(List<Entry> entries) {
             log.appendEntries(entries);
+            host.runtime().loop().recordEntries(entries.size());
             host.entryBudget().markCacheChanged();
         }
 

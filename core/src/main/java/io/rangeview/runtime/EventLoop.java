@@ -5,7 +5,7 @@ import java.util.concurrent.Executor;
 /**
  * The single thread that owns one shard's protocol state. An exception that escapes a task stops the node.
  *
- * <p>All methods are thread-safe.
+ * <p>The methods that take a task are thread-safe.
  */
 public interface EventLoop extends Executor {
     /** Queues {@code task} after the input that is already pending. It never runs inside this call. */
@@ -17,4 +17,7 @@ public interface EventLoop extends Executor {
 
     /** Runs {@code task} about every {@code intervalNanos} until the node stops. Missed runs are not repeated. */
     void scheduleRepeatedly(long intervalNanos, Runnable task);
+
+    /** Counts appended log entries toward the load by which the loop may batch its input. Call it on the loop. */
+    default void recordEntries(int entryCount) {}
 }

@@ -89,6 +89,11 @@ public final class NettyEventLoop implements EventLoop {
         pacer.recordMessage();
     }
 
+    @Override
+    public void recordEntries(int entryCount) {
+        pacer.recordEntries(entryCount);
+    }
+
     /** Sets the size of the cluster by which turns are paced. Call it on the loop. */
     public void setNodeCount(int nodeCount) {
         pacer.setNodeCount(nodeCount);

@@ -5,8 +5,8 @@ import java.util.function.DoubleSupplier;
 
 /**
  * Chooses the shortest time between two turns of an event loop. A turn costs system calls and thread wake-ups whatever it
- * carries, so under load it pays to let input accumulate. The interval follows the rate of outgoing messages, which
- * pacing hardly changes, and is zero at the rates that a few clients cause. Expensive writes saturate a node at such a rate too,
+ * carries, so under load it pays to let input accumulate. The interval follows the rate of outgoing messages and
+ * log entries, and is zero at the rates that a few clients cause. Expensive writes saturate a node at such a rate too,
  * so the interval also follows the pressure on the workers. Not thread-safe.
  *
  * <p>The same rate on each node of a larger cluster takes more clients, and its messages go to more sockets. So pacing starts
@@ -21,6 +21,9 @@ final class TurnPacer {
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final double UNPACED_MESSAGES_PER_SECOND = 15_000;
     private static final double SATURATED_MESSAGES_PER_SECOND = 45_000;
+    /** The group messages and frames of an entry share their messages with other entries, the more so the longer the turns are. */
+    private static final long MESSAGES_PER_ENTRY = 4;
+
     /** Shorter waits are below the resolution of the kernel's timers. */
     private static final long MIN_DELAY_NANOS = 60_000;
 
@@ -45,6 +48,10 @@ final class TurnPacer {
 
     void recordMessage() {
         windowMessageCount++;
+    }
+
+    void recordEntries(int entryCount) {
+        windowMessageCount += entryCount * MESSAGES_PER_ENTRY;
     }
 
     void recordTurnStart(long nowNanos) {

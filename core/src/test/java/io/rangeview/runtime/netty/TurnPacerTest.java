@@ -26,6 +26,13 @@ class TurnPacerTest {
     }
 
     @Test
+    void delaysTurnsWhileFewMessagesCarryManyEntries() {
+        pacer.recordEntries(1200);
+        finishWindow(1, 200);
+        assertThat(pacer.getDelayNanos(WINDOW_NANOS)).isEqualTo(500_000);
+    }
+
+    @Test
     void pacesALargeClusterFromALowerRateAndWithABoundedInterval() {
         pacer.setNodeCount(300);
         finishWindow(1, 90);
