@@ -59,3 +59,22 @@ With a database that completes writes at once, the event loop spent 1.3 to 2.0 �
 in flight, where a loop turn's responses share one buffer and one flush. With one in flight it spent 23 to 35 µs, on
 system calls and wake-ups. Both include the query layer (Java driver, epoll, loopback, an AMD EPYC with all 32 cores
 busy with other work; three runs each).
+
+## Leader routing
+
+The Java driver shuffles the three replicas, so two of three writes take another hop, and so do pages whose range another replica caches. With a
+reported factor of 1 it chooses the preferred leader. Three nodes of two cores with 1,000,000 `projected` rows ([set-up](event-loop-cost.md)). The reported
+factor alternated in one running cluster:
+
+| Reported factor | 3 | 1 |
+| --- | --- | --- |
+| Peak, writes/s | 32,145; 32,288 | 38,627; 35,437 |
+| CPU at the peak, µs a write | 157; 165 | 138; 145 |
+| Write p50 at 14,000 writes/s, ms | 7.4; 6.0 | 5.8; 4.6 |
+| Write p99 there, ms | 26; 24 | 23; 18 |
+
+Before pages had a caching replica, three pairs at 16,000 writes/s gave the loops 64 to 76 µs against 79 to 88. Their write p99 was **worse** with a factor of 1:
+91 to 347 ms against 28 to 56. Those measurements also had more flushes and compactions, and we did not separate the two.
+
+It is the setting `leader_routing`, and off by default. The driver avoids a replica that has stopped answering only if it knows others, and
+tools would read a replication factor that is not the true one. The effect on a frozen node was not measured.
