@@ -42,8 +42,39 @@ again. One run each, on loopback:
 | 6 nodes on 2 CPUs each, at 60% of a peak measured on cold JVMs | A wiped node returns, 300,000 rows | 5.5 s within 12 s on each survivor, whose background workers used about 1 s | Write p99 up to 173 ms; **no refusal** |
 
 So the refusals of a wiped node among six were not reproduced, but the compiler took a survivor from 67% to 95% of its CPUs, and those
-machines were 80% busy before. Its threads also run at nice 0, above the workers that apply writes. A lower priority was not tried: it
-would also keep slow code running for longer.
+machines were 80% busy before. Its threads also run at nice 0, above the workers that apply writes.
+
+## Reproduced on 36 nodes
+
+12 machines of 6 cores ran 3 nodes each, with 1,024 ranges, at 24,000 writes/s. A changed client gave 45% of the rows one driver and one depot, which
+loads the hottest range as 150,000 writes/s do. One machine was killed. Its nine rack neighbours then copy 28 ranges each, against one or two at 300
+nodes. The first profile showed the cause. In a restore's first 8 s the optimizing compiler took 0.45 cores a node, and the copy itself 0.05.
+The machines were saturated, and the workers of one hot node fell from 51% of a core to 12%.
+
+Each row is one run, with another placement of the hottest range. The first two have 2 million rows, and the others 1 million. Other work changed the
+build between the rows, so only the compiler's column isolates an option.
+
+| Variant | Compiler, cores a node in the worst 4 s | Failed writes in the restore | Write p99 in the worst 4 s, ms | Failed requests when updates follow the load |
+| --- | --- | --- | --- | --- |
+| Unchanged | 0.47 | 0 | 1,035 | 15,968 |
+| Compiler at nice 12; no traps on half of the machines | 0.45 | 2,509 | 1,008 | 0 |
+| By machine: unchanged; compiler under `SCHED_IDLE`; storage threads too; `ActiveProcessorCount=2` | 0.39 | 67,200 | 1,789 | Spoiled |
+| Compiler at nice 12, and `MaintenancePause` | 0.57 | 30,452 | 1,312 | 50,957 |
+| Default priority, the pause, no traps, a touched heap and `NewSize=400m`; less inlining on half of the machines | 0.31 | 1 | 722 | 5,998 |
+| **The same, with less inlining on all** | **0.17** | **0** | **591** | **0** |
+
+- **Priorities were the wrong guess.** Deoptimized code is slow until it is compiled again, so a compiler that yields only prolongs the overload.
+- **No traps** (`PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0`) cut the compiler's time in a restore by 27%, between the machines of one run.
+- **Less inlining** (`MaxInlineLevel=6`, `FreqInlineSize=100`, `InlineSmallCode=800`) halved the rest, and cut it from 0.42-0.64 to 0.06-0.14 cores when
+  updates followed the load. On those machines the event loops took about a tenth more CPU time. So both sets of options are the default only where `cluster start --hosts`
+  puts several nodes on a machine. A node with many cores absorbs one compiler.
+- **The heap options** cut a machine's collections from 250-680 to 80-150 a run, and their pauses from 7-22 s to 2-7 s. G1 cannot meet its target of 15 ms on
+  these machines, and shrinks the young generation in vain. The first touch of a page is also slow there. They are no defaults, because an idle node would hold its whole heap.
+- **`MaintenancePause`**: receivers kept copying at the minimum rate while their own lag grew to 8 s. That aged every node's proofs, and all writes were refused. Maintenance
+  now waits while writes are 200 ms behind, for at most half of the time. It did not suffice in the fourth row, and its gain was not measured by itself.
+- A sixth of a receiver's event loop went into polling all feeds for readiness, and into the gate's tree sets. Both were made cheaper for the last row.
+
+The third run's start was spoiled by the second run's client, which was still writing to the new cluster. That client reported millions of violations, as it should have.
 
 ## 1,000 nodes
 
@@ -77,6 +108,6 @@ seeds: its seed had been lucky. A range's proofs come in bursts, one for each ap
 Of the 42 mechanisms that delayed, limited or refused work in release 0.1.0, nine are gone: the cluster-wide write delay and refusal, the
 maintenance and cleanup pacers, the scrub pause, the subscription window, the moves of feeds in a pass, the stretched tick, and dropped view frames.
 
-Twelve are new, so there are **45**: `MaintenanceBudget`, `StepScheduler`, `RetryBudget`, `ViewLagCheck`, the bulk queue, stream credit, the limit on
+Thirteen are new, so there are **46**: `MaintenanceBudget`, `MaintenancePause`, `StepScheduler`, `RetryBudget`, `ViewLagCheck`, the bulk queue, stream credit, the limit on
 catch-up readers, the staging pool, the digest queue, `EntryBudget`, `BatchGate` and the proposal rounds. The gate's delay had been deleted, and is
 back for more than 12 streams. The proposal rounds replaced one constant, the pause for each member after a write of the metadata file.
