@@ -8,9 +8,9 @@ import contextlib
 import json
 import os
 import re
-import shutil
 import socket
 import ssl
+import subprocess
 import sys
 import time
 import urllib.request
@@ -70,15 +70,24 @@ def sample_nodes(directory: Path) -> dict[str, dict[str, float]]:
         try:
             pid = pid_file.read_text().strip()
             fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+            io_counters = dict(line.split(": ") for line in Path(f"/proc/{pid}/io").read_text().splitlines())
             nodes[pid] = {
                 "user_seconds": int(fields[11]) / TICKS_PER_SECOND,
                 "system_seconds": int(fields[12]) / TICKS_PER_SECOND,
+                "disk_read_bytes": int(io_counters["read_bytes"]),
+                "disk_write_bytes": int(io_counters["write_bytes"]),
             }
             nodes[pid].update(read_thread_times(pid))
             nodes[pid].update(read_metrics(pid_file.parent))
         except OSError as error:
             print(f"{pid_file.parent}: {error}", file=sys.stderr)
     return nodes
+
+
+def measure_data_bytes(directory: Path) -> int:
+    # du exits with 1 if a node deletes a file during the walk, and still prints the total.
+    result = subprocess.run(["du", "--summarize", "--block-size=1", directory], capture_output=True, check=False)
+    return int(result.stdout.split()[0])
 
 
 def sample_machine(directory: Path) -> dict[str, object]:
@@ -89,7 +98,7 @@ def sample_machine(directory: Path) -> dict[str, object]:
             "busy_seconds": (user + nice + system + interrupt + soft_interrupt) / TICKS_PER_SECOND,
             "steal_seconds": steal / TICKS_PER_SECOND,
         },
-        "disk_used_bytes": shutil.disk_usage(directory).used,
+        "disk_used_bytes": measure_data_bytes(directory),
         "nodes": sample_nodes(directory),
     }
 
