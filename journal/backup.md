@@ -82,3 +82,6 @@ The cost: a cluster that serves clients, and whose commits always take 40 ms, re
 
 The restore misses its targets of 100 MB/s a node and 50 ms. At 40 MB/s each node already logs and stores 120 MB/s, and the number of tasks
 makes no difference. Reaching 100 probably needs rows that bypass the logs.
+
+Later profiles, one each, agree. An idle cluster restored 59 MB/s a node, with the check of the files included. The shard thread and the flush thread had a fifth of the
+CPU time each, and no step dominated. During a first backup, the JIT compilers took more CPU time than the backup's own threads.

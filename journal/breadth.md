@@ -105,6 +105,24 @@ bytes (`StoredElements`). The stamp filter is also renewed, because a large coll
 the old and the new code gave the same delta chain. **The cost is still proportional to the collection:** its value is one
 stored cell, and all its stamps are decoded and encoded. Only a format with several records for each collection would change that.
 
+## Each feature at two sizes
+
+45 kinds of statement ran through the Python driver at two sizes, a factor of 8 apart, on one node that shared two CPUs with the client. The commands
+ran on six [files](../docs/import-export.md#speed). Ranges are of three alternating runs.
+
+| Case | Cause | Before | After |
+| --- | --- | --- | --- |
+| One Python write of 6.4 KB, median | The driver sends 4 KiB at a time under Nagle's algorithm, and the kernel delayed the acknowledgement. The node now sets `TCP_QUICKACK` while a frame is incomplete | 48 ms | 3.7 to 4.6 ms |
+| `export --keep-writetime` of 100 columns, server CPU | Each `WRITETIME` decoded the row again | 41 to 44 s | 5.5 to 6.0 s |
+| A batch that sets 8,000 list elements by index, best of three | Each statement decoded the list | `WriteTimeout` | 114 ms |
+| `shell` prints 300,000 rows | A width lookup for each character, and a flush for each row | 8.4 to 9.3 s | 4.3 to 4.8 s |
+| `status` | picocli read the options of all commands, and the class archive was not used | 1.0 to 1.2 s | 0.6 to 0.9 s |
+
+The first showed only as elapsed time without CPU time. Writes of 300 bytes and of 100 KB were not affected.
+
+A batch of many range deletes, or of many removals from one list, is still quadratic: 2,000 range deletes took 0.3 s of CPU time, and 2,000
+removals from 8,000 elements timed out. Adding an element to a set of 100,000 takes 9 ms on one warm node. Its profile is flat: stamps, offsets and copies.
+
 ## Not changed
 
 - **One request in flight** costs 18 times the reference's CPU, because no other write shares its thread wake-ups and
@@ -112,5 +130,3 @@ stored cell, and all its stamps are decoded and encoded. Only a format with seve
   could then wait for the disk.
 - **`rows-100kb`** had 805 failed and repeated requests in one 14 s run, on nodes whose write path was not yet compiled.
   The other runs had none. The cause was not identified.
-- **Import** of a million rows of six columns took 91 s on the same two CPUs. The nodes used 127 s of CPU time and
-  the client 43 s, of which parsing was 15%. So it costs what a million single writes cost, and only a bulk write path would help.

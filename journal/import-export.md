@@ -8,9 +8,27 @@ The last row of a key must win while 1,000 writes are in flight to different nod
 | --- | --- |
 | Wait for a key's earlier write | A write that timed out can still be applied after its successor |
 | `USING TIMESTAMP` | A client with a slow clock would lose against stored rows, silently |
-| Driver timestamps in file order, kept on retry | Chosen. The server already orders one session's writes by them |
+| Driver timestamps in file order, kept on retry | The first choice. The server later began to [refuse a timestamp that has fallen](write-order.md) |
+| A new timestamp for each attempt, and the key's later writes repeated after it | Chosen. Without failures nothing waits |
 
-The choice was by reasoning. `TransferIT` sends 3,000 rows on three keys.
+120,000 lines on 62,219 keys with a static column were imported while a node paused for 5 s. With kept timestamps, 143 valid lines were
+rejected. With new ones none was, and the table equalled the file's last values, also when a node was killed.
+
+## Batches and parallel parsing
+
+Three nodes and the command on 8 cores, a million rows without views, one run each on one cluster. Seconds: elapsed, client CPU, server CPU.
+
+| | One row a partition | 200 partitions, sorted |
+| --- | --- | --- |
+| Before, on another cluster | 24, 39, 115 | 17, 31, 61 |
+| Parallel parsing, and no regular expression for plain fractions | 24, 35, 99 | 17, 31, 64 |
+| Also unlogged batches of 63 consecutive rows (kept) | 18, 27, 81 | 13, 22, 54 |
+| The same with `--concurrency 4000` | 17, 27, 75 | 8, 20, 29 |
+| Batches alone, under a profiler, on the first cluster | 29, 37, 130 | 16, 30, 51 |
+
+Neither change gains much alone. Batches are not grouped by range, because the server logs each partition by itself anyway. The default concurrency
+stays, for the sake of other clients. A restore of the first table takes 36 µs of server CPU a row, which bounds what a bulk write path could gain.
+With `--keep-writetime`, rows that have lists are not batched, because each needs a read.
 
 ## Checkpoints
 
