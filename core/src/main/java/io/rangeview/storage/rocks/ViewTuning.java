@@ -13,7 +13,7 @@ final class ViewTuning {
     private static final int DELETION_WINDOW_RECORD_COUNT = 1000;
 
     /** A file with this many deletions in a window is compacted. Ordinary key changes already fill half of an upper level. */
-    private static final int COMPACTION_DELETION_COUNT = 900;
+    private static final int COMPACTION_DELETION_COUNT = 750;
 
     private ViewTuning() {}
 
