@@ -26,6 +26,7 @@ public final class SimulatedStore implements Store {
     private Consumer<WriteSet> writeListener = _ -> {};
     private boolean isNearWriteStall;
     private boolean exceedsScanCache;
+    private long cachingSnapshotCount;
     private long flushCount;
     private long automaticFlushCount;
     private long readBytes;
@@ -73,6 +74,12 @@ public final class SimulatedStore implements Store {
     @Override
     public StoreSnapshot openSnapshot() {
         return new Snapshot(trees);
+    }
+
+    @Override
+    public StoreSnapshot openCachingSnapshot() {
+        cachingSnapshotCount++;
+        return openSnapshot();
     }
 
     @Override
@@ -141,6 +148,10 @@ public final class SimulatedStore implements Store {
     /** Passes every write to {@code listener} once it is visible. */
     public void setWriteListener(Consumer<WriteSet> listener) {
         writeListener = listener;
+    }
+
+    public long getCachingSnapshotCount() {
+        return cachingSnapshotCount;
     }
 
     public void setExceedsScanCache(boolean exceedsScanCache) {

@@ -8,6 +8,7 @@ import io.rangeview.request.ReadResult;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Values;
+import io.rangeview.simulation.SimulatedStore;
 import io.rangeview.simulation.model.ModelRow;
 import java.util.HashSet;
 import java.util.List;
@@ -53,15 +54,16 @@ final class PageRoutingTest {
     }
 
     @Test
-    void anotherReplicaServesPageIfChosenOneIsDown() {
+    void anotherReplicaServesPageWithoutCachingIfChosenOneIsDown() {
         markCachesExceeded();
         moveRows(1);
         int chosenIndex = findServingNode(0, 1, ROW_COUNT);
 
         cluster.getMachine(chosenIndex).crash();
 
-        assertThat(findServingNode((chosenIndex + 1) % NODE_COUNT, 1, ROW_COUNT))
-                .isNotEqualTo(chosenIndex);
+        int servingIndex = findServingNode((chosenIndex + 1) % NODE_COUNT, 1, ROW_COUNT);
+        assertThat(getViewStore(chosenIndex).getCachingSnapshotCount()).isOne();
+        assertThat(getViewStore(servingIndex).getCachingSnapshotCount()).isZero();
     }
 
     private void markCachesExceeded() {
@@ -101,6 +103,10 @@ final class PageRoutingTest {
     }
 
     private long getViewReadBytes(int machineIndex) {
-        return cluster.getMachine(machineIndex).getDisk().getViewStore().getReadBytes();
+        return getViewStore(machineIndex).getReadBytes();
+    }
+
+    private SimulatedStore getViewStore(int machineIndex) {
+        return cluster.getMachine(machineIndex).getDisk().getViewStore();
     }
 }
