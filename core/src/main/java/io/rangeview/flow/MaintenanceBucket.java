@@ -43,6 +43,7 @@ public final class MaintenanceBucket {
     private long timerNanos = NO_TIMER;
     private long lastDecreaseNanos = Long.MIN_VALUE;
     private boolean hasDelayedWork;
+    private boolean wasLastChunkAtMinRate;
     private long foregroundEndNanos;
     private volatile boolean hasNewForegroundWork;
 
@@ -79,7 +80,7 @@ public final class MaintenanceBucket {
             lastDecreaseNanos = nowNanos;
             bytesPerSecond = Math.max(MaintenancePriority.SCRUB.getMinBytesPerSecond(), bytesPerSecond / 2);
         }
-        hasDelayedWork = !waiters.isEmpty();
+        hasDelayedWork = isRateLimiting();
     }
 
     private void releaseChunks() {
@@ -89,10 +90,15 @@ public final class MaintenanceBucket {
         while (!waiters.isEmpty() && computeReleaseNanos(waiters.element()) <= nowNanos) {
             releaseChunk(waiters.remove(), nowNanos);
         }
+        hasDelayedWork |= isRateLimiting();
         if (!waiters.isEmpty()) {
-            hasDelayedWork = true;
             scheduleTimer(waiters.element(), nowNanos);
         }
+    }
+
+    /** A higher rate would not shorten the wait for a chunk at its minimum rate, and so would grow without a bound. */
+    private boolean isRateLimiting() {
+        return !waiters.isEmpty() && !wasLastChunkAtMinRate;
     }
 
     private long computeReleaseNanos(Waiter waiter) {
@@ -101,6 +107,7 @@ public final class MaintenanceBucket {
 
     private void releaseChunk(Waiter waiter, long nowNanos) {
         Chunk chunk = waiter.chunk();
+        wasLastChunkAtMinRate = chunk.isAtMinRate();
         double minRate = chunk.priority().getMinBytesPerSecond();
         bytesPerSecond = Math.max(bytesPerSecond, minRate); // Growth below the rate in effect would gain nothing.
         long costNanos = (long) (chunk.costBytes() * 1e9 / (chunk.isAtMinRate() ? minRate : bytesPerSecond));

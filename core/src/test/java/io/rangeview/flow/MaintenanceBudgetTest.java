@@ -90,13 +90,19 @@ final class MaintenanceBudgetTest {
         for (int shardIndex = 0; shardIndex < 4; shardIndex++) {
             bucket.recordProbe(100 * MILLISECOND);
         }
-        AtomicLong releaseNanos = new AtomicLong();
-        long startNanos = clock.getMonotonicNanos();
-        budget.paceRead(REBUILD, MaintenanceBucket.INITIAL_BYTES_PER_SECOND / 20, 0, () -> {});
-        budget.paceRead(REBUILD, 0, 0, () -> releaseNanos.set(clock.getMonotonicNanos()));
-        simulator.runFor(Duration.ofSeconds(1));
 
-        assertThat(releaseNanos.get() - startNanos).isBetween(85 * MILLISECOND, 100 * MILLISECOND);
+        assertThat(measureReleaseDelayNanos()).isBetween(85 * MILLISECOND, 100 * MILLISECOND);
+    }
+
+    @Test
+    void doesNotRaiseTheRateWhileChunksAreHeldToTheMinimumRate() {
+        for (int index = 0; index < 64; index++) {
+            bucket.addChunk(new MaintenanceBucket.Chunk(RESTORE, MIB, true, new DirectRuntime(), () -> {}));
+            bucket.recordProbe(MILLISECOND);
+        }
+        simulator.runFor(Duration.ofSeconds(2));
+
+        assertThat(measureReleaseDelayNanos()).isBetween(35 * MILLISECOND, 50 * MILLISECOND);
     }
 
     @Test
@@ -125,6 +131,16 @@ final class MaintenanceBudgetTest {
     private void recordLaggingWrites() {
         budget.recordWriteLag(ServiceLimits.MIN_REFUSAL_LAG_NANOS);
         simulator.schedule(LoadDirectory.TICK_NANOS, this::recordLaggingWrites);
+    }
+
+    /** Returns how long a chunk that takes 50 ms at the initial rate delays the next. */
+    private long measureReleaseDelayNanos() {
+        AtomicLong releaseNanos = new AtomicLong();
+        long startNanos = clock.getMonotonicNanos();
+        budget.paceRead(REBUILD, MaintenanceBucket.INITIAL_BYTES_PER_SECOND / 20, 0, () -> {});
+        budget.paceRead(REBUILD, 0, 0, () -> releaseNanos.set(clock.getMonotonicNanos()));
+        simulator.runFor(Duration.ofSeconds(1));
+        return releaseNanos.get() - startNanos;
     }
 
     private MaintenanceBudget createBudget() {
