@@ -64,6 +64,7 @@ final class MetadataLeader {
     private final Map<Long, CommandBatch> queuedBatchesByNodeId = new LinkedHashMap<>();
     private @Nullable PlanTrigger lastTrigger;
     private long planAtNanos;
+    private long firstReportDeadlineNanos;
     private long observedTerm;
     private long observedAtNanos;
     private boolean isPlanning;
@@ -148,7 +149,7 @@ final class MetadataLeader {
                 health.deadNodeIds(),
                 diskUsages.size());
         boolean isPlanDue = !trigger.equals(lastTrigger) || runtime.getNowNanos() - planAtNanos >= 0;
-        if (isPlanDue && group.isMembershipCommitted()) {
+        if (!pollFirstDiskReports(metadata.members()) && isPlanDue && group.isMembershipCommitted()) {
             lastTrigger = trigger;
             planAtNanos = runtime.getNowNanos() + PLAN_INTERVAL_NANOS;
             diskUsages.keySet().removeIf(nodeId -> metadata.findMember(nodeId) == null);
@@ -158,6 +159,22 @@ final class MetadataLeader {
                             () -> planner.planCommands(metadata, health, voters),
                             commands -> submitPlan(applied.state(), commands));
         }
+    }
+
+    /**
+     * Returns whether the next round should wait, for at most one interval, because a new member has not reported its disk usage.
+     * It could receive no replica, so the share of the node that it replaces would go to others, and then be moved again.
+     */
+    private boolean pollFirstDiskReports(List<Member> members) {
+        List<Member> plannedMembers = lastTrigger == null ? members : lastTrigger.members();
+        boolean isReportMissing = members.stream()
+                .anyMatch(member -> member.isActive()
+                        && !diskUsages.containsKey(member.getId())
+                        && !plannedMembers.contains(member));
+        if (!isReportMissing) {
+            firstReportDeadlineNanos = runtime.getNowNanos() + PLAN_INTERVAL_NANOS;
+        }
+        return isReportMissing && runtime.getNowNanos() - firstReportDeadlineNanos < 0;
     }
 
     private void proposeQueuedBatches() {

@@ -3,10 +3,14 @@ package io.rangeview.simulation.cluster;
 import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.node.Node;
+import io.rangeview.simulation.SimulatedDisk;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +101,28 @@ final class AvailabilityTest {
         assertThat(cluster.getStatus(machine).replicas()).allMatch(replica -> replica.appliedIndex() > 2_000);
         cluster.runFor(Duration.ofSeconds(1));
         assertThat(isReportedAsUp(cluster, peer, machine)).isTrue();
+    }
+
+    @Test
+    void copiesTheShareOfAWipedNodeOnlyToThatNode() {
+        ShipmentCluster cluster = new ShipmentCluster(1, 6, 16);
+        cluster.writeRows(cluster.getMachine(0), 100, 0, 10);
+        Machine wipedMachine = cluster.getMachine(5);
+        long oldId = wipedMachine.getDisk().getNodeId();
+        wipedMachine.crash();
+        wipedMachine.replaceDisk(new SimulatedDisk(cluster.getSimulator()));
+        wipedMachine.start();
+
+        Set<Long> targetIds = new HashSet<>();
+        cluster.waitUntil("the old id is removed", () -> {
+            ClusterMetadata metadata = cluster.getMachine(0).getMetadata();
+            metadata.ranges().stream()
+                    .filter(placement -> placement.move() != null)
+                    .forEach(placement -> targetIds.add(placement.move().targetId()));
+            return metadata.findMember(oldId) == null;
+        });
+
+        assertThat(targetIds).containsExactly(wipedMachine.getDisk().getNodeId());
     }
 
     @Test
