@@ -1,6 +1,7 @@
 package io.rangeview.server;
 
 import io.rangeview.admin.service.AdminServer;
+import io.rangeview.runtime.HugePages;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.server.config.ConfigurationFile;
 import io.rangeview.server.config.NodeConfiguration;
@@ -27,6 +28,9 @@ public final class NodeMain {
         AdminServer.configureProcessLimits();
         System.setProperty("io.netty.leakDetection.level", "disabled");
         NodeLogging logging = new NodeLogging(configuration.logLevel());
+        if (configuration.memory().defersHugePages()) {
+            HugePages.disableUntilProcessGrows();
+        }
         NodeSupervisor supervisor = new NodeSupervisor(configuration);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> supervisor.reportFailure(failure));
         CompletableFuture<Integer> exitCode = new CompletableFuture<>();

@@ -31,7 +31,8 @@ final class NodeStorage implements AutoCloseable {
                         () -> SegmentedRaftLog.open(directory.getLogDirectory(), logOptions, syncMeter::recordSync),
                         createExecutor("open-log")),
                 CompletableFuture.supplyAsync(
-                        () -> RocksStores.open(directory.getPath(), storeBytes), createExecutor("open-stores")),
+                        () -> RocksStores.open(directory.getPath(), storeBytes, memory.getExtraViewCacheBytes()),
+                        createExecutor("open-stores")),
                 syncMeter);
     }
 

@@ -47,7 +47,7 @@ public final class BlobStore implements AutoCloseable {
     }
 
     /** Returns whether {@code storedValue} is a reference. A relocation replaces it in RocksDB only, so it must not be cached. */
-    public static boolean isReference(Family family, byte @Nullable [] storedValue) {
+    static boolean isReference(Family family, byte @Nullable [] storedValue) {
         return family == Family.LARGE_CELLS && storedValue != null && BlobReference.decode(storedValue) != null;
     }
 

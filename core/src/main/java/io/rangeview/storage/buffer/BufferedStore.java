@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A read consults three layers: the active buffer, the previous one and RocksDB. When the active buffer is full, old
  * or asked to flush, it becomes the previous one, and this store's thread writes it to RocksDB and
- * flushes that atomically. It then stays as a cache for the point reads that miss the {@link RowCache}.
+ * flushes that atomically. Its memory is reused as soon as RocksDB holds it. Point reads try the {@link RowCache} before RocksDB.
  *
  * <p>Invariant: RocksDB holds all buffers before the previous one, and nothing of the active one.
  */
@@ -57,10 +57,17 @@ final class BufferedStore implements Store, AutoCloseable {
             return stage == FlushStage.DURABLE;
         }
 
-        WriteBuffer.@Nullable Lookup findPreviousKey(Family family, byte[] key) {
-            WriteBuffer.Lookup lookup = previous.findKey(family, key, WriteBuffer.LATEST);
-            boolean isReference = lookup != null && BlobStore.isReference(family, lookup.value());
-            return isReference && stage != FlushStage.COPYING ? null : lookup;
+        @Nullable
+        WriteBuffer findUncopiedBuffer() {
+            return stage == FlushStage.COPYING ? previous : null;
+        }
+
+        WriteBuffer.@Nullable Lookup findKey(Family family, byte[] key) {
+            WriteBuffer.Lookup lookup = active.findKey(family, key, WriteBuffer.LATEST);
+            WriteBuffer uncopiedBuffer = findUncopiedBuffer();
+            return lookup != null || uncopiedBuffer == null
+                    ? lookup
+                    : uncopiedBuffer.findKey(family, key, WriteBuffer.LATEST);
         }
     }
 
@@ -127,10 +134,10 @@ final class BufferedStore implements Store, AutoCloseable {
     private byte @Nullable [] readStoredValue(Family family, byte[] key) {
         while (true) {
             Layers currentLayers = layers;
-            WriteBuffer.Lookup lookup = currentLayers.active().findKey(family, key, WriteBuffer.LATEST);
-            byte[] value = lookup == null ? readOlderValue(currentLayers, family, key) : lookup.value();
-            // After a rotation, a buffer might have been recycled, or partly copied to RocksDB, during the search.
-            if (layers.active() == currentLayers.active()) {
+            WriteBuffer.Lookup lookup = currentLayers.findKey(family, key);
+            byte[] value = lookup == null ? readFlushedValue(family, key) : lookup.value();
+            // Otherwise a buffer might have been recycled, or partly copied to RocksDB, during the search.
+            if (layers.equals(currentLayers)) {
                 return value;
             }
         }
@@ -160,10 +167,10 @@ final class BufferedStore implements Store, AutoCloseable {
     private StoreSnapshot openLayeredSnapshot(Supplier<StoreSnapshot> databaseOpener) {
         while (true) {
             Layers currentLayers = layers;
-            WriteBuffer flushingBuffer = currentLayers.stage() == FlushStage.COPYING ? currentLayers.previous() : null;
+            WriteBuffer flushingBuffer = currentLayers.findUncopiedBuffer();
             StoreSnapshot snapshot = new LayeredSnapshot(currentLayers.active(), flushingBuffer, databaseOpener.get());
-            // After a rotation, RocksDB's snapshot might hold later writes, and a pin might have come too late.
-            if (layers.active() == currentLayers.active()) {
+            // Otherwise RocksDB's snapshot might hold later writes, and a pin might have come too late.
+            if (layers.equals(currentLayers)) {
                 return snapshot;
             }
             snapshot.close();
@@ -281,17 +288,8 @@ final class BufferedStore implements Store, AutoCloseable {
         database.close();
     }
 
-    /** The row cache is the cheapest layer, but lacks the previous buffer's writes until that is copied. */
-    private byte @Nullable [] readOlderValue(Layers currentLayers, Family family, byte[] key) {
-        boolean isCacheCurrent = currentLayers.stage() != FlushStage.COPYING;
+    private byte @Nullable [] readFlushedValue(Family family, byte[] key) {
         byte[] cachedValue = rowCache.findValue(family, key);
-        if (cachedValue != null && isCacheCurrent) {
-            return cachedValue;
-        }
-        WriteBuffer.Lookup lookup = currentLayers.findPreviousKey(family, key);
-        if (lookup != null) {
-            return lookup.value();
-        }
         if (cachedValue != null) {
             return cachedValue;
         }
@@ -300,8 +298,9 @@ final class BufferedStore implements Store, AutoCloseable {
 
     private boolean isOnlyInDatabase(byte[] rowKey) {
         Layers currentLayers = layers;
+        WriteBuffer uncopiedBuffer = currentLayers.findUncopiedBuffer();
         return !currentLayers.active().mayContainRow(rowKey)
-                && !currentLayers.previous().mayContainRow(rowKey)
+                && (uncopiedBuffer == null || !uncopiedBuffer.mayContainRow(rowKey))
                 && !rowCache.mayContainRow(rowKey);
     }
 
@@ -391,6 +390,7 @@ final class BufferedStore implements Store, AutoCloseable {
         synchronized (monitor) {
             layers = new Layers(layers.active(), layers.previous(), FlushStage.IN_MEMTABLE);
         }
+        layers.previous().release();
     }
 
     /** Waits for a buffer to flush. Returns null once the store is closed and all its writes are durable. */

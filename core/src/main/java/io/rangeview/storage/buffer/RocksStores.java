@@ -61,14 +61,19 @@ public final class RocksStores implements AutoCloseable {
                 this::tickStores, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
     }
 
+    public static RocksStores open(Path dataDirectory, long memoryBytes) {
+        return open(dataDirectory, memoryBytes, 0);
+    }
+
     /**
      * Opens or creates both stores.
      *
      * @param memoryBytes native memory: half is row cache, interval cache and block cache, and the rest covers flushes and compactions. The write
      *     buffers take up to half as much again of the heap
+     * @param extraViewCacheBytes is added to the interval cache; at most a quarter of {@code memoryBytes}
      * @throws CorruptionException if a file is missing or damaged
      */
-    public static RocksStores open(Path dataDirectory, long memoryBytes) {
+    public static RocksStores open(Path dataDirectory, long memoryBytes, long extraViewCacheBytes) {
         if (memoryBytes < MIN_MEMORY_BYTES) {
             throw new IllegalArgumentException(
                     "memoryBytes must be at least " + MIN_MEMORY_BYTES + ", got " + memoryBytes);
@@ -95,7 +100,7 @@ public final class RocksStores implements AutoCloseable {
                     RocksOptions.Role.VIEW,
                     cache,
                     new RowCache(0),
-                    new IntervalCache(intervalCacheBytes),
+                    new IntervalCache(intervalCacheBytes + extraViewCacheBytes),
                     pacer,
                     bufferBytes);
             return new RocksStores(cache, pacer, baseStore, viewStore);

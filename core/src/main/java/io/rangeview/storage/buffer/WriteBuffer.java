@@ -54,6 +54,7 @@ final class WriteBuffer {
     private long rangeDeletionBytes;
     private int emptyIntervalCount;
     private volatile boolean isFlushRequested;
+    private volatile boolean isReleased;
     private volatile boolean isRetired;
     private boolean isRecycled;
 
@@ -104,15 +105,20 @@ final class WriteBuffer {
     }
 
     void unpin() {
-        if (pinCount.decrementAndGet() == 0 && isRetired) {
+        if (pinCount.decrementAndGet() == 0 && isReleased) {
             recycleIfUnpinned();
         }
     }
 
     /** Recycles the memory once nothing is pinned. A later {@link #findKey} finds nothing, and a later pin is invalid. */
+    void release() {
+        isReleased = true;
+        recycleIfUnpinned();
+    }
+
+    /** Marks a released buffer as older than the store's two, so that a pin holds memory beyond their budget. */
     void retire() {
         isRetired = true;
-        recycleIfUnpinned();
     }
 
     /** Returns false only if this buffer has not changed {@code key} of {@link Family#ROWS}. Never blocks. */

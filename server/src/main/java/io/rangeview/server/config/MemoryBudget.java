@@ -25,7 +25,7 @@ public record MemoryBudget(long totalBytes) {
     /** Memory beyond this heap size is more useful as block cache. */
     private static final long MAX_HEAP_BYTES = 8192 * MEBIBYTE;
 
-    private static final long MAX_STORE_HEAP_BYTES = 512 * MEBIBYTE;
+    private static final long MAX_REASSIGNABLE_STORE_BYTES = 512 * MEBIBYTE;
 
     /**
      * Up to this size G1 would choose regions of 1 MiB, and a full read result, which is just over 1 MiB, would occupy
@@ -33,12 +33,16 @@ public record MemoryBudget(long totalBytes) {
      */
     private static final long MAX_SMALL_HEAP_BYTES = 2048 * MEBIBYTE;
 
+    private static final long MIN_EARLY_TENURING_HEAP_BYTES = 1750 * MEBIBYTE;
+
     /** Each arena keeps its own peak of freed memory, so only a large node can afford several. */
     private static final long BYTES_PER_MALLOC_ARENA = 2048 * MEBIBYTE;
 
     private static final int MAX_MALLOC_ARENA_COUNT = 4;
-    private static final long MIN_POOLED_BUFFERS_TOTAL_BYTES = 1024 * MEBIBYTE;
-    private static final long MIN_HUGE_PAGE_BYTES = 2048 * MEBIBYTE;
+    private static final long MIN_EAGER_HUGE_PAGE_BYTES = 2048 * MEBIBYTE;
+
+    /** A smaller node needs all its memory to survive overload, and cannot spend any on speed. */
+    private static final long MIN_REGULAR_NODE_BYTES = 1024 * MEBIBYTE;
 
     /** glibc's maximum. A smaller allocation reuses freed memory, whereas a new mapping takes a fault for each page. */
     private static final long MMAP_THRESHOLD_BYTES = 32 * MEBIBYTE;
@@ -78,14 +82,24 @@ public record MemoryBudget(long totalBytes) {
         return getDirectBytes() - getInternodeQueueBytes();
     }
 
-    /** Returns the budget of both stores: block cache, flushes and half of the write buffers, which are on the heap. */
+    /** Returns the budget of both stores: caches, flushes and, in a small node, half of the write buffers. */
     public long getStoreBytes() {
         return getSharedBytes() - getHeapBytes() - getDirectBytes();
     }
 
     /** Returns the JVM's heap limit. */
     public long getMaxHeapBytes() {
-        return getHeapBytes() + Math.min(MAX_STORE_HEAP_BYTES, getStoreBytes() / 4);
+        return getHeapBytes() + getReassignableStoreBytes() - getExtraViewCacheBytes();
+    }
+
+    /** Returns the part of {@link #getStoreBytes} that caches view rows because the heap has space for all write buffers. */
+    public long getExtraViewCacheBytes() {
+        return isSmallNode() ? 0 : getReassignableStoreBytes();
+    }
+
+    /** Returns whether the node does without huge pages until it has had load. */
+    public boolean defersHugePages() {
+        return usesHugePages() && totalBytes < MIN_EAGER_HUGE_PAGE_BYTES;
     }
 
     /** Returns the options of the {@code java} command that runs a node within this budget. */
@@ -109,13 +123,15 @@ public record MemoryBudget(long totalBytes) {
                 "--sun-misc-unsafe-memory-access=allow"));
         if (getMaxHeapBytes() <= MAX_SMALL_HEAP_BYTES) {
             options.add("-XX:G1HeapRegionSize=4m");
+        }
+        if (getMaxHeapBytes() < MIN_EARLY_TENURING_HEAP_BYTES) {
             // The queues' survivors exceed the default tenth, and a failed evacuation ends in a full collection.
             options.add("-XX:G1ReservePercent=25");
         } else {
             // Collections are seconds apart, so what survives two is long-lived. See journal/garbage-collection.md.
             options.add("-XX:MaxTenuringThreshold=1");
         }
-        if (totalBytes >= MIN_POOLED_BUFFERS_TOTAL_BYTES) {
+        if (!isSmallNode()) {
             // With a heap of up to 512 MiB, Netty would call malloc for each buffer above 16 KiB. The event loop then
             // waits whenever a preempted background thread holds the arena's lock.
             options.add("-Dio.netty.allocator.lowMemory=false");
@@ -138,7 +154,15 @@ public record MemoryBudget(long totalBytes) {
 
     /** Most of a write's time is cache and TLB misses, but a small node cannot afford to round its memory up. */
     private boolean usesHugePages() {
-        return totalBytes >= MIN_HUGE_PAGE_BYTES && "Linux".equals(System.getProperty("os.name"));
+        return !isSmallNode() && "Linux".equals(System.getProperty("os.name"));
+    }
+
+    private boolean isSmallNode() {
+        return totalBytes < MIN_REGULAR_NODE_BYTES;
+    }
+
+    private long getReassignableStoreBytes() {
+        return Math.min(MAX_REASSIGNABLE_STORE_BYTES, getStoreBytes() / 4);
     }
 
     private long getSharedBytes() {
