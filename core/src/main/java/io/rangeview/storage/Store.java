@@ -1,5 +1,7 @@
 package io.rangeview.storage;
 
+import java.util.List;
+
 /**
  * An ordered key-value store without a write-ahead log. Thread-safe. Methods block unless they say otherwise, and throw
  * {@link StorageException} on failure.
@@ -40,13 +42,13 @@ public interface Store extends StoreReader {
         return false;
     }
 
-    /** Returns whether reads by key have lately waited for the disk, so that {@link #prefetchRow} is useful. Never blocks. */
+    /** Returns whether reads by key have lately waited for the disk. Never blocks. */
     default boolean hasSlowReads() {
         return false;
     }
 
-    /** Hints that {@code key} of {@link Family#ROWS} will soon be read. Never blocks. */
-    default void prefetchRow(byte[] key) {}
+    /** Reads the uncached {@code keys} of {@link Family#ROWS} together, to speed up the next {@link #get} of each. */
+    default void prefetchRows(List<byte[]> keys) {}
 
     /** Starts the background work that frees the space of deleted records. A node calls this once. Never blocks. */
     default void startMaintenance(MaintenancePacer pacer) {}

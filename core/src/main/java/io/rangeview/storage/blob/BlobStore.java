@@ -9,6 +9,7 @@ import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.WriteSink;
 import io.rangeview.storage.rocks.FlushPacer;
 import io.rangeview.storage.rocks.RocksStore;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -128,6 +129,11 @@ public final class BlobStore implements AutoCloseable {
     /** Throws the failure of an earlier write, or the corruption that the garbage collection has found. */
     public void checkNoFailure() {
         index.checkNoFailure();
+    }
+
+    /** See {@link RocksStore#tryGetRows}. */
+    public List<byte @Nullable []> tryGetRows(List<byte[]> keys) {
+        return database.tryGetRows(keys);
     }
 
     public Backlog getCompactionBacklog() {

@@ -99,7 +99,7 @@ final class BufferedStore implements Store, AutoCloseable {
         this.intervalCache = intervalCache;
         this.bufferBytes = bufferBytes;
         this.chunkPool = new ChunkPool(bufferBytes);
-        this.prefetcher = new RowPrefetcher(key -> database.get(Family.ROWS, key), RowPrefetcher.createExecutor());
+        this.prefetcher = new RowPrefetcher(key -> database.get(Family.ROWS, key), database::tryGetRows);
         this.layers = new Layers(createBuffer(), createBuffer(), FlushStage.DURABLE);
         this.flushThread = Thread.ofPlatform().name(threadName).daemon().start(this::flushUntilClosed);
     }
@@ -207,8 +207,8 @@ final class BufferedStore implements Store, AutoCloseable {
     }
 
     @Override
-    public void prefetchRow(byte[] key) {
-        prefetcher.prefetchRow(key, this::isOnlyInDatabase);
+    public void prefetchRows(List<byte[]> keys) {
+        prefetcher.prefetchRows(keys, this::isOnlyInDatabase);
     }
 
     @Override

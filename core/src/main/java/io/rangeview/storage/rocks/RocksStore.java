@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -50,13 +51,14 @@ public final class RocksStore implements StoreReader, AutoCloseable {
     private static final byte[] FORMAT_VERSION_2 = {2};
 
     private static final double GROWING_BACKLOG_FRACTION = 0.4;
+    private static final long MAX_BATCH_READ_BYTES = 1 << 20;
 
     private final Path directory;
     private final RocksOptions options;
     private final RocksDB database;
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
 
-    private final ReadOptions readOptions = new ReadOptions();
+    private final ReadOptions readOptions = new ReadOptions().setValueSizeSoftLimit(MAX_BATCH_READ_BYTES);
     private final StampedLock usageLock = new StampedLock();
     private final Set<RocksHandle> openHandles = ConcurrentHashMap.newKeySet();
     private volatile boolean isClosed;
@@ -117,6 +119,15 @@ public final class RocksStore implements StoreReader, AutoCloseable {
     @Override
     public StoreIterator openIterator(Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
         return use(() -> openRecords(family, null, new Scan(start, end, isReversed, isBulkScan)));
+    }
+
+    /**
+     * Returns the value of each key in {@link Family#ROWS}. Null does not mean absent: RocksJava also returns it for a failed
+     * read, and for the keys beyond {@link #MAX_BATCH_READ_BYTES}.
+     */
+    public List<byte @Nullable []> tryGetRows(List<byte[]> keys) {
+        List<ColumnFamilyHandle> handles = Collections.nCopies(keys.size(), getHandle(Family.ROWS));
+        return use(() -> database.multiGetAsList(readOptions, handles, keys));
     }
 
     /** Opens a bulk scan of all keys from {@code start}. */

@@ -118,12 +118,14 @@ public sealed interface Command {
     }
 
     static Command decode(byte[] payload, SchemaCache schemaCache) {
+        Command write = findWrite(payload);
+        if (write != null) {
+            return write;
+        }
         ByteReader reader = new ByteReader(payload);
         int tag = reader.readByte();
         long leaderTimeMicros = reader.readLong();
         return switch (tag) {
-            case WRITE_TAG -> decodeWrite(leaderTimeMicros, null, reader);
-            case RESTRICTED_WRITE_TAG -> decodeWrite(leaderTimeMicros, BitSet.valueOf(reader.readBytes()), reader);
             case FINISH_BATCH_TAG -> new FinishBatch(leaderTimeMicros, reader.readVarLong());
             case SET_SCHEMA_TAG -> new SetSchema(leaderTimeMicros, schemaCache.decodeSchema(reader.readBytes()));
             case CONTINUE_DELETE_TAG -> new ContinueDelete(leaderTimeMicros);
@@ -131,6 +133,18 @@ public sealed interface Command {
             case EXPIRE_TAG -> new ExpireRows(leaderTimeMicros);
             case PURGE_TAG -> new PurgeTombstones(leaderTimeMicros, reader.readList(ByteReader::readBytes));
             default -> throw new DecodingException("unknown command tag " + tag);
+        };
+    }
+
+    /** Decodes {@code payload} if {@link #encodeWrite} made it, and otherwise returns null. */
+    static @Nullable Command findWrite(byte[] payload) {
+        ByteReader reader = new ByteReader(payload);
+        int tag = reader.readByte();
+        long leaderTimeMicros = reader.readLong();
+        return switch (tag) {
+            case WRITE_TAG -> decodeWrite(leaderTimeMicros, null, reader);
+            case RESTRICTED_WRITE_TAG -> decodeWrite(leaderTimeMicros, BitSet.valueOf(reader.readBytes()), reader);
+            default -> null;
         };
     }
 

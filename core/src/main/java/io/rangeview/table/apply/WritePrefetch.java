@@ -1,42 +1,51 @@
 package io.rangeview.table.apply;
 
-import io.rangeview.codec.ByteReader;
-import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
-import io.rangeview.request.WriteKind;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Predicts the rows that applying a write will read, so that a leader can read them while it replicates the write. */
+/** Predicts the rows that applying some commands will read. Not thread-safe. */
 public final class WritePrefetch {
-    /** Bounds the event loop's work for one write. */
-    private static final int MAX_WRITE_BYTES = 16 << 10;
+    private static final int MAX_COMMAND_COUNT = 256;
 
-    private WritePrefetch() {}
+    /** Decoding a larger command twice would cost more than its prefetch saves. */
+    private static final int MAX_COMMAND_BYTES = 16 << 10;
 
-    /** Returns the keys of the partition header and the rows that {@code encodedWrite} names, or none if it cannot tell. */
-    public static List<byte[]> listRowKeys(EncodedWrite encodedWrite, RangeSchema schema) {
-        boolean isClientWrite = encodedWrite.kind() == WriteKind.PLAIN || encodedWrite.kind() == WriteKind.CONDITIONAL;
-        if (!isClientWrite || encodedWrite.payload().length > MAX_WRITE_BYTES) {
-            return List.of();
+    private record EncodedCommand(byte[] payload, RangeSchema schema) {}
+
+    private final List<EncodedCommand> commands = new ArrayList<>();
+
+    /** {@code schema} is that of the command's range, at any earlier index. */
+    public void addCommand(byte[] payload, RangeSchema schema) {
+        if (commands.size() < MAX_COMMAND_COUNT && payload.length <= MAX_COMMAND_BYTES) {
+            commands.add(new EncodedCommand(payload, schema));
         }
-        PartitionWrite write = PartitionWrite.readFrom(new ByteReader(encodedWrite.payload()));
-        BaseTable table = schema.findBaseTable(write.tableId());
-        if (table == null
-                || write.schemaVersion() < table.getPlanVersion()
-                || write.schemaVersion() > schema.getSchema().version()) {
-            return List.of();
-        }
-        return listRowKeys(write, table.getTable());
     }
 
-    private static List<byte[]> listRowKeys(PartitionWrite write, Table table) {
+    /** Returns the keys of the partition headers and rows that the writes name, except those planned with another schema. */
+    public List<byte[]> listRowKeys() {
+        List<byte[]> keys = new ArrayList<>(commands.size());
+        for (EncodedCommand command : commands) {
+            if (Command.findWrite(command.payload()) instanceof Command.Write write) {
+                addRowKeys(write.write(), command.schema(), keys);
+            }
+        }
+        return keys;
+    }
+
+    private static void addRowKeys(PartitionWrite write, RangeSchema schema, List<byte[]> keys) {
+        BaseTable baseTable = schema.findBaseTable(write.tableId());
+        if (baseTable == null
+                || write.schemaVersion() < baseTable.getPlanVersion()
+                || write.schemaVersion() > schema.getSchema().version()) {
+            return;
+        }
+        Table table = baseTable.getTable();
         byte[] partitionPrefix = RowKeys.encodePartitionPrefix(table, write.partitionKey());
-        List<byte[]> keys = new ArrayList<>(2);
         if (!table.clusteringKey().isEmpty()) {
             keys.add(RowKeys.getPartitionHeaderKey(partitionPrefix));
         }
@@ -46,7 +55,6 @@ public final class WritePrefetch {
                 keys.add(RowKeys.encodeRowKey(table, partitionPrefix, clustering));
             }
         }
-        return keys;
     }
 
     private static @Nullable List<byte[]> findClustering(RowOperation operation) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangeview.flow.ServiceLimits;
 import io.rangeview.raft.Entry;
+import io.rangeview.raft.EntryType;
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.Urgency;
@@ -11,6 +12,8 @@ import io.rangeview.runtime.WorkerPool;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.apply.AppliedBatch;
+import io.rangeview.table.apply.RangeSchema;
+import io.rangeview.table.apply.WritePrefetch;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -34,6 +37,9 @@ final class ApplyScheduler {
     private static final long MAX_TASK_NANOS = ServiceLimits.WRITE_LATENCY_NANOS;
     private static final long SLOW_ENTRY_NANOS = ServiceLimits.WRITE_LATENCY_NANOS / 4;
     private static final long PARALLEL_TASK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    /** From here on, reading the uncached rows together saves more than decoding the entries twice costs. */
+    private static final int MIN_PREFETCHED_ENTRIES = 24;
 
     private final ShardRuntime runtime;
     private final Store store;
@@ -61,7 +67,7 @@ final class ApplyScheduler {
         }
     }
 
-    private record Work(BaseReplica replica, List<Entry> entries) {}
+    private record Work(BaseReplica replica, RangeSchema schema, List<Entry> entries) {}
 
     /** The batches of a task's first works, the time that each took, and the bytes of their rows and view deltas. */
     private record TaskResult(List<CheckedRead<AppliedBatch>> batches, List<Long> durationsNanos, long byteCount) {}
@@ -129,7 +135,7 @@ final class ApplyScheduler {
             if (!entries.isEmpty()) {
                 applyingReplicas.add(replica);
                 replica.getMember().getBarrier().beginTask();
-                works.add(new Work(replica, entries));
+                works.add(new Work(replica, replica.getSchema(), entries));
                 entryCount += entries.size();
                 for (Entry entry : entries) {
                     entryBytes += entry.getByteCount();
@@ -141,6 +147,7 @@ final class ApplyScheduler {
 
     /** Leaves the last works to a later task if entries are slow or rows large: a short entry can move a row of megabytes. */
     private TaskResult applyWork(List<Work> works) {
+        prefetchRows(works);
         WriteSet writes = new WriteSet();
         List<CheckedRead<AppliedBatch>> batches = new ArrayList<>(works.size());
         List<Long> durationsNanos = new ArrayList<>(works.size());
@@ -159,6 +166,25 @@ final class ApplyScheduler {
         }
         store.write(writes);
         return new TaskResult(batches, durationsNanos, writes.getByteCount() + deltaBytes);
+    }
+
+    private void prefetchRows(List<Work> works) {
+        int entryCount = 0;
+        for (Work work : works) {
+            entryCount += work.entries().size();
+        }
+        if (entryCount < MIN_PREFETCHED_ENTRIES || !store.hasSlowReads()) {
+            return;
+        }
+        WritePrefetch prefetch = new WritePrefetch();
+        for (Work work : works) {
+            for (Entry entry : work.entries()) {
+                if (entry.type() == EntryType.COMMAND) {
+                    prefetch.addCommand(entry.payload(), work.schema());
+                }
+            }
+        }
+        store.prefetchRows(prefetch.listRowKeys());
     }
 
     private void finishTask(ApplyQueue queue, List<Work> works, TaskResult result) {

@@ -116,6 +116,10 @@ public final class RangeMember implements StateMachine {
         host.flushReplicas();
     }
 
+    ProposalPrefetcher getProposalPrefetcher() {
+        return host.getProposalPrefetcher();
+    }
+
     int getEpoch() {
         return epoch;
     }

@@ -40,6 +40,7 @@ public final class ReplicaHost {
     private final StoreFlusher flusher;
     private final DurabilityTracker durabilityTracker;
     private final ApplyScheduler applyScheduler;
+    private final ProposalPrefetcher proposalPrefetcher;
     private final SnapshotSender snapshotSender;
     private final TransferEndpoint snapshotTransfers;
     private final Int2ObjectHashMap<RangeMember> members = new Int2ObjectHashMap<>();
@@ -64,6 +65,7 @@ public final class ReplicaHost {
         this.flusher = new StoreFlusher(environment.runtime(), store);
         this.durabilityTracker = new DurabilityTracker(store, flusher, this::listReplicas);
         this.applyScheduler = new ApplyScheduler(environment.runtime(), store, environment.queueBytes());
+        this.proposalPrefetcher = new ProposalPrefetcher(environment.runtime(), store);
         this.snapshotSender = new SnapshotSender(environment, this::findReplica);
         this.snapshotTransfers = new TransferEndpoint(
                 environment.runtime(),
@@ -137,6 +139,10 @@ public final class ReplicaHost {
 
     ReplicaObserver getObserver() {
         return observer;
+    }
+
+    ProposalPrefetcher getProposalPrefetcher() {
+        return proposalPrefetcher;
     }
 
     ApplyScheduler getApplyScheduler() {

@@ -11,7 +11,6 @@ import io.rangeview.request.WriteKind;
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.schema.Schema;
 import io.rangeview.table.apply.Command;
-import io.rangeview.table.apply.WritePrefetch;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import java.util.BitSet;
@@ -79,7 +78,8 @@ public final class WriteProposer {
         // A logged batch is checked before it is logged, and must be applied afterwards.
         boolean isRefusable = write.kind() != WriteKind.BATCH_LOG && write.kind() != WriteKind.BATCH_PART;
         BitSet refusedViewRanges = isRefusable ? environment.loads().drawRefusedViewRanges() : null;
-        long index = propose(Command.encodeWrite(getLeaderTimeMicros(), id, write, refusedViewRanges));
+        byte[] command = Command.encodeWrite(getLeaderTimeMicros(), id, write, refusedViewRanges);
+        long index = propose(command);
         if (index < 0) {
             callback.accept(createRetry(RequestException.Kind.UNAVAILABLE, "its leadership is being transferred"));
         } else {
@@ -92,9 +92,7 @@ public final class WriteProposer {
                             index,
                             callback));
             addPendingBytes(write.payload().length);
-            if (replica.getStore().hasSlowReads()) {
-                WritePrefetch.listRowKeys(write, replica.getSchema()).forEach(replica.getStore()::prefetchRow);
-            }
+            replica.getMember().getProposalPrefetcher().addProposal(command, replica.getSchema());
         }
     }
 

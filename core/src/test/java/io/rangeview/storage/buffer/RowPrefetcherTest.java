@@ -7,23 +7,35 @@ import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.WriteSet;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RowPrefetcherTest {
+    private static final long MEMORY_BYTES = 64 << 20;
     private static final byte[] KEY = {1};
+    private static final List<byte[]> KEYS = IntStream.range(0, 50)
+            .mapToObj(row -> new byte[] {(byte) (50 - row)})
+            .toList();
 
-    private final List<Runnable> queuedTasks = new ArrayList<>();
-    private final RowPrefetcher prefetcher = new RowPrefetcher(_ -> countRead(), queuedTasks::add);
+    private final RowPrefetcher prefetcher = new RowPrefetcher(
+            _ -> countRead(), keys -> keys.stream().map(_ -> countRead()).toList());
     private byte readCount;
+
+    @TempDir
+    Path directory;
 
     @Test
     void answersOneReadFromThePrefetchedRow() {
-        prefetcher.prefetchRow(KEY, _ -> true);
-        queuedTasks.forEach(Runnable::run);
+        prefetcher.prefetchRows(List.of(KEY), _ -> true);
+        prefetcher.prefetchRows(List.of(KEY), _ -> true);
 
         assertThat(readCount).isOne();
         assertThat(prefetcher.readRow(KEY)).containsExactly(1);
@@ -31,56 +43,69 @@ final class RowPrefetcherTest {
     }
 
     @Test
-    void readsOnceIfTheReaderPrecedesThePrefetch() {
-        prefetcher.prefetchRow(KEY, _ -> true);
-
-        assertThat(prefetcher.readRow(KEY)).containsExactly(1);
-        queuedTasks.forEach(Runnable::run);
-        assertThat(readCount).isOne();
-    }
-
-    @Test
     void distinguishesKeysWithEqualHashes() {
-        prefetcher.prefetchRow(new byte[] {0, 31}, _ -> true);
-        queuedTasks.forEach(Runnable::run);
+        prefetcher.prefetchRows(List.of(new byte[] {0, 31}), _ -> true);
 
         assertThat(prefetcher.readRow(new byte[] {1, 0})).containsExactly(2);
     }
 
-    @Test
-    void reportsFailedPrefetchToTheReader() {
-        var failingPrefetcher = new RowPrefetcher(
-                _ -> {
-                    throw new CorruptionException("injected failure");
-                },
-                Runnable::run);
-        failingPrefetcher.prefetchRow(KEY, _ -> true);
-
-        assertThatThrownBy(() -> failingPrefetcher.readRow(KEY)).isInstanceOf(CorruptionException.class);
-    }
-
     /** The values are too large for the row cache, which would hide an outdated prefetch. */
     @Test
-    void storeNeverReturnsRowPrefetchedBeforeWrite(@TempDir Path directory) {
-        byte[] value = new byte[10_000];
-        try (RocksStores stores = RocksStores.open(directory, 64 << 20)) {
+    void storeNeverReturnsRowPrefetchedBeforeItsFlush() {
+        writeRowsAndClose(100);
+        try (RocksStores stores = RocksStores.open(directory, MEMORY_BYTES)) {
             Store store = stores.getBaseStore();
-            WriteSet writes = new WriteSet();
-            for (byte row = 0; row < 100; row++) {
-                store.prefetchRow(new byte[] {row});
-                writes.put(Family.ROWS, new byte[] {row}, value);
-            }
-            store.write(writes);
-            store.flush();
-            WriteSet laterWrites = new WriteSet();
-            laterWrites.put(Family.STATE, KEY, value);
-            store.write(laterWrites);
+            store.prefetchRows(KEYS);
+            writeRows(store, 10_000);
+            store.prefetchRows(KEYS);
             store.flush();
 
-            for (byte row = 0; row < 100; row++) {
-                assertThat(store.get(Family.ROWS, new byte[] {row})).isEqualTo(value);
-            }
+            checkRows(store, 10_000);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 10_000, 100_000})
+    void storeReturnsPrefetchedRowsOfAnySize(int valueBytes) {
+        writeRowsAndClose(valueBytes);
+        try (RocksStores stores = RocksStores.open(directory, MEMORY_BYTES)) {
+            stores.getBaseStore().prefetchRows(KEYS);
+
+            checkRows(stores.getBaseStore(), valueBytes);
+        }
+    }
+
+    @Test
+    void storeDoesNotTakeDamagedRowForAbsent() throws IOException {
+        writeRowsAndClose(1000);
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.resolve("base"), "*.sst")) {
+            Path file = files.iterator().next();
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[bytes.length / 3] ^= 1;
+            Files.write(file, bytes);
+        }
+
+        try (RocksStores stores = RocksStores.open(directory, MEMORY_BYTES)) {
+            stores.getBaseStore().prefetchRows(KEYS);
+
+            assertThatThrownBy(() -> checkRows(stores.getBaseStore(), 1000)).isInstanceOf(CorruptionException.class);
+        }
+    }
+
+    private void writeRowsAndClose(int valueBytes) {
+        try (RocksStores stores = RocksStores.open(directory, MEMORY_BYTES)) {
+            writeRows(stores.getBaseStore(), valueBytes);
+        }
+    }
+
+    private static void writeRows(Store store, int valueBytes) {
+        WriteSet writes = new WriteSet();
+        KEYS.forEach(key -> writes.put(Family.ROWS, key, new byte[valueBytes + key[0]]));
+        store.write(writes);
+    }
+
+    private static void checkRows(Store store, int valueBytes) {
+        KEYS.forEach(key -> assertThat(store.get(Family.ROWS, key)).hasSize(valueBytes + key[0]));
     }
 
     private byte[] countRead() {
