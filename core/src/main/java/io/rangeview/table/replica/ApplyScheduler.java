@@ -32,6 +32,10 @@ import java.util.function.BooleanSupplier;
 final class ApplyScheduler {
     private static final int MAX_RUNNING_TASKS_PER_QUEUE = 6;
     private static final int MAX_TASK_ENTRIES = 128;
+
+    /** A leader's task may have to wait for a running one. */
+    private static final int MAX_FOLLOWER_TASK_ENTRIES = 32;
+
     private static final int MAX_TASK_BYTES = 2 << 20;
     private static final int ESTIMATE_DECAY_DIVISOR = 8;
     private static final long MAX_TASK_NANOS = ServiceLimits.WRITE_LATENCY_NANOS;
@@ -78,7 +82,8 @@ final class ApplyScheduler {
         this.store = store;
 
         this.leaderQueue = new ApplyQueue(runtime.foregroundWorkers().withUrgency(Urgency.HIGH), MAX_TASK_ENTRIES);
-        this.followerQueue = new ApplyQueue(runtime.foregroundWorkers().withUrgency(Urgency.LOW), MAX_TASK_ENTRIES);
+        this.followerQueue =
+                new ApplyQueue(runtime.foregroundWorkers().withUrgency(Urgency.LOW), MAX_FOLLOWER_TASK_ENTRIES);
         this.slowQueue = new ApplyQueue(runtime.foregroundWorkers().withUrgency(Urgency.LOW), 1);
         this.dispatcher = new CoalescedTask(runtime.loop(), this::dispatchTasks);
         this.pacer = new ApplyPacer(runtime);
