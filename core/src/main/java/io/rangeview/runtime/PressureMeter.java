@@ -11,14 +11,18 @@ import java.util.concurrent.TimeUnit;
 public final class PressureMeter {
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    /** The workers' share of the CPUs' time at half of a node's peak rate. */
-    private static final double UNPRESSURED_UTILIZATION = 0.3;
+    /** A flush or a collection slows the tasks of a few windows at any load, and must not add a delay to the view lag. */
+    private static final double SMOOTHING_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** Slightly above the workers' share of the CPUs' time at half of a node's peak rate. */
+    private static final double UNPRESSURED_UTILIZATION = 0.4;
 
     /** The share at which the event loop and the store's threads take most of the rest. */
-    private static final double FULL_PRESSURE_UTILIZATION = 0.5;
+    private static final double FULL_PRESSURE_UTILIZATION = 0.55;
 
     private final int cpuCount;
     private long busyNanos;
+    private double meanUtilization;
     private volatile long windowStartNanos;
     private volatile double pressure;
 
@@ -33,14 +37,16 @@ public final class PressureMeter {
         long elapsedNanos = nowNanos - windowStartNanos;
         if (elapsedNanos >= WINDOW_NANOS) {
             double utilization = (double) busyNanos / elapsedNanos / cpuCount;
-            double excess = utilization - UNPRESSURED_UTILIZATION;
+            meanUtilization +=
+                    (Math.min(utilization, 1) - meanUtilization) * Math.min(elapsedNanos / SMOOTHING_NANOS, 1);
+            double excess = meanUtilization - UNPRESSURED_UTILIZATION;
             pressure = Math.clamp(excess / (FULL_PRESSURE_UTILIZATION - UNPRESSURED_UTILIZATION), 0, 1);
             windowStartNanos = nowNanos;
             busyNanos = 0;
         }
     }
 
-    /** Returns the pressure of the last window, or 0 if no task has ended since. */
+    /** Returns the pressure after the last window, or 0 if no task has ended since. */
     public double getPressure(long nowNanos) {
         return nowNanos - windowStartNanos < 2 * WINDOW_NANOS ? pressure : 0;
     }

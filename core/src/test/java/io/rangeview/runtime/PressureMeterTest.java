@@ -13,21 +13,36 @@ class PressureMeterTest {
     private static final long WINDOW_NANOS = MILLISECONDS.toNanos(200);
 
     private final PressureMeter meter = new PressureMeter(CPU_COUNT, 0);
+    private long nowNanos;
 
     @ParameterizedTest
-    @CsvSource({"100, 0", "160, 0.5", "200, 1", "900, 1"})
-    void risesWithTheDurationOfTheTasksInAWindow(long busyMillis, double expectedPressure) {
-        meter.recordTask(MILLISECONDS.toNanos(busyMillis / 2), WINDOW_NANOS / 2);
-        meter.recordTask(MILLISECONDS.toNanos(busyMillis / 2), WINDOW_NANOS);
+    @CsvSource({"150, 0", "190, 0.5", "230, 1", "900, 1"})
+    void risesWithTheSustainedDurationOfTheTasksInAWindow(long busyMillis, double expectedPressure) {
+        recordWindows(100, busyMillis);
 
-        assertThat(meter.getPressure(WINDOW_NANOS)).isCloseTo(expectedPressure, within(1e-9));
+        assertThat(meter.getPressure(nowNanos)).isCloseTo(expectedPressure, within(1e-3));
+    }
+
+    @Test
+    void staysZeroThroughAShortStall() {
+        recordWindows(100, 120);
+        recordWindows(1, 900);
+
+        assertThat(meter.getPressure(nowNanos)).isZero();
     }
 
     @Test
     void fallsToZeroWithoutFurtherTasks() {
-        meter.recordTask(WINDOW_NANOS, WINDOW_NANOS);
+        recordWindows(10, 400);
 
-        assertThat(meter.getPressure(2 * WINDOW_NANOS)).isOne();
-        assertThat(meter.getPressure(3 * WINDOW_NANOS)).isZero();
+        assertThat(meter.getPressure(nowNanos + WINDOW_NANOS)).isOne();
+        assertThat(meter.getPressure(nowNanos + 2 * WINDOW_NANOS)).isZero();
+    }
+
+    private void recordWindows(int windowCount, long busyMillis) {
+        for (int index = 0; index < 2 * windowCount; index++) {
+            nowNanos += WINDOW_NANOS / 2;
+            meter.recordTask(MILLISECONDS.toNanos(busyMillis / 2), nowNanos);
+        }
     }
 }
