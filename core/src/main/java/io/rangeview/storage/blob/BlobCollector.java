@@ -78,9 +78,10 @@ final class BlobCollector {
                 .map(file -> new FileUsage(file, count.getLiveBytes(file)))
                 .toList();
         liveBytes = liveUsages.stream().mapToLong(FileUsage::liveBytes).sum();
-        schedule.recordCount(count.getReferenceCount(), liveBytes, System.nanoTime());
-        policy.selectFiles(liveUsages, count.getDuplicateBytes(), targetFileBytes)
-                .forEach(this::selectFile);
+        // One value in a million cells must not excuse any amount of garbage.
+        long duplicateBytes = Math.min(count.getDuplicateBytes(), liveBytes);
+        schedule.recordCount(count.getReferenceCount(), liveBytes, duplicateBytes, System.nanoTime());
+        policy.selectFiles(liveUsages, duplicateBytes, targetFileBytes).forEach(this::selectFile);
         countedFiles.stream().filter(file -> !count.hasReferences(file)).forEach(this::selectFile);
 
         // These need no second scan, and no free space for copies.

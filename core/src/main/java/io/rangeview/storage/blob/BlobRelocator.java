@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class BlobRelocator {
     private static final int MAX_UNSYNCED_BYTES = 512 << 10;
 
-    /** The heap that a selected cell takes besides its key and stored value. */
-    private static final int CELL_OVERHEAD_BYTES = 192;
+    /** The heap that a relocation takes besides its key. */
+    private static final int RELOCATION_OVERHEAD_BYTES = 128;
 
     private static final int FILE_BYTES_PER_HEAP_BYTE = 8;
 
@@ -37,12 +37,14 @@ final class BlobRelocator {
 
     /** Durably relocates each flushed cell whose reference {@code isSelected} accepts. That of a value of store format 1 is null. */
     void relocateCells(Predicate<@Nullable BlobReference> isSelected) {
-        Selection selection = new Selection(isSelected);
         for (byte[] start = new byte[0]; start != null; ) {
-            start = index.scanFrom(start, pacer, selection::visitCell);
-            if (start == null || selection.isFull()) {
-                copyCells(selection.cells);
-                selection = new Selection(isSelected);
+            try (Batch batch = new Batch()) {
+                while (start != null && !batch.isFull()) {
+                    Selection selection = new Selection(isSelected);
+                    start = index.scanFrom(start, pacer, selection::visitCell);
+                    batch.copyCells(selection.cells);
+                }
+                batch.commitRelocations();
             }
         }
     }
@@ -52,58 +54,76 @@ final class BlobRelocator {
         return relocatedBytes.get();
     }
 
-    private void copyCells(List<StoredCell> cells) {
-        List<Relocation> relocations = new ArrayList<>(cells.size());
-        BlobPrefetcher prefetcher = new BlobPrefetcher(files);
-        try (DeduplicatingWriter writer = new DeduplicatingWriter(files, pacer, NO_FLUSH)) {
-            long syncedBytes = 0;
-            for (StoredCell cell : cells) {
-                int prefetchIndex = relocations.size() + BlobPrefetcher.LOOKAHEAD_CELL_COUNT;
-                if (prefetchIndex < cells.size()) {
-                    prefetcher.prefetchValue(cells.get(prefetchIndex));
-                }
-                byte[] value = cell.readValue(files);
-                pacer.accept(value.length);
-                relocations.add(new Relocation(cell, writer.storeValue(value)));
-                // A saturated disk still takes writes into its cache at once. Only syncs make the collection yield to
-                // the log.
-                if (writer.getByteCount() - syncedBytes >= MAX_UNSYNCED_BYTES) {
-                    writer.syncRecords();
-                    syncedBytes = writer.getByteCount();
-                }
-            }
-            writer.syncFile();
-            writer.publishFile();
-            relocatedBytes.addAndGet(writer.getByteCount());
-        }
-        index.applyRelocations(relocations);
-    }
-
-    /** The cells for one new file. */
+    /** The selected cells of one step of the scan, which are copied after its iterator is closed. */
     private final class Selection {
         private final Predicate<@Nullable BlobReference> isSelected;
         private final List<StoredCell> cells = new ArrayList<>();
-        private long referencedBytes;
-        private long heapBytes;
+        private long cellBytes;
 
         Selection(Predicate<@Nullable BlobReference> isSelected) {
             this.isSelected = isSelected;
         }
 
-        /** Returns whether the scan goes on. */
+        /** Returns whether the step goes on. */
         boolean visitCell(StoreIterator iterator) {
             BlobReference reference = BlobReference.readFrom(iterator.borrowValue());
             if (isSelected.test(reference)) {
                 StoredCell cell = StoredCell.copyFrom(iterator);
                 cells.add(cell);
-                referencedBytes += reference == null ? 0 : reference.length();
-                heapBytes += CELL_OVERHEAD_BYTES + cell.key().length + cell.storedValue().length;
+                cellBytes += cell.key().length + (reference == null ? cell.storedValue().length : reference.length());
             }
-            return !isFull();
+            return cellBytes < targetFileBytes / FILE_BYTES_PER_HEAP_BYTE;
         }
+    }
+
+    /** One new file, and the relocations that become durable with it. */
+    private final class Batch implements AutoCloseable {
+        private final long initialFlushCount = index.getFlushCount();
+        private final DeduplicatingWriter writer = new DeduplicatingWriter(files, pacer, NO_FLUSH);
+        private final BlobPrefetcher prefetcher = new BlobPrefetcher(files);
+        private final List<Relocation> relocations = new ArrayList<>();
+        private long heapBytes;
+        private long syncedBytes;
 
         boolean isFull() {
-            return referencedBytes >= targetFileBytes / 2 || heapBytes >= targetFileBytes / FILE_BYTES_PER_HEAP_BYTE;
+            return writer.getByteCount() >= targetFileBytes / 2
+                    || heapBytes >= targetFileBytes / FILE_BYTES_PER_HEAP_BYTE;
+        }
+
+        void copyCells(List<StoredCell> cells) {
+            int prefetchedCount = 0;
+            for (int cellIndex = 0; cellIndex < cells.size(); cellIndex++) {
+                while (prefetchedCount < Math.min(cells.size(), cellIndex + BlobPrefetcher.LOOKAHEAD_CELL_COUNT)) {
+                    prefetcher.prefetchValue(cells.get(prefetchedCount++));
+                }
+                copyCell(cells.get(cellIndex));
+            }
+        }
+
+        void commitRelocations() {
+            if (!relocations.isEmpty()) {
+                writer.syncFile();
+                writer.publishFile();
+                index.applyRelocations(relocations, initialFlushCount);
+                relocatedBytes.addAndGet(writer.getByteCount());
+            }
+        }
+
+        @Override
+        public void close() {
+            writer.close();
+        }
+
+        private void copyCell(StoredCell cell) {
+            byte[] value = cell.readValue(files);
+            pacer.accept(value.length);
+            relocations.add(new Relocation(cell.key(), cell.reference(), writer.storeValue(value)));
+            heapBytes += RELOCATION_OVERHEAD_BYTES + cell.key().length;
+            // A saturated disk still takes writes into its cache at once. Only syncs make the copy yield to the log.
+            if (writer.getByteCount() - syncedBytes >= MAX_UNSYNCED_BYTES) {
+                writer.syncRecords();
+                syncedBytes = writer.getByteCount();
+            }
         }
     }
 }

@@ -54,8 +54,7 @@ final class CollectionPolicy {
         peakLiveBytes = hasShrunk ? liveBytes : Math.max(peakLiveBytes, liveBytes);
         double maxGarbageBytes = hasShrunk
                 ? MAX_GARBAGE_PER_LIVE_BYTE_AFTER_SHRINKING * liveBytes
-                : MAX_GARBAGE_PER_LIVE_BYTE * liveBytes
-                        + MAX_GARBAGE_PER_DUPLICATE_BYTE * Math.min(duplicateBytes, liveBytes);
+                : MAX_GARBAGE_PER_LIVE_BYTE * liveBytes + MAX_GARBAGE_PER_DUPLICATE_BYTE * duplicateBytes;
         List<FileUsage> sortedUsages = new ArrayList<>(usages);
         int newestFileNumber =
                 usages.stream().mapToInt(usage -> usage.file().number()).max().orElse(0);

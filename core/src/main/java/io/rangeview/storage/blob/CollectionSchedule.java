@@ -8,6 +8,9 @@ final class CollectionSchedule {
     /** Each cell that is written then costs at most 20 steps of a count, which is about as much as writing it. */
     private static final double MAX_UNCOUNTED_FRACTION = 0.05;
 
+    /** Sharing spends a part of its savings on fewer counts. */
+    private static final double MAX_UNCOUNTED_BYTES_PER_DUPLICATE_BYTE = 0.2;
+
     /** The size of deleted cells is only estimated, so any change is counted in the end, for 0.2% of a core. */
     private static final long MIN_INTERVAL_NANOS_PER_REFERENCE = 200_000;
 
@@ -42,8 +45,9 @@ final class CollectionSchedule {
         return isDue;
     }
 
-    synchronized void recordCount(long referenceCount, long liveBytes, long nowNanos) {
-        maxWrittenBytes = (long) (MAX_UNCOUNTED_FRACTION * liveBytes);
+    synchronized void recordCount(long referenceCount, long liveBytes, long duplicateBytes, long nowNanos) {
+        maxWrittenBytes =
+                (long) (MAX_UNCOUNTED_FRACTION * liveBytes + MAX_UNCOUNTED_BYTES_PER_DUPLICATE_BYTE * duplicateBytes);
         maxDeletionCount = (long) (MAX_UNCOUNTED_FRACTION * referenceCount);
         dueNanos = nowNanos + referenceCount * MIN_INTERVAL_NANOS_PER_REFERENCE;
     }

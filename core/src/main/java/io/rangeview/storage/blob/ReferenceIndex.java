@@ -3,9 +3,10 @@ package io.rangeview.storage.blob;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Scan;
 import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.WriteSink;
 import io.rangeview.storage.rocks.RocksStore;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -29,8 +30,8 @@ final class ReferenceIndex {
     private final AtomicLong flushCount = new AtomicLong();
     private volatile @Nullable RuntimeException failure;
 
-    /** A cell, and the copy of its value. */
-    record Relocation(StoredCell source, BlobReference target) {}
+    /** The copy of a value. A null {@code source} is a value that store format 1 left inside RocksDB. */
+    record Relocation(byte[] key, @Nullable BlobReference source, BlobReference target) {}
 
     ReferenceIndex(RocksStore database, ReferenceCache cache) {
         this.cache = cache;
@@ -75,20 +76,17 @@ final class ReferenceIndex {
         }
     }
 
-    /** Durably points each key to its copy, unless it was written since. The copies must be durable. */
-    void applyRelocations(List<Relocation> relocations) {
+    /**
+     * Durably points each key to its copy, unless it was written since. The copies must be durable.
+     *
+     * @param initialFlushCount {@link #getFlushCount} from before the sources were read
+     */
+    void applyRelocations(List<Relocation> relocations, long initialFlushCount) {
         runExclusively(() -> {
-            cache.writeThrough(_ -> {}, sink -> {
-                for (Relocation relocation : relocations) {
-                    StoredCell source = relocation.source();
-                    if (Arrays.equals(database.get(Family.LARGE_CELLS, source.key()), source.storedValue())) {
-                        sink.put(
-                                Family.LARGE_CELLS,
-                                source.key(),
-                                relocation.target().toBytes());
-                    }
-                }
-            });
+            List<Relocation> validRelocations = getFlushCount() == initialFlushCount
+                    ? relocations
+                    : relocations.stream().filter(this::hasUnchangedSource).toList();
+            cache.writeThrough(_ -> {}, sink -> validRelocations.forEach(relocation -> putTarget(relocation, sink)));
             database.flush();
         });
     }
@@ -110,5 +108,14 @@ final class ReferenceIndex {
         }
         pacer.accept(cellCount * COST_BYTES_PER_CELL);
         return nextStart;
+    }
+
+    private boolean hasUnchangedSource(Relocation relocation) {
+        byte[] storedValue = database.get(Family.LARGE_CELLS, relocation.key());
+        return storedValue != null && Objects.equals(BlobReference.decode(storedValue), relocation.source());
+    }
+
+    private static void putTarget(Relocation relocation, WriteSink sink) {
+        sink.put(Family.LARGE_CELLS, relocation.key(), relocation.target().toBytes());
     }
 }
