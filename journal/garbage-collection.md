@@ -51,8 +51,21 @@ would be promoted, and were not measured. Three alternating runs, which also dif
 At 44,000 writes/s the median pause fell from 7.2-7.4 to 4.9-6.5 ms, and write p99 showed no gain: 31-34 against 24-47 ms. One node with
 the parallel collector used as much CPU in its event loop and workers as the five with G1.
 
-## What remains
+## The first touch
 
 Pauses of 40 to 130 ms occur while the heap is first touched, and nearly all their time is system time: on this virtual machine the host
-supplies a page at its first use. They end after a minute or two of load. `AlwaysPreTouch` would move them to the start, against
-the targets for start time and idle memory.
+supplies a page at its first use. They end after a minute or two of load. G1 answers each by shrinking the young generation, so pauses also become more frequent.
+
+From `2g` on, a node now starts with `AlwaysPreTouch`. At the peak, a minute after the start, pauses took 0.5% of the time and at most 21 ms in one run. In four
+runs without it they took 2.0 to 3.6%, and up to 117 ms. A smaller node keeps its low idle memory.
+
+## Small heaps
+
+With `1g` under a memory limit, each of six nodes got another setting for 94 s. Nothing was kept:
+
+| Collector | Median, longest pause (ms) | Sum of pauses |
+| --- | --- | --- |
+| G1 (two nodes) | 7.7, 17; 7.8, 24 | 649; 705 |
+| G1, tenuring after one collection; at once | 6.6, 19; 7.0, 20 | 597; 643 |
+| Parallel | 7.7, 172 | 703 |
+| Serial | 9.5, 231 | 866 |

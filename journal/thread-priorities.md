@@ -81,3 +81,25 @@ was also ahead in all six, but not in a run on a busy machine, and a leader's ow
 
 On the busy machine, none of these helped: applying on the event loop, time slices from 0.1 to 3 ms, nice 19 for storage, nice 0 for workers,
 pinning the loop and one worker, and 5 ms of slack for followers. Of a leader's p99 of 14 ms, about 10 pass before the commit, and a sync's own p99 is 4.
+
+## Idle scheduling
+
+Runs with the [method of apply pacing](apply-pacing.md#method). The first, at 80% of the peak, has no other change; the second, at 92%, has the paced followers.
+
+| Variant | First run: write, read p99 (ms) | Second run |
+| --- | --- | --- |
+| Unchanged | 30.7, 20 | 35.2, 24 |
+| Compactions and blob collection under `SCHED_IDLE` | | 23.6, 15 |
+| Flushes too | 19.1, 14 | 22.0, 14 |
+| And a thread at nice 0 for leaders' apply | 18.6, 14 | 20.6, 16, with the other workers at nice 10 |
+| And followers and view writes under `SCHED_IDLE` | 20.3, 29 | |
+| All other workers and the compiler under `SCHED_IDLE` | 22.3, 99 | |
+| Storage threads at nice 19 under `SCHED_BATCH`, with slices of 100 ms | | 42.8, 31 |
+| Event loop, log and leaders under `SCHED_FIFO`, as a bound | 13.9, 95 | |
+
+A lower weight does not replace the policy. The likely reason is that the kernel wakes a thread onto a CPU that runs only `SCHED_IDLE` work, as it
+would onto an idle one. A variant of 2 s can still pass work on to the next, so these gains are upper bounds.
+
+**Compactions now run under `SCHED_IDLE` while neither store has a backlog**, and at nice 12 otherwise. Flushes stay at nice 12, because callers wait for them.
+We had been wrong that a thread cannot leave the class: it can with `CAP_SYS_NICE` or an `RLIMIT_NICE` that covers its nice value, which the systemd unit sets. A node tests that on a
+thread of its own, and otherwise keeps nice 12.
