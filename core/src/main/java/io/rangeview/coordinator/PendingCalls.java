@@ -7,12 +7,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's unfinished calls, oldest first, and what they count against its limits and statistics. */
 final class PendingCalls {
     private final CoordinatorEnvironment environment;
     private final Map<Long, Call> callsById = new LinkedHashMap<>();
+    private final Int2IntCounterMap viewReadCountsByRange = new Int2IntCounterMap(0);
     private long queuedWriteBytes;
     private long queuedReadBytes;
 
@@ -23,6 +25,10 @@ final class PendingCalls {
 
     int getCallCount() {
         return callsById.size();
+    }
+
+    int getViewReadCount(int range) {
+        return viewReadCountsByRange.get(range);
     }
 
     boolean hasRoomFor(Call.Operation operation) {
@@ -40,6 +46,7 @@ final class PendingCalls {
 
     void addCall(Call call) {
         callsById.put(call.getId(), call);
+        addViewReadCount(call, 1);
         addQueuedBytes(call.getOperation(), call.getOperation().getWeightBytes());
     }
 
@@ -47,6 +54,7 @@ final class PendingCalls {
         call.getAdmission().limiter().releasePermits(call.getAdmission().permitCount());
         call.leaveWindow();
         callsById.remove(call.getId());
+        addViewReadCount(call, -1);
         addQueuedBytes(call.getOperation(), -call.getOperation().getWeightBytes());
     }
 
@@ -88,6 +96,12 @@ final class PendingCalls {
         environment.statistics().recordRefusal(findTable(call));
         removeCall(call);
         call.getOperation().fail(failure);
+    }
+
+    private void addViewReadCount(Call call, int count) {
+        if (call.getOperation().findViewRead() != null) {
+            viewReadCountsByRange.addAndGet(call.getRange(), count);
+        }
     }
 
     private void addQueuedBytes(Call.Operation operation, int byteCount) {

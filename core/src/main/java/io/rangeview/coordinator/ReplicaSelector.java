@@ -13,12 +13,15 @@ import org.agrona.collections.Long2LongHashMap;
  * Chooses the replica for each attempt of a read, and of a write whose leader is unknown: the local one first, unless it is
  * behind, and then the reachable ones in turn.
  *
- * <p>Once the views have outgrown this node's cache, a page goes first to the replica that {@link CacheAffinity} names.
+ * <p>Once the views have outgrown this node's cache, a page goes first to the replica that {@link CacheAffinity} names. That
+ * ends while reads of the range queue up, because a hot range needs the CPUs of all its replicas.
  *
  * <p>In the first round of a view read, a replica without a recent proof declines. When all do, that round would only
  * quadruple the reads of a cluster that already lags, so reads of that view skip it for a second.
  */
 final class ReplicaSelector {
+    private static final int MAX_PENDING_READS_WITH_AFFINITY = 4;
+
     private final CoordinatorEnvironment environment;
     private final Long2LongHashMap skipDeadlinesByViewId = new Long2LongHashMap(Long.MIN_VALUE);
 
@@ -39,10 +42,14 @@ final class ReplicaSelector {
         return defaultNodeId;
     }
 
-    int chooseFirstSlot(int range, Call.Operation operation) {
+    /** @param pendingViewReadCount this shard's other unanswered view reads of {@code range} */
+    int chooseFirstSlot(int range, Call.Operation operation, int pendingViewReadCount) {
         ReadRequest viewRead = operation.findViewRead();
         return chooseFirstSlot(
-                range, viewRead == null ? operation.getPreferredNodeId() : findCachingReplica(range, viewRead));
+                range,
+                viewRead == null
+                        ? operation.getPreferredNodeId()
+                        : findCachingReplica(range, viewRead, pendingViewReadCount));
     }
 
     /** @param preferredNodeId takes precedence over this node, unless it is 0 */
@@ -95,8 +102,9 @@ final class ReplicaSelector {
     }
 
     /** Returns the replica that caches the partition of {@code viewRead}, or 0 if that is not worth a hop. */
-    private long findCachingReplica(int range, ReadRequest viewRead) {
+    private long findCachingReplica(int range, ReadRequest viewRead, int pendingViewReadCount) {
         if (viewRead.rowLimit() == 1
+                || pendingViewReadCount >= MAX_PENDING_READS_WITH_AFFINITY
                 || !environment.doViewsExceedCache().getAsBoolean()
                 || environment.isSlowNode().test(environment.runtime().nodeId())) {
             return ShardRuntime.NO_NODE;

@@ -162,7 +162,7 @@ public final class ShardCoordinator {
 
     private void startCall(int range, Call.Operation operation, Call.Admission admission) {
         long deadlineNanos = runtime.getNowNanos() + requestTimeoutNanos;
-        int firstSlot = selector.chooseFirstSlot(range, operation);
+        int firstSlot = selector.chooseFirstSlot(range, operation, calls.getViewReadCount(range));
         Call call = new Call(nextCallId++, range, operation, admission, deadlineNanos, firstSlot);
         boolean hasRoom = calls.hasRoomFor(operation);
         calls.addCall(call);

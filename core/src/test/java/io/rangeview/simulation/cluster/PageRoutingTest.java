@@ -66,6 +66,25 @@ final class PageRoutingTest {
         assertThat(getViewStore(servingIndex).getCachingSnapshotCount()).isZero();
     }
 
+    @Test
+    void coordinatorReadsItsOwnReplicaWhilePagesOfTheRangeQueueUp() {
+        markCachesExceeded();
+        moveRows(1);
+        int chosenIndex = findServingNode(0, 1, ROW_COUNT);
+        int coordinatorIndex = (chosenIndex + 1) % NODE_COUNT;
+        long initialBytes = getViewReadBytes(coordinatorIndex);
+
+        IntStream.range(0, 20)
+                .mapToObj(_ -> cluster.call(
+                        cluster.getMachine(coordinatorIndex),
+                        node -> node.getDatabase().read(createPageRequest(1, ROW_COUNT))))
+                .toList()
+                .forEach(page -> assertThat(cluster.waitFor(page).rowCount()).isEqualTo(ROW_COUNT));
+
+        assertThat(getViewReadBytes(coordinatorIndex)).isGreaterThan(initialBytes);
+        assertThat(findServingNode(coordinatorIndex, 1, ROW_COUNT)).isEqualTo(chosenIndex);
+    }
+
     private void markCachesExceeded() {
         cluster.getMachines()
                 .forEach(machine -> machine.getDisk().getViewStore().setExceedsScanCache(true));
@@ -83,10 +102,14 @@ final class PageRoutingTest {
                 .toList();
     }
 
-    private int findServingNode(int coordinatorIndex, int driver, int rowLimit) {
+    private static ReadRequest createPageRequest(int driver, int rowLimit) {
         KeyRange keys =
                 KeyRange.ofPrefix(RowKeys.encodePartitionPrefix(DRIVER_VIEW, List.of(Values.encodeInt(driver))));
-        ReadRequest request = ModelRow.createRequest(DRIVER_VIEW, 0, keys, false, rowLimit, false);
+        return ModelRow.createRequest(DRIVER_VIEW, 0, keys, false, rowLimit, false);
+    }
+
+    private int findServingNode(int coordinatorIndex, int driver, int rowLimit) {
+        ReadRequest request = createPageRequest(driver, rowLimit);
         long[] initialBytes =
                 IntStream.range(0, NODE_COUNT).mapToLong(this::getViewReadBytes).toArray();
 
