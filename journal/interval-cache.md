@@ -17,7 +17,24 @@ That overlooked that all three replicas served each partition, and so cached the
 - Only `ViewReader` opens a caching snapshot. Scrubs, peer copies and repair read RocksDB. No compaction renews a cached row, so each
   interval has a CRC-32C, and a mismatch is a miss.
 
-## Measurements
+## Result
+
+Six nodes of `1g` on 12 cores in a cgroup of 7.5 GiB, with 2,000,000 `projected` rows and manifests of 1 KiB. Three alternating runs with 512
+requests in flight, each of 30 s after a restart and 50 s of warm-up. The control is the same build without the cache, the affinity and the
+[later compactions](view-compaction.md), and its block cache and page cache have that memory. No run had a refused request or a violation.
+
+| | Control | New |
+| --- | --- | --- |
+| Writes/s | 29,148 (28,363-29,435) | 31,183 (30,871-34,153) |
+| CPU for each write, µs | 366 (364-373) | 327 (304-335) |
+| Disk reads for each write, KiB | 15.3 (14.4-15.5) | 10.7 (9.6-11.4) |
+| Read p50, ms | 8.6 (7.8-8.8) | 5.6 (5.2-5.7) |
+| Read p99, ms | 51 (48-55) | **59** (58-68) |
+| Write p99, ms | 75 (72-79) | 78 (72-89) |
+
+**The reads miss their target of 8 KiB, and the read tail at the peak is longer**, probably on the node with the largest partitions.
+
+## Each change by itself
 
 Three nodes of two cores on one virtual machine, each with 1,000,000 `projected` rows and manifests of 1 KiB. The same run took from 144 to
 327 µs a write, depending on the host's other tenants, so only shares and bytes can be compared. Each row is one pair of consecutive runs, with the
@@ -44,6 +61,7 @@ The cache's size matters most. In three runs at about 33,000 writes/s under the 
 | Cache of 126 MiB, heap of 432 | 71% | 21.4 | 11.9 |
 
 Affinity makes the load uneven: the three nodes served 26%, 32% and 42% of the pages, because the largest driver alone has a tenth.
+In those runs each replica cached a third of its range's tokens; the preferred leader now caches the whole range.
 Splitting a partition among its replicas would need the distribution of its clustering keys.
 
 ## Admission and eviction
