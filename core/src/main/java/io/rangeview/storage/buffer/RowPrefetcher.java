@@ -19,13 +19,16 @@ final class RowPrefetcher {
     /** RocksDB waits for the disk once for each row, so this bounds the duration of a call. */
     private static final int MAX_ROWS_PER_CALL = 64;
 
+    /** Fewer rows do not repay the fixed cost of a batch. */
+    private static final int MIN_BATCH_ROWS = 4;
+
     /** A read from the page cache is faster. */
     private static final long SLOW_READ_NANOS = TimeUnit.MICROSECONDS.toNanos(150);
 
     private static final double MIN_SLOW_READ_FRACTION = 0.25;
     private static final double SMOOTHING_FACTOR = 1.0 / 128;
 
-    private record PrefetchedRow(byte[] key, byte[] value) {}
+    private record PrefetchedRow(byte[] key, byte @Nullable [] value) {}
 
     private final Function<byte[], byte @Nullable []> rowReader;
     private final Function<List<byte[]>, List<byte @Nullable []>> batchReader;
@@ -59,17 +62,9 @@ final class RowPrefetcher {
                 neededKeys.add(key);
             }
         }
-        if (neededKeys.isEmpty()) {
-            return;
-        }
-        long startNanos = System.nanoTime();
-        List<byte @Nullable []> values = batchReader.apply(neededKeys);
-        recordReadTime((System.nanoTime() - startNanos) / neededKeys.size());
-        for (int index = 0; index < values.size(); index++) {
-            byte[] key = neededKeys.get(index);
-            byte[] value = values.get(index);
-            if (value != null && value.length <= MAX_VALUE_BYTES) {
-                currentSlots.set(getSlotIndex(key), new PrefetchedRow(key, value));
+        for (PrefetchedRow row : neededKeys.size() < MIN_BATCH_ROWS ? readEachRow(neededKeys) : readBatch(neededKeys)) {
+            if (row.value() == null || row.value().length <= MAX_VALUE_BYTES) {
+                currentSlots.set(getSlotIndex(row.key()), row);
             }
         }
     }
@@ -80,10 +75,7 @@ final class RowPrefetcher {
             slots.compareAndSet(getSlotIndex(key), row, null);
             return row.value();
         }
-        long startNanos = System.nanoTime();
-        byte[] value = rowReader.apply(key);
-        recordReadTime(System.nanoTime() - startNanos);
-        return value;
+        return readAndMeasure(key);
     }
 
     void discardRows() {
@@ -93,6 +85,32 @@ final class RowPrefetcher {
     private @Nullable PrefetchedRow findRow(byte[] key) {
         PrefetchedRow row = slots.get(getSlotIndex(key));
         return row != null && Arrays.equals(row.key(), key) ? row : null;
+    }
+
+    private List<PrefetchedRow> readEachRow(List<byte[]> keys) {
+        List<PrefetchedRow> rows = new ArrayList<>(keys.size());
+        keys.forEach(key -> rows.add(new PrefetchedRow(key, readAndMeasure(key))));
+        return rows;
+    }
+
+    private List<PrefetchedRow> readBatch(List<byte[]> keys) {
+        long startNanos = System.nanoTime();
+        List<byte @Nullable []> values = batchReader.apply(keys);
+        recordReadTime((System.nanoTime() - startNanos) / keys.size());
+        List<PrefetchedRow> rows = new ArrayList<>(keys.size());
+        for (int index = 0; index < keys.size(); index++) {
+            if (values.get(index) != null) {
+                rows.add(new PrefetchedRow(keys.get(index), values.get(index)));
+            }
+        }
+        return rows;
+    }
+
+    private byte @Nullable [] readAndMeasure(byte[] key) {
+        long startNanos = System.nanoTime();
+        byte[] value = rowReader.apply(key);
+        recordReadTime(System.nanoTime() - startNanos);
+        return value;
     }
 
     private void recordReadTime(long nanosPerRow) {
