@@ -4,12 +4,15 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.Scan;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.WriteSink;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the records of {@link Family#CHANGE_LOG} as {@link RecordPack}s, and passes other writes on. Any write but an append
- * first splits the packs at its bounds.
+ * Writes the records of {@link Family#CHANGE_LOG} as {@link RecordPack}s, and passes other writes on. A put that is no append is merged
+ * into a stored pack, and a deletion first splits the packs at its bounds.
  */
 final class PackingSink implements WriteSink {
     /** A reader of one record decodes this much, and a scan reads this much at a time. */
@@ -18,6 +21,12 @@ final class PackingSink implements WriteSink {
     private final WriteSink target;
     private final Function<Scan, StoreIterator> storedPacks;
     private final RecordPack openPack = new RecordPack();
+
+    /** The rest of the stored pack that the open one replaces. */
+    private final ArrayDeque<RecordPack.Entry> unmergedEntries = new ArrayDeque<>();
+
+    /** The last record of that pack; null while records are appended. */
+    private RecordPack.@Nullable Entry lastStoredEntry;
 
     /** {@code storedPacks} must reflect all earlier writes to {@code target}. */
     PackingSink(WriteSink target, Function<Scan, StoreIterator> storedPacks) {
@@ -31,15 +40,19 @@ final class PackingSink implements WriteSink {
             target.put(family, key, value);
             return;
         }
-        boolean isAppend = (!openPack.isEmpty() && openPack.acceptsKey(key))
-                || readFirstPackFrom(key).isEmpty();
-        if (!isAppend) {
-            splitPacksAt(family, key, Scan.getSuccessor(key));
+        if (!continuesOpenPack(key)) {
+            List<RecordPack.Entry> storedEntries = readFirstPackFrom(key);
+            unmergedEntries.addAll(storedEntries);
+            lastStoredEntry = storedEntries.isEmpty() ? null : storedEntries.getLast();
         }
-        openPack.addRecord(key, value);
-        if (!isAppend || openPack.getByteCount() >= PACK_BYTES) {
-            writeOpenPack();
+        while (!unmergedEntries.isEmpty() && unmergedEntries.getFirst().precedesKey(key)) {
+            addEntry(unmergedEntries.removeFirst());
         }
+        if (!unmergedEntries.isEmpty()
+                && Arrays.equals(unmergedEntries.getFirst().key(), key)) {
+            unmergedEntries.removeFirst();
+        }
+        addEntry(new RecordPack.Entry(key, value));
     }
 
     @Override
@@ -55,7 +68,26 @@ final class PackingSink implements WriteSink {
     }
 
     /** Call this after the last write. */
-    void writeOpenPack() {
+    void writePendingRecords() {
+        unmergedEntries.forEach(this::addEntry);
+        unmergedEntries.clear();
+        writeOpenPack();
+    }
+
+    private boolean continuesOpenPack(byte[] key) {
+        return !openPack.isEmpty()
+                && openPack.acceptsKey(key)
+                && (lastStoredEntry == null || !lastStoredEntry.precedesKey(key));
+    }
+
+    private void addEntry(RecordPack.Entry entry) {
+        if (openPack.getByteCount() >= PACK_BYTES) {
+            writeOpenPack();
+        }
+        openPack.addRecord(entry.key(), entry.value());
+    }
+
+    private void writeOpenPack() {
         if (!openPack.isEmpty()) {
             RecordPack.Entry storedEntry = openPack.takeStoredEntry();
             target.put(Family.CHANGE_LOG, storedEntry.key(), storedEntry.value());
@@ -81,13 +113,13 @@ final class PackingSink implements WriteSink {
     }
 
     private void writePack(List<RecordPack.Entry> entries) {
-        entries.forEach(entry -> openPack.addRecord(entry.key(), entry.value()));
+        entries.forEach(this::addEntry);
         writeOpenPack();
     }
 
     /** Returns the records of the first pack of the key's group that ends at or after {@code key}, or none. */
     private List<RecordPack.Entry> readFirstPackFrom(byte[] key) {
-        writeOpenPack();
+        writePendingRecords();
         try (StoreIterator packs = storedPacks.apply(new Scan(key, RecordPack.getGroupEnd(key), false, false))) {
             return packs.next() ? RecordPack.decodeEntries(packs.getKey(), packs.getValue()) : List.of();
         }

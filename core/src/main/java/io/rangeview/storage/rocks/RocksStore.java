@@ -90,7 +90,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
                 return openCursor(Family.CHANGE_LOG, null, scan);
             });
             source.accept(sink);
-            sink.writeOpenPack();
+            sink.writePendingRecords();
             writer.writeBatch();
         } finally {
             usageLock.unlockRead(stamp);

@@ -99,6 +99,25 @@ final class RecordPackTest {
         }
     }
 
+    /** A restart repeats the writes of an interrupted snapshot installation. */
+    @Test
+    void rewritesEachPackOnceWhenAllRecordsAreRepeated() throws IOException {
+        WriteSet writes = new WriteSet();
+        addAppends(writes, 600);
+        model.write(writes);
+        try (RocksStores stores = RocksStores.open(directory, MEMORY_BYTES)) {
+            for (int round = 0; round < 2; round++) {
+                stores.getBaseStore().write(writes);
+                stores.getBaseStore().flush();
+            }
+
+            checkRandomReads(stores.getBaseStore());
+            List<Path> files = listBlobFiles();
+            assertThat(files).hasSize(2);
+            assertThat(files.getLast()).hasSize(Files.size(files.getFirst()));
+        }
+    }
+
     private List<Path> listBlobFiles() throws IOException {
         try (Stream<Path> files = Files.list(directory.resolve("base"))) {
             return files.filter(file -> file.toString().endsWith(".blob"))
@@ -122,6 +141,9 @@ final class RecordPackTest {
     private WriteSet drawWrites() {
         WriteSet writes = new WriteSet();
         addAppends(writes, random.nextInt(1, 150));
+        for (int count = random.nextInt(40); count > 0; count--) {
+            writes.put(Family.CHANGE_LOG, drawKey(0), drawValue());
+        }
         for (int count = random.nextInt(6); count > 0; count--) {
             int range = random.nextInt(RANGE_COUNT);
             switch (random.nextInt(3)) {
