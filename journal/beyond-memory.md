@@ -50,7 +50,7 @@ times at 8,000 writes/s: all three do the same work at the same moment, and node
 | Threads that prefetch the uncached rows of an apply task | Three runs each: write p99 31 to 52 ms against 50 to 56, for 5% more CPU. An earlier form, without the row cache, took 16% | No |
 
 Only flushes fill the row cache, so it needs no coordination with writers. It is in native memory, because G1 would copy each row in its
-pauses. A range deletion empties it. RocksDB's own row cache is keyed by file, and so forgets a row at each flush.
+pauses. RocksDB's own row cache is keyed by file, and so forgets a row at each flush.
 
 ## Result
 

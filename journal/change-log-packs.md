@@ -38,6 +38,11 @@ One cluster at 7,500 writes/s, set up as in [base-reads.md](base-reads.md), with
 | Compactions' disk reads, MB/s | 24.6 | 19.5, 18.4 |
 | All disk reads, KiB a write over three replicas | 19.9 | 17.4, 16.8 |
 
+## A mistake
+
+The first version split a pack for each record that was not an append, as nothing seemed to write one. But a restart repeats the writes of an interrupted
+snapshot installation, which would have put about 200 times their size into the memtable. Such records are now merged into their pack.
+
 ## Costs
 
 - Reading one flushed record decodes its pack, and bypasses the block cache.
