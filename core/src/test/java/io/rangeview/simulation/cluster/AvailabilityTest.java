@@ -111,6 +111,10 @@ final class AvailabilityTest {
         long oldId = wipedMachine.getDisk().getNodeId();
         wipedMachine.crash();
         wipedMachine.replaceDisk(new SimulatedDisk(cluster.getSimulator()));
+        // The delay lets the planner run between the node's join and its first report as a member.
+        cluster.getCluster()
+                .getNetwork()
+                .setSlowLink(wipedMachine.getAddress(), Duration.ofMillis(150).toNanos(), 0);
         wipedMachine.start();
 
         Set<Long> targetIds = new HashSet<>();
