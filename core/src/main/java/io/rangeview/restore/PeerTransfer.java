@@ -31,7 +31,7 @@ final class PeerTransfer {
         void handleFailure(boolean isPeerBusy);
     }
 
-    /** {@code peerIds} starts with the source and the confirming peer. */
+    /** {@code peerIds} starts with the source and the confirming peer, and ends with the next attempt's source. */
     PeerTransfer(
             TransferEndpoint endpoint,
             List<Long> peerIds,
@@ -42,6 +42,7 @@ final class PeerTransfer {
         this.listener = listener;
         this.baseRangeCount = baseRangeCount;
         this.source = new Peer(endpoint, peerIds.get(0), new PeerCopyRequest(id, startKey));
+        source.transfer.setAlternativeSource(peerIds.getLast());
         this.confirmingPeer = new Peer(endpoint, peerIds.get(1), new PeerCopyRequest(id, null));
     }
 

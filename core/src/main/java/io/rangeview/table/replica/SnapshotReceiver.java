@@ -45,6 +45,7 @@ final class SnapshotReceiver {
     private Stage stage = Stage.IDLE;
     private long minIndex;
     private int nextSlot;
+    private boolean hasReceivedChunk;
     private @Nullable IncomingTransfer transfer;
 
     private enum Stage {
@@ -85,10 +86,10 @@ final class SnapshotReceiver {
 
     void startTransfer(TransferEndpoint endpoint) {
         long sourceId = findNextSource();
-        if (sourceId == ShardRuntime.NO_NODE
-                || sourceId == environment.runtime().nodeId()) {
+        if (sourceId == ShardRuntime.NO_NODE) {
             return;
         }
+        nextSlot = getReplicas().indexOf(sourceId) + 1;
         stage = Stage.TRANSFERRING;
         SnapshotWriter writer = new SnapshotWriter(store, member.getKeyspace(), marker, isDrifted);
         runOnWorker(writer::loadProgress, progress -> {
@@ -96,6 +97,10 @@ final class SnapshotReceiver {
             requireIndex(base == null ? 0 : base.highWaterMark());
             var request = new SnapshotRequest(member.getKeyspace().range(), marker.epoch(), minIndex, isDrifted, base);
             transfer = endpoint.startTransfer(sourceId, request, new Sink(writer));
+            long alternativeId = findNextSource();
+            if (mayChangeSource() && alternativeId != ShardRuntime.NO_NODE) {
+                transfer.setAlternativeSource(alternativeId);
+            }
         });
     }
 
@@ -105,22 +110,26 @@ final class SnapshotReceiver {
         closeTransfer();
     }
 
+    /** Returns the first reachable peer from {@code nextSlot} on, modulo the replica count, or {@code NO_NODE}. */
     private long findNextSource() {
-        int range = member.getKeyspace().range();
-        long sourceId = findReachableReplica(range, nextSlot++);
-        return sourceId == environment.runtime().nodeId() ? findReachableReplica(range, nextSlot++) : sourceId;
-    }
-
-    /** Tries the slots in turn from {@code firstSlot}, modulo the replica count. Returns {@code NO_NODE} if none is reachable. */
-    private long findReachableReplica(int range, int firstSlot) {
-        List<Long> replicas = environment.getMetadata().getReplicas(range);
+        List<Long> replicas = getReplicas();
         for (int offset = 0; offset < replicas.size(); offset++) {
-            long nodeId = replicas.get(Math.floorMod(firstSlot + offset, replicas.size()));
-            if (environment.transport().isReachable(nodeId)) {
+            long nodeId = replicas.get((nextSlot + offset) % replicas.size());
+            if (nodeId != environment.runtime().nodeId()
+                    && environment.transport().isReachable(nodeId)) {
                 return nodeId;
             }
         }
         return ShardRuntime.NO_NODE;
+    }
+
+    /** A staged snapshot cannot be resumed. Any other repeats its change log, so it changes its source for speed only once. */
+    private boolean mayChangeSource() {
+        return marker.position().index() == 0 && !hasReceivedChunk;
+    }
+
+    private List<Long> getReplicas() {
+        return environment.getMetadata().getReplicas(member.getKeyspace().range());
     }
 
     private void closeTransfer() {
@@ -172,6 +181,7 @@ final class SnapshotReceiver {
 
         @Override
         public void handleChunk(ByteReader content, Runnable acknowledgement) {
+            hasReceivedChunk = true;
             SnapshotChunk chunk = SnapshotChunk.readFrom(content);
             RangeState state = chunk.decodeState(member.getKeyspace());
             if (state != null) {

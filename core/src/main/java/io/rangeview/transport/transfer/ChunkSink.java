@@ -11,6 +11,6 @@ public interface ChunkSink {
      */
     void handleChunk(ByteReader content, Runnable acknowledgement);
 
-    /** Reports that the transfer has been closed. With {@code isSourceBusy}, the only cause is the source's limit. */
+    /** Reports that the transfer has been closed. With {@code isSourceBusy}, the only cause is the source's limit or speed. */
     void handleFailure(boolean isSourceBusy);
 }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** The receiver's side of one transfer. {@link TransferEndpoint} describes the protocol. */
 public final class IncomingTransfer {
     private final PeerLink source;
+    private final SourceMonitor monitor;
     private final long id;
     private final Encodable request;
     private final ChunkSink sink;
@@ -19,11 +20,17 @@ public final class IncomingTransfer {
 
     private boolean isClosed;
 
-    IncomingTransfer(PeerLink source, long id, Encodable request, ChunkSink sink) {
+    IncomingTransfer(PeerLink source, SourceMonitor monitor, long id, Encodable request, ChunkSink sink) {
         this.source = source;
+        this.monitor = monitor;
         this.id = id;
         this.request = request;
         this.sink = sink;
+    }
+
+    /** Lets the transfer fail as busy if its source is far slower than {@code nodeId}, at which the caller would resume it. */
+    public void setAlternativeSource(long nodeId) {
+        monitor.setAlternativeSource(nodeId);
     }
 
     /** Ends the transfer at both sides. It may be called again. */
@@ -47,6 +54,8 @@ public final class IncomingTransfer {
             failTransfer(false);
         } else if (sessionId == null) {
             sendRequest();
+        } else if (monitor.handleTick(storedChunkCount == receivedChunkCount)) {
+            failTransfer(true);
         } else {
             source.sendMessage(new TransferMessage.Poll(id, storedChunkCount));
         }
@@ -84,6 +93,7 @@ public final class IncomingTransfer {
 
     private void handleChunk(int sequence, ByteReader content) {
         if (sequence == receivedChunkCount) {
+            monitor.recordChunk(content.getRemaining());
             sink.handleChunk(content, this::acknowledgeChunk);
             receivedChunkCount++;
         } else {

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class TransferEndpoint {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** After this long without a transfer, the rates of earlier sources are forgotten. */
+    private static final long RATE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private final ShardRuntime runtime;
     private final Transport transport;
     private final Channel channel;
@@ -36,6 +39,8 @@ public final class TransferEndpoint {
     private final SourceFactory sourceFactory;
     private final Map<Long, IncomingTransfer> incomingTransfers = new LinkedHashMap<>();
     private final Map<Long, OutgoingTransfer> outgoingTransfers = new LinkedHashMap<>();
+    private final SourceRates sourceRates = new SourceRates();
+    private long lastTickNanos;
     private boolean isTickScheduled;
 
     /** Decodes the requests of other nodes. */
@@ -63,8 +68,12 @@ public final class TransferEndpoint {
 
     /** Asks the node {@code sourceId} for the chunks that {@code request} names. It does not call {@code sink} itself. */
     public IncomingTransfer startTransfer(long sourceId, Encodable request, ChunkSink sink) {
+        if (runtime.getNowNanos() - lastTickNanos > RATE_LIFETIME_NANOS) {
+            sourceRates.clearSamples();
+        }
         long transferId = runtime.random().nextLong();
-        IncomingTransfer transfer = new IncomingTransfer(createLink(sourceId), transferId, request, sink);
+        IncomingTransfer transfer = new IncomingTransfer(
+                createLink(sourceId), new SourceMonitor(sourceRates, sourceId), transferId, request, sink);
         incomingTransfers.put(transferId, transfer);
         transfer.sendRequest();
         scheduleTick();
@@ -125,6 +134,7 @@ public final class TransferEndpoint {
 
     private void handleTick() {
         isTickScheduled = false;
+        lastTickNanos = runtime.getNowNanos();
         // A sink may start another transfer when it learns of a failure.
         List.copyOf(incomingTransfers.values()).forEach(IncomingTransfer::handleTick);
         incomingTransfers.values().removeIf(IncomingTransfer::isClosed);
