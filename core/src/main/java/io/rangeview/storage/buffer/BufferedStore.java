@@ -10,12 +10,14 @@ import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
+import io.rangeview.storage.WriteSink;
 import io.rangeview.storage.blob.BlobStore;
 import io.rangeview.storage.blob.BlobUsage;
 import io.rangeview.storage.blob.DeduplicatedWrites;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -377,12 +379,20 @@ final class BufferedStore implements Store, AutoCloseable {
     }
 
     private void flushBuffer(WriteBuffer buffer) {
-        rowCache.removeRanges(buffer.listRangeDeletions(Family.ROWS, WriteBuffer.LATEST));
         EnumSet<Family> largeCells = EnumSet.of(Family.LARGE_CELLS);
         database.writeDurably(
                 sink -> buffer.copyTo(largeCells, sink),
-                sink -> buffer.copyTo(EnumSet.complementOf(largeCells), rowCache.wrapSink(sink)),
+                sink -> copyThroughRowCache(buffer, EnumSet.complementOf(largeCells), sink),
                 this::markPreviousInMemtable);
+    }
+
+    private void copyThroughRowCache(WriteBuffer buffer, Set<Family> families, WriteSink sink) {
+        List<WriteBuffer.RangeDeletion> initialDeletions = buffer.listRangeDeletions(Family.ROWS, WriteBuffer.LATEST);
+        rowCache.removeRanges(initialDeletions);
+        buffer.copyTo(families, rowCache.wrapSink(sink));
+        // A scan may have appended empty intervals meanwhile, and the copy omits the deletions of their keys.
+        List<WriteBuffer.RangeDeletion> deletions = buffer.listRangeDeletions(Family.ROWS, WriteBuffer.LATEST);
+        rowCache.removeRanges(deletions.subList(initialDeletions.size(), deletions.size()));
     }
 
     private void markPreviousInMemtable() {

@@ -20,7 +20,9 @@ import io.rangeview.storage.rocks.RocksLibrary;
 import io.rangeview.storage.rocks.RocksOptions;
 import io.rangeview.storage.rocks.RocksStore;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +37,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,7 +83,8 @@ final class BufferedStoreTest {
             for (int round = 0; round < 600; round++) {
                 store.write(createWrites(random, expected));
                 if (random.nextInt(10) == 0) {
-                    versions.addLast(new Version(store.openCachingSnapshot(), new TreeMap<>(expected)));
+                    StoreSnapshot snapshot = round % 2 == 0 ? store.openCachingSnapshot() : store.openSnapshot();
+                    versions.addLast(new Version(snapshot, new TreeMap<>(expected)));
                 }
                 if (!versions.isEmpty() && round % 20 == 0) {
                     versions.getLast()
@@ -177,6 +181,31 @@ final class BufferedStoreTest {
     }
 
     @Test
+    void deletedRowsStayDeletedIfScanCrossesThemDuringTheirFlush() throws ExecutionException, InterruptedException {
+        NavigableMap<byte[], byte[]> expected = new TreeMap<>(Arrays::compareUnsigned);
+        WriteSet largeWrite = new WriteSet();
+        largeWrite.put(Family.LARGE_CELLS, new byte[] {1}, new byte[32 << 20]);
+        try (BufferedStore store = openStore(200 << 20);
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            writeKeys(store, 0, 1100, new byte[1], expected);
+            store.flush();
+            writeKeys(store, 0, 1100, null, expected);
+            store.write(largeWrite);
+            // The paced blob file delays the flush before it copies the rows.
+            pacer.updateRate(0, Duration.ofSeconds(1), true, false);
+            Future<?> flush = executor.submit(store::flush);
+            while (!flush.isDone() && !Files.exists(directory.resolve("cells-1.blob"))) {
+                Thread.sleep(1);
+            }
+            checkFullScan(store, expected, false);
+            pacer.removeLimit();
+            flush.get();
+
+            assertThat(store.get(Family.ROWS, encodeInt(1099))).isNull();
+        }
+    }
+
+    @Test
     void overwritesOfOneKeyDoNotFillBuffer() {
         WriteBuffer buffer = new WriteBuffer(new ChunkPool(1 << 20));
         WriteSet writes = new WriteSet();
@@ -209,8 +238,9 @@ final class BufferedStoreTest {
         try (BufferedStore store = openStore(200_000);
                 ExecutorService executor = Executors.newFixedThreadPool(2)) {
             writeRound(store, keyCount, 0);
-            Runnable reader = () -> readUntilRound(store, keyCount, lastRound);
-            List<Future<?>> readers = List.of(executor.submit(reader), executor.submit(reader));
+            List<Future<?>> readers = List.of(
+                    executor.submit(() -> readUntilRound(store, store::openSnapshot, keyCount, lastRound)),
+                    executor.submit(() -> readUntilRound(store, store::openCachingSnapshot, keyCount, lastRound)));
             for (int round = 1; round <= lastRound; round++) {
                 writeRound(store, keyCount, round);
                 if (round % 100 == 0) {
@@ -231,11 +261,11 @@ final class BufferedStoreTest {
         store.write(writes);
     }
 
-    private static void readUntilRound(Store store, int keyCount, int lastRound) {
+    private static void readUntilRound(Store store, Supplier<StoreSnapshot> opener, int keyCount, int lastRound) {
         int previousRound = 0;
         while (previousRound < lastRound) {
             List<Integer> rounds = new ArrayList<>();
-            try (StoreSnapshot snapshot = store.openCachingSnapshot();
+            try (StoreSnapshot snapshot = opener.get();
                     StoreIterator iterator = snapshot.openIterator(Family.ROWS, new byte[0], END_KEY, false, false)) {
                 while (iterator.next()) {
                     rounds.add(ByteBuffer.wrap(iterator.getValue()).getInt());
