@@ -58,6 +58,19 @@ class CatchUpReaderTest {
     }
 
     @Test
+    void deletesLargeCellThatRowLostBeforeItsMove() {
+        insertLargeRows(2);
+        detachSubscriber();
+        update(0, TestRange.NOTE, "x");
+        update(1, TestRange.STATUS, "loaded");
+        update(0, TestRange.DEPOT, "south");
+
+        catchUp(1);
+
+        assertThat(dumpFamily(laggingStore, Family.LARGE_CELLS)).hasSize(1);
+    }
+
+    @Test
     void sendsEachRowOnceAndNoUnchangedLargeCell() {
         insertLargeRows(50);
         detachSubscriber();
