@@ -4,6 +4,7 @@ import io.rangeview.bench.history.ZipfDistribution;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ final class CellRecord {
     private final List<List<ByteBuffer>> keys;
     private final Map<List<ByteBuffer>, Integer> rowIndexesByKey = new HashMap<>();
     private final int[] cells;
+    private final long[] updateTimestampsMicros;
     private long lastTimestampMicros;
 
     /** One update of a row's columns from {@code firstColumn} on. */
@@ -48,6 +50,7 @@ final class CellRecord {
             textPool[offset] = (byte) ALPHABET.charAt(random.nextInt(ALPHABET.length()));
         }
         cells = new int[layout.rowCount() * layout.getColumnCount()];
+        updateTimestampsMicros = new long[cells.length];
         for (int rowIndex = 0; rowIndex < layout.rowCount(); rowIndex++) {
             rowIndexesByKey.put(keys.get(rowIndex), rowIndex);
             for (int column = 0; column < layout.getColumnCount(); column++) {
@@ -80,8 +83,19 @@ final class CellRecord {
         synchronized (this) {
             cells[getCellIndex(rowIndex, column)] = cell;
             timestampMicros = createTimestampMicros();
+            updateTimestampsMicros[getCellIndex(rowIndex, column)] = timestampMicros;
         }
         return new Write(rowIndex, column, List.of(encodeCell(column, cell)), timestampMicros);
+    }
+
+    /** Returns whether every cell of {@code write} has a later update. */
+    synchronized boolean isSuperseded(Write write) {
+        int firstIndex = getCellIndex(write.rowIndex(), write.firstColumn());
+        return Arrays.stream(
+                        updateTimestampsMicros,
+                        firstIndex,
+                        firstIndex + write.values().size())
+                .allMatch(updateMicros -> updateMicros > write.timestampMicros());
     }
 
     List<ByteBuffer> getKey(int rowIndex) {

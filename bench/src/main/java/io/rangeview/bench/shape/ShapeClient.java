@@ -51,7 +51,7 @@ final class ShapeClient {
         List<ByteBuffer> values = new ArrayList<>(write.values());
         values.addAll(record.getKey(write.rowIndex()));
         Statement<?> statement = isPrepared ? bindValues(update, values) : inlineValues(update, values);
-        Retries.callWithRetries("write", () -> attemptWrite(statement.setQueryTimestamp(write.timestampMicros())));
+        Retries.callWithRetries("write", () -> attemptWrite(write, statement));
     }
 
     /** Reads and checks a base row, which must have no write in flight. */
@@ -114,12 +114,12 @@ final class ShapeClient {
     }
 
     /** Returns false if Rangeview refuses a retry that a later write of its cell has overtaken. The record expects the later value. */
-    private boolean attemptWrite(Statement<?> statement) {
+    private boolean attemptWrite(CellRecord.Write write, Statement<?> statement) {
         try {
-            attemptStatement(statement);
+            attemptStatement(statement.setQueryTimestamp(write.timestampMicros()));
             return true;
         } catch (InvalidQueryException refusal) {
-            if (!String.valueOf(refusal.getMessage()).contains("is below timestamp")) {
+            if (!String.valueOf(refusal.getMessage()).contains("is below timestamp") || !record.isSuperseded(write)) {
                 throw refusal;
             }
             return false;

@@ -54,6 +54,15 @@ class AnswerCheckerTest {
     }
 
     @Test
+    void countsAWriteAsSupersededOnlyAfterALaterUpdateOfItsCell() {
+        CellRecord.Write write = record.updateCell(2, 7);
+        record.updateCell(2, 6);
+        assertThat(record.isSuperseded(write)).isFalse();
+        record.updateCell(2, 7);
+        assertThat(record.isSuperseded(write)).isTrue();
+    }
+
+    @Test
     void reportsNullValue() {
         rows.getFirst().set(3, null);
         assertThat(findDifference()).isEqualTo("column c3 of row 0 differs from the last write");
