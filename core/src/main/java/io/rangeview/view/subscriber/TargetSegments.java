@@ -96,7 +96,9 @@ public final class TargetSegments {
 
     /** Passes the access that this shard allows to {@code callback}, once its earlier writes are in the store. */
     public void checkAccess(ViewRangeId id, Consumer<Access> callback) {
-        boolean isPending = environment.getMetadata().schema().findTable(id.viewId()) == null;
+        ViewFeeds view = registry.findView(id.viewId());
+        boolean isPending = environment.getMetadata().schema().findTable(id.viewId()) == null
+                || (view != null && !view.getHeldRanges().get(id.range()));
         boolean isShared = false;
         for (IncomingFeed feed : registry.listFeeds(id.viewId(), _ -> true)) {
             FeedPosition position = feed.findPosition(id.range());
@@ -174,6 +176,7 @@ public final class TargetSegments {
     }
 
     private void addFeedsUntilAllBusy(ViewFeeds view, List<Integer> ranges, Readiness readiness) {
+        ranges.stream().filter(range -> !view.getHeldRanges().get(range)).forEach(readiness.busyRanges()::set);
         for (IncomingFeed feed : view.getFeeds()) {
             if (ranges.stream().allMatch(readiness.busyRanges()::get)) {
                 return;

@@ -9,8 +9,10 @@ import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.view.gate.ViewGate;
 import io.rangeview.view.stream.StreamTiming;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 public final class ViewHost {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int CURSOR_RECORDS_PER_TICK = 256;
+    private static final int PREPARATION_STEP_COUNT = 32;
+
+    /** About the time that preparing one feed takes in a JVM that has not compiled that code yet. */
+    private static final long PREPARATION_PAUSE_NANOS_PER_FEED = TimeUnit.MICROSECONDS.toNanos(200);
 
     private final SubscriberEnvironment environment;
     private final ViewStorage storage;
@@ -32,10 +38,24 @@ public final class ViewHost {
     private final TargetSegments targetSegments;
     private final FeedRegistry registry = new FeedRegistry();
     private @Nullable Assignment reconciledAssignment;
+    private @Nullable Assignment latestAssignment;
+    private Queue<IncomingFeed> unpreparedFeeds = new ArrayDeque<>();
 
     /** The part of the metadata that determines this shard's segments. Most changes in a large cluster leave it equal. */
     private record Assignment(
-            BitSet heldRanges, BitSet targetRanges, List<Integer> epochs, long schemaVersion, List<Job> pausedJobs) {}
+            BitSet heldRanges, BitSet targetRanges, List<Integer> epochs, long schemaVersion, List<Job> pausedJobs) {
+
+        /** Returns whether the only change of segments since {@code previous} is that replica moves bring further ranges. */
+        boolean onlyAddsTargetsTo(Assignment previous) {
+            BitSet addedRanges = subtract(heldRanges, previous.heldRanges);
+            return !addedRanges.isEmpty()
+                    && subtract(addedRanges, targetRanges).isEmpty()
+                    && subtract(previous.heldRanges, heldRanges).isEmpty()
+                    && epochs.equals(previous.epochs)
+                    && schemaVersion == previous.schemaVersion
+                    && pausedJobs.equals(previous.pausedJobs);
+        }
+    }
 
     /** The rebuild tasks of one view on one shard, one per base range. */
     public record TaskCounts(int taskCount, int finishedTaskCount, long copiedRowCount) {
@@ -95,15 +115,49 @@ public final class ViewHost {
                 metadata.jobs().stream()
                         .filter(job -> job.state() == JobState.PAUSED)
                         .toList());
-        if (assignment.equals(reconciledAssignment)) {
+        if (assignment.equals(latestAssignment)) {
             return;
         }
+        latestAssignment = assignment;
+        unpreparedFeeds.clear(); // Cancels the preparation of an earlier assignment.
+        if (reconciledAssignment != null && assignment.onlyAddsTargetsTo(reconciledAssignment)) {
+            unpreparedFeeds = new ArrayDeque<>();
+            registry.listViews().forEach(view -> unpreparedFeeds.addAll(view.getFeeds()));
+        }
+        if (unpreparedFeeds.isEmpty()) {
+            reconcileAssignment(assignment);
+        } else {
+            prepareFeeds(assignment, unpreparedFeeds, Math.ceilDiv(unpreparedFeeds.size(), PREPARATION_STEP_COUNT));
+        }
+    }
+
+    /**
+     * Adds the new ranges to {@code feeds} in steps, because joining thousands of feeds again in one task would stop the event loop
+     * for a second. The views hold those ranges only after the last step, so until then nothing reads, copies or promotes them.
+     */
+    private void prepareFeeds(Assignment assignment, Queue<IncomingFeed> feeds, int feedsPerStep) {
+        if (feeds.isEmpty()) {
+            return;
+        }
+        for (int count = 0; count < feedsPerStep && !feeds.isEmpty(); count++) {
+            reconcileFeed(feeds.remove(), false, assignment.heldRanges(), assignment.targetRanges());
+        }
+        if (feeds.isEmpty()) {
+            reconcileAssignment(assignment);
+        } else {
+            long pauseNanos = feedsPerStep * PREPARATION_PAUSE_NANOS_PER_FEED;
+            environment.runtime().loop().schedule(pauseNanos, () -> prepareFeeds(assignment, feeds, feedsPerStep));
+        }
+    }
+
+    private void reconcileAssignment(Assignment assignment) {
+        ClusterMetadata metadata = environment.getMetadata();
         reconciledAssignment = assignment;
         metadata.schema().getViews().forEach(view -> registry.getOrCreateView(view.id()));
         for (ViewFeeds view : registry.listViews()) {
             boolean isDropped = metadata.schema().findTable(view.getViewId()) == null;
             view.setPausedRanges(findPausedRanges(assignment, view.getViewId()));
-            reconcileView(view, isDropped ? new BitSet() : heldRanges, targetRanges);
+            reconcileView(view, isDropped ? new BitSet() : assignment.heldRanges(), assignment.targetRanges());
             if (isDropped) {
                 registry.removeView(view.getViewId());
             }
