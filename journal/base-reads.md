@@ -56,6 +56,11 @@ row finds nothing in its caches. **Prefetching lowers the peak by its cost**, an
 RocksJava's `multiGetAsList` returns null for a key whose read has failed, as for an absent one. We had assumed that it throws; a test with a damaged file
 showed otherwise. A null result is therefore read again by itself.
 
+## A mistake
+
+The row cache at first took a buffer's range deletions before the copy. But a scan can add an empty interval to a buffer that is being flushed, and the copy
+then omits the deletions of its keys. So a deleted row could be read from the cache. A review found it before any release; the flush now lists them again after the copy.
+
 ## Rejected
 
 | Option | Result |
@@ -66,6 +71,8 @@ showed otherwise. A null result is therefore read again by itself.
 | 32 `malloc` arenas | Workers waited 12 ms a second for the lock instead of 46, but resident memory grew by 205 MiB |
 | The same with an `mmap` threshold of 128 KiB | Still 165 MiB more, and flushes +18 |
 | A heap of 360 MiB instead of 504, for more page cache | Disk reads -12%, CPU -2%. Too close to the 312 MiB that a stalled log had needed |
+| `MaxTenuringThreshold` 1 or 2 for a small heap | Pauses took 673 and 656 ms in 90 s against 716, and concurrent marking returned |
+| The former heap size at `4g`, without a memory limit | 1,338 against 1,341 and 1,356, at 12,000 writes/s |
 | Level multiplier 5 instead of 10, in a model with 4,000,000 rows | Compaction input -20% for 6% more space; nothing with 1,000,000 |
 | Universal compaction of base rows, in that model | 883 B a write against 931 |
 | Not built: flushing by file ingestion | The copy to the memtable is 3% of the CPU, half of which would remain, and RocksJava cannot ingest several families atomically |
@@ -73,5 +80,5 @@ showed otherwise. A null result is therefore read again by itself.
 
 ## Result
 
-Together with the changes to views and batching, a write read 8.1 and 8.6 KiB in two runs, against 18.6 to 19.9 before. About 4.3 KiB of that is the base store's.
+Together with the changes to views and batching, a write read 8.1, 8.6 and 9.2 KiB in the last three runs, against 18.6 to 19.9 before. Those runs were not alternated. About 4.3 KiB of that is the base store's.
 **Its CPU was not halved.** Reading cold rows still takes 210 to 220 ms a second, now a sixth of the node: about 50 µs in the kernel and 65 in RocksDB for each.
