@@ -68,13 +68,16 @@ factor alternated in one running cluster:
 
 | Reported factor | 3 | 1 |
 | --- | --- | --- |
-| Peak, writes/s | 32,145; 32,288 | 38,627; 35,437 |
-| CPU at the peak, µs a write | 157; 165 | 138; 145 |
-| Write p50 at 14,000 writes/s, ms | 7.4; 6.0 | 5.8; 4.6 |
-| Write p99 there, ms | 26; 24 | 23; 18 |
+| Peak, writes/s | 32,145; 32,288; 31,746 | 38,627; 35,437; 31,889 |
+| CPU at the peak, µs a write | 157; 165; 163 | 138; 145; 161 |
+| Write p50 at 14,000 writes/s, ms | 7.4; 6.0; 6.5 | 5.8; 4.6; 5.0 |
+| Write p99 there, ms | 26; 24; 25 | 23; 18; **104** |
+| 15 nodes on six cores with 200,000 rows: peak | 9,711; 13,924 | 14,100; 13,439 |
+| Read p99 at that peak, ms | 290; 213 | **441; 852** |
 
 Before pages had a caching replica, three pairs at 16,000 writes/s gave the loops 64 to 76 µs against 79 to 88. Their write p99 was **worse** with a factor of 1:
 91 to 347 ms against 28 to 56. Those measurements also had more flushes and compactions, and we did not separate the two.
 
-It is the setting `leader_routing`, and off by default. The driver avoids a replica that has stopped answering only if it knows others, and
+So it lowers the median and usually the CPU time, but often lengthens the tail. It is the setting `leader_routing`, and off by default.
+The driver avoids a replica that has stopped answering only if it knows others, and
 tools would read a replication factor that is not the true one. The effect on a frozen node was not measured.
