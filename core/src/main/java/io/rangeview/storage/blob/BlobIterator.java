@@ -9,11 +9,6 @@ final class BlobIterator implements StoreIterator {
     /** Limits the values from a write buffer among the cells that are read ahead. */
     private static final int MAX_LOOKAHEAD_BYTES = 256 << 10;
 
-    /** A read from the page cache is faster, and prefetching it would add a tenth to a scan's cost. */
-    private static final long SLOW_READ_NANOS = 40_000;
-
-    private static final int PREFETCHED_READS_PER_SLOW_READ = 256;
-
     private final StoreIterator references;
     private final BlobFiles files;
     private final @Nullable BlobPrefetcher prefetcher;
@@ -23,7 +18,6 @@ final class BlobIterator implements StoreIterator {
     private final ArrayDeque<StoredCell> cells = new ArrayDeque<>();
 
     private long storedValueBytes;
-    private int remainingPrefetchCount;
     private boolean isExhausted;
     private boolean isClosed;
 
@@ -50,12 +44,10 @@ final class BlobIterator implements StoreIterator {
 
     @Override
     public byte[] getValue() {
-        long startNanos = System.nanoTime();
-        byte[] value = cells.element().readValue(files);
         if (prefetcher != null) {
-            prefetchValues(prefetcher, System.nanoTime() - startNanos >= SLOW_READ_NANOS);
+            prefetchValues(prefetcher);
         }
-        return value;
+        return cells.element().readValue(files);
     }
 
     @Override
@@ -67,16 +59,11 @@ final class BlobIterator implements StoreIterator {
         }
     }
 
-    private void prefetchValues(BlobPrefetcher prefetcher, boolean wasReadSlow) {
-        if (wasReadSlow) {
-            remainingPrefetchCount = PREFETCHED_READS_PER_SLOW_READ;
-        }
-        while (remainingPrefetchCount > 0
-                && cells.size() <= BlobPrefetcher.LOOKAHEAD_CELL_COUNT
+    private void prefetchValues(BlobPrefetcher prefetcher) {
+        while (cells.size() <= BlobPrefetcher.LOOKAHEAD_CELL_COUNT
                 && storedValueBytes < MAX_LOOKAHEAD_BYTES
                 && appendNextCell()) {
             prefetcher.prefetchValue(cells.getLast());
-            remainingPrefetchCount--;
         }
     }
 
