@@ -57,3 +57,5 @@ Three nodes, 200,000 rows of `full`, 8,000 writes/s for three minutes, one run e
 levelled off at 1.22 to 1.25 times their live size instead of 1.18 to 1.24. Its stores took 1.27 times the size of the live rows, the change log
 included, and 1.36 times with the Raft log. Collection still takes 13% of the CPU. In an earlier profile, looking up each record's reference was
 the largest part of it.
+
+Records have since lost their keys, and [equal values share one](shared-large-cells.md).

@@ -64,6 +64,20 @@ leader had trimmed the entries after it, and copied again without end. The leade
 member up to four times the limit. This widens the window and does not remove it: a copy must still end before the node
 has logged about 1.5 GiB (small nodes) to 12 GiB (large ones). Removing the limit needs a sparser index.
 
+## A smaller log
+
+The log always had its target size, 14% of the live size of `full` at 500,000 rows. Entries were released only after a flush that
+the log or a timer had requested, although the store had flushed by itself in between.
+
+| Change | Result, six nodes, one run each |
+| --- | --- |
+| Half the target | Not built: it forces twice as many flushes |
+| `DurabilityTracker` releases entries after any flush | 1.27 instead of 2.08 GB with `2g`, and 2.2 instead of 4.4 GB with `4g`. That was the peak of the bulk load, kept as spares |
+| `SparePolicy` deletes spares that stay unused | 1.23 instead of 2.2 GB at 35,000 writes/s |
+| One segment is renamed or deleted between two syncs, instead of all that a flush releases | No gain shown. We suspected those directory syncs of the log's stalls, but no sync took over 32 ms in a period of 200 s before the change. Our disks have no file system journal |
+
+The log takes 4 to 5% of the CPU under load, two thirds of it in `fdatasync`.
+
 ## A failed sync
 
 The log stops at the first failed sync, and the restart used to sync the last segment again. That is not enough on Linux,
