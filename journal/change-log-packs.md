@@ -43,11 +43,25 @@ One cluster at 7,500 writes/s, set up as in [base-reads.md](base-reads.md), with
 The first version split a pack for each record that was not an append, as nothing seemed to write one. But a restart repeats the writes of an interrupted
 snapshot installation, which would have put about 200 times their size into the memtable. Such records are now merged into their pack.
 
+## Skewed writes
+
+A file does not always become garbage as a whole. Each range has an equal share of `change_log_max_size`, so a busy range trims
+within minutes, while the packs of the others keep every file for hours. `PackCollector` therefore enables RocksDB's garbage collection
+while over a quarter of the bytes are garbage, for about four write buffers of the oldest files in each compaction.
+
+On RocksDB alone: 16 ranges, a limit of 32 MB, and 900 flushes of 520 KB. In the skewed case one range has 77% of the bytes. One run each.
+
+| | Without collection | With it |
+| --- | --- | --- |
+| Skewed: disk space, MB | 136 | 48 to 60 |
+| Skewed: bytes written, MB | 506 | 1,097 |
+| Uniform: disk space, MB | 32 to 37 | 32 to 37 |
+| Uniform: bytes written, MB | 494 | 494 |
+
 ## Costs
 
 - Reading one flushed record decodes its pack, and bypasses the block cache.
 - A range that becomes idle keeps its records since the last checkpoint, at most 2,048 entries, and so the blob files that hold them. Packs
-  below 4 KiB stay in the table files, so a range with few writes keeps none. RocksDB's garbage collection would free such files, but it
-  rewrites a fixed share of the log in every compaction.
+  below 4 KiB stay in the table files, so a range with few writes keeps none. `PackCollector` bounds the garbage in such files.
 - A file named like RocksDB's blob files no longer shows that the store has large cells of format 1. Kernel readahead, which speeds up their
   migration, is therefore on only from the upgrade until the next start.

@@ -23,8 +23,8 @@ final class BaseTuning {
     }
 
     /**
-     * Each flush writes its {@link RecordPack}s to one blob file. All ranges trim their oldest records, so a file becomes
-     * garbage as a whole, and RocksDB's garbage collection stays off.
+     * Each flush writes its {@link RecordPack}s to one blob file. All ranges trim their oldest records, so a file usually becomes
+     * garbage as a whole. {@link PackCollector} frees the others.
      */
     static void tuneChangeLog(Options options) {
         options.setEnableBlobFiles(true).setMinBlobSize(MIN_BLOB_PACK_BYTES);

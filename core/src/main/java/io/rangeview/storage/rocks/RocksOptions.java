@@ -130,6 +130,10 @@ public final class RocksOptions implements AutoCloseable {
         return descriptors;
     }
 
+    long getBufferBytes() {
+        return bufferBytes;
+    }
+
     int getLevel0SlowdownFileCount(Family family) {
         return family == Family.ROWS ? ROWS_SLOWDOWN_FILE_COUNT : LEVEL_0_SLOWDOWN_FILE_COUNT;
     }

@@ -56,6 +56,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
     private final Path directory;
     private final RocksOptions options;
     private final RocksDB database;
+    private final PackCollector packCollector;
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
 
     private final ReadOptions readOptions = new ReadOptions().setValueSizeSoftLimit(MAX_BATCH_READ_BYTES);
@@ -70,6 +71,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
     public RocksStore(Path directory, RocksOptions options) {
         this.directory = directory;
         this.options = options;
+        this.packCollector = new PackCollector(options.getBufferBytes());
         try {
             database = openDatabase();
         } catch (RuntimeException exception) {
@@ -189,11 +191,15 @@ public final class RocksStore implements StoreReader, AutoCloseable {
         return diskBytes;
     }
 
-    /** Updates {@link #getCompactionBacklog} and {@link #getDiskBytes}. */
+    /** Updates {@link #getCompactionBacklog} and {@link #getDiskBytes}, and lets the {@link PackCollector} follow. */
     public void refreshStatistics() {
         compactionBacklog = use(this::readCompactionBacklog);
         diskBytes = use(() -> database.getAggregatedLongProperty("rocksdb.total-sst-files-size")
                 + database.getAggregatedLongProperty("rocksdb.total-blob-file-size"));
+        use(() -> {
+            packCollector.updateOptions(database, getHandle(Family.CHANGE_LOG));
+            return true;
+        });
     }
 
     /** Waits for the calls in progress, and closes the open snapshots and iterators. */

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.Cache;
+import org.rocksdb.LRUCache;
 
 final class RecordPackTest {
     private static final long MEMORY_BYTES = 64 << 20;
@@ -99,6 +101,25 @@ final class RecordPackTest {
         }
     }
 
+    @Test
+    void freesTrimmedRecordsOfABusyRangeWhileAnotherRangeKeepsAPackInEveryFile() {
+        RocksLibrary.load();
+        try (Cache cache = new LRUCache(1 << 20);
+                FlushPacer pacer = new FlushPacer();
+                var store =
+                        new RocksStore(directory, new RocksOptions(RocksOptions.Role.BASE, cache, pacer, 1 << 20))) {
+            int maxDiskBytes = 8 << 20;
+            while (nextIndex < 80 || (store.getDiskBytes() > maxDiskBytes && nextIndex < 200)) {
+                flushSkewedRecords(store, nextIndex++);
+                store.refreshStatistics();
+            }
+
+            assertThat(store.getDiskBytes()).isLessThanOrEqualTo(maxDiskBytes);
+            Scan scan = new Scan(encodeKey(0, 0), encodeKey(2, 0), false, false);
+            assertThat(listRecords(openIterator(store, scan))).hasSize(1 + nextIndex);
+        }
+    }
+
     /** A restart repeats the writes of an interrupted snapshot installation. */
     @Test
     void rewritesEachPackOnceWhenAllRecordsAreRepeated() throws IOException {
@@ -116,6 +137,16 @@ final class RecordPackTest {
             assertThat(files).hasSize(2);
             assertThat(files.getLast()).hasSize(Files.size(files.getFirst()));
         }
+    }
+
+    /** Range 0 keeps only its last record, and range 1 all. */
+    private static void flushSkewedRecords(RocksStore store, int index) {
+        store.write(sink -> {
+            sink.deleteRange(Family.CHANGE_LOG, encodeKey(0, 0), encodeKey(0, index));
+            sink.put(Family.CHANGE_LOG, encodeKey(0, index), new byte[200_000]);
+            sink.put(Family.CHANGE_LOG, encodeKey(1, index), new byte[5_000]);
+        });
+        store.flush();
     }
 
     private List<Path> listBlobFiles() throws IOException {
