@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,12 +35,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class BufferedStore implements Store, AutoCloseable {
     /** Bounds the writes that the Raft log and the feeds must repeat after a crash. */
-    private static final long MAX_BUFFER_AGE_NANOS = TimeUnit.SECONDS.toNanos(60);
+    private static final long MAX_BUFFER_AGE_NANOS = TimeUnit.SECONDS.toNanos(80);
 
     /** A paced flush normally ends before the next buffer is half full. */
     private static final double GROWING_FILL_FRACTION = 0.6;
 
     private static final int MAX_TICKS_PER_REFRESH = 10;
+
+    /** Random, because the nodes of a cluster would otherwise all flush at once. See journal/maintenance-bursts.md. */
+    private final long flushAgeNanos =
+            ThreadLocalRandom.current().nextLong(MAX_BUFFER_AGE_NANOS / 2, MAX_BUFFER_AGE_NANOS);
 
     /** A row of 500 bytes gets 16 bits of its buffer's {@link KeyFilter}. */
     private static final int BUFFER_BYTES_PER_FILTER_BYTE = 256;
@@ -266,7 +271,7 @@ final class BufferedStore implements Store, AutoCloseable {
     void handleTick() {
         refreshStatisticsIfDue();
         synchronized (monitor) {
-            boolean isOld = !layers.active().isEmpty() && System.nanoTime() - firstWriteNanos >= MAX_BUFFER_AGE_NANOS;
+            boolean isOld = !layers.active().isEmpty() && System.nanoTime() - firstWriteNanos >= flushAgeNanos;
             if ((isOld || layers.active().isFlushRequested()) && layers.isPreviousDurable()) {
                 rotateBuffers();
             }
