@@ -36,6 +36,10 @@ INSERT INTO codes (id, code) VALUES (2, 'no TTL') USING TTL 0;
 INSERT INTO truncated (id, manifest) VALUES (1, '@LARGE@');
 INSERT INTO dropped (id, manifest) VALUES (1, '@LARGE@');
 
+-- A write that is not applied leaves its outcome in the change log, and in the checkpoint of the next schema change.
+INSERT INTO codes (id, code) VALUES (1, 'not applied') IF NOT EXISTS;
+UPDATE parcels SET status = 'not applied' WHERE route = 1 AND id = 1 IF status = 'lost';
+
 ALTER TYPE contact ADD email text;
 ALTER TABLE parcels DROP obsolete;
 ALTER TABLE parcels ADD weight int;

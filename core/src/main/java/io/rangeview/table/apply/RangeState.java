@@ -2,6 +2,7 @@ package io.rangeview.table.apply;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.DecodingException;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
@@ -76,6 +77,17 @@ public final class RangeState {
 
     /** Decodes {@link #encodeCheckpoint} and {@link #encodeSchema}, as a state that is not stored yet. */
     public static RangeState decode(RangeKeyspace keyspace, byte[] checkpoint, byte[] encodedSchema) {
+        try {
+            return decodeFormat(keyspace, checkpoint, encodedSchema, 1);
+        } catch (DecodingException _) {
+            // Formats 1 and 2 gave one tag of a WriteOutcome different lengths, so only one of them ends with the
+            // array.
+            return decodeFormat(keyspace, checkpoint, encodedSchema, 2);
+        }
+    }
+
+    private static RangeState decodeFormat(
+            RangeKeyspace keyspace, byte[] checkpoint, byte[] encodedSchema, int formatVersion) {
         ByteReader reader = new ByteReader(checkpoint);
         RangeState state = new RangeState(keyspace, reader.readVarInt(), readPosition(reader));
         state.checkpointIndex = state.position.index();
@@ -84,8 +96,12 @@ public final class RangeState {
         state.changeLogBytes = reader.readVarLong();
         state.tableDigests.readDigests(reader);
         state.largeColumns.readColumns(reader);
-        state.sessions = SessionTable.readFrom(reader);
+        state.sessions = SessionTable.readFrom(reader, formatVersion);
         state.pendingWork = PendingWork.readFrom(reader);
+        if (reader.hasRemaining()) {
+            throw new DecodingException(
+                    reader.getRemaining() + " bytes follow the checkpoint of range " + keyspace.range());
+        }
         state.schema = RangeSchema.decodeSchema(encodedSchema);
         return state;
     }

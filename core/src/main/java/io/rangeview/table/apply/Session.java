@@ -80,7 +80,7 @@ final class Session implements Encodable {
                 unappliedOutcomes == null ? List.of() : List.copyOf(unappliedOutcomes.values()), WriteOutcome::writeTo);
     }
 
-    static Session readFrom(ByteReader reader) {
+    static Session readFrom(ByteReader reader, int formatVersion) {
         Session session = new Session();
         session.lastUse = reader.readVarLong();
         session.lowWaterMark = reader.readVarLong();
@@ -88,7 +88,7 @@ final class Session implements Encodable {
         for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
             session.addSequence(reader.readVarLong());
         }
-        reader.readList(WriteOutcome::readFrom).forEach(session::addUnapplied);
+        reader.readList(input -> WriteOutcome.readFrom(input, formatVersion)).forEach(session::addUnapplied);
         return session;
     }
 

@@ -64,11 +64,11 @@ final class SessionTable implements Encodable {
         appliedHashes.writeTo(writer);
     }
 
-    static SessionTable readFrom(ByteReader reader) {
+    static SessionTable readFrom(ByteReader reader, int formatVersion) {
         SessionTable table = new SessionTable();
         table.outcomeCount = reader.readVarLong();
-        readSessions(reader, table.sessions);
-        readSessions(reader, table.batchSessions);
+        readSessions(reader, formatVersion, table.sessions);
+        readSessions(reader, formatVersion, table.batchSessions);
         table.appliedHashes.readHashes(reader);
         return table;
     }
@@ -91,9 +91,9 @@ final class SessionTable implements Encodable {
                 (id, output) -> requireNonNull(sessionsById.get(id)).writeTo(output.writeLong(id)));
     }
 
-    private static void readSessions(ByteReader reader, Long2ObjectHashMap<Session> sessionsById) {
+    private static void readSessions(ByteReader reader, int formatVersion, Long2ObjectHashMap<Session> sessionsById) {
         for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
-            sessionsById.put(reader.readLong(), Session.readFrom(reader));
+            sessionsById.put(reader.readLong(), Session.readFrom(reader, formatVersion));
         }
     }
 }

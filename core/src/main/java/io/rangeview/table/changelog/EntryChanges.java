@@ -44,7 +44,7 @@ public record EntryChanges(long chain, @Nullable WriteOutcome outcome, List<RowC
     static EntryChanges readFrom(ByteReader reader, int formatVersion) {
         return new EntryChanges(
                 reader.readLong(),
-                reader.readBoolean() ? WriteOutcome.readFrom(reader) : null,
+                reader.readBoolean() ? WriteOutcome.readFrom(reader, formatVersion) : null,
                 reader.readList(input -> RowChange.readFrom(input, formatVersion)));
     }
 }

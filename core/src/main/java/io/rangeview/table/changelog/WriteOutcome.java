@@ -7,6 +7,7 @@ import io.rangeview.codec.Encodable;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,10 @@ public record WriteOutcome(
 
     private static final int APPLIED_TAG = 0;
     private static final int FAILED_TAG = 1;
-    private static final int NOT_APPLIED_TAG = 2;
+    /** As {@link #NOT_APPLIED_TAG}, followed by unused fields: two bytes in format 1, and four in format 2. */
+    private static final int PADDED_NOT_APPLIED_TAG = 2;
+
+    private static final int NOT_APPLIED_TAG = 3;
 
     public WriteOutcome(WriteId id, @Nullable RequestException failure) {
         this(id, failure, null);
@@ -62,20 +66,30 @@ public record WriteOutcome(
         if (failure != null) {
             RequestException.writeNullable(failure, writer.writeByte(FAILED_TAG));
         } else if (currentRows != null) {
-            currentRows.writeTo(writer.writeByte(NOT_APPLIED_TAG));
+            // Outcomes are stored, so they must not follow changes of the wire encoding of a ReadResult.
+            writer.writeByte(NOT_APPLIED_TAG)
+                    .writeVarLong(currentRows.rowCount())
+                    .writeBytes(currentRows.rows());
         } else {
             writer.writeByte(APPLIED_TAG);
         }
     }
 
-    public static WriteOutcome readFrom(ByteReader reader) {
+    public static WriteOutcome readFrom(ByteReader reader, int formatVersion) {
         WriteId id = WriteId.readFrom(reader);
         int tag = reader.readByte();
         return switch (tag) {
             case APPLIED_TAG -> new WriteOutcome(id, null);
             case FAILED_TAG -> new WriteOutcome(id, RequestException.readNullable(reader));
-            case NOT_APPLIED_TAG -> new WriteOutcome(id, null, ReadResult.readFrom(reader));
+            case NOT_APPLIED_TAG -> readNotApplied(id, reader, 0);
+            case PADDED_NOT_APPLIED_TAG -> readNotApplied(id, reader, formatVersion == 1 ? 2 : 4);
             default -> throw new DecodingException("unknown write outcome tag " + tag);
         };
+    }
+
+    private static WriteOutcome readNotApplied(WriteId id, ByteReader reader, int paddingBytes) {
+        ReadResult currentRows = new ReadResult(reader.readVarInt(), reader.readBytes(), null, List.of());
+        reader.skip(paddingBytes);
+        return new WriteOutcome(id, null, currentRows);
     }
 }

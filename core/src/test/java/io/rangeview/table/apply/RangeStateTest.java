@@ -1,0 +1,50 @@
+package io.rangeview.table.apply;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.request.ReadResult;
+import io.rangeview.table.changelog.WriteId;
+import io.rangeview.table.changelog.WriteOutcome;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RangeStateTest {
+    private static final HexFormat HEX = HexFormat.of();
+    private static final String ROWS_HEX = "00000004cafebabe";
+
+    /** The row count, the length of the rows, and the rows. */
+    private static final String RESULT_HEX = "0108" + ROWS_HEX;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"02" + RESULT_HEX + "0000", "02" + RESULT_HEX + "00000000", "03" + RESULT_HEX})
+    void decodesTheFailedConditionsOfEachFormat(String outcomeHex) {
+        Random random = new Random(1);
+        for (int iteration = 0; iteration < 500; iteration++) {
+            RangeState state = createStateWithFailedConditions(random);
+            String checkpointHex = HEX.formatHex(state.encodeCheckpoint());
+            assertThat(checkpointHex).contains("03" + RESULT_HEX);
+            byte[] storedCheckpoint = HEX.parseHex(checkpointHex.replace("03" + RESULT_HEX, outcomeHex));
+
+            RangeState decoded = RangeState.decode(state.getKeyspace(), storedCheckpoint, state.encodeSchema());
+
+            assertThat(HEX.formatHex(decoded.encodeCheckpoint())).isEqualTo(checkpointHex);
+        }
+    }
+
+    private static RangeState createStateWithFailedConditions(Random random) {
+        RangeState state = new TestRange().state;
+        ReadResult currentRows = new ReadResult(1, HEX.parseHex(ROWS_HEX), null, List.of());
+        for (long sessionId :
+                random.longs(random.nextInt(1, 4), 1, Long.MAX_VALUE).toArray()) {
+            int outcomeCount = random.nextInt(1, 4);
+            for (int sequence = 0; sequence < outcomeCount; sequence++) {
+                state.getSessions()
+                        .addOutcome(new WriteOutcome(new WriteId(sessionId, sequence, 0), null, currentRows));
+            }
+        }
+        return state;
+    }
+}
