@@ -138,6 +138,8 @@ public record MemoryBudget(long totalBytes) {
         }
         if (usesHugePages()) {
             options.add("-XX:+UseTransparentHugePages");
+        }
+        if (usesHugePages() && !defersHugePages()) {
             // The first touch of a huge page can take 10 ms in a virtual machine, and would lengthen the pauses.
             options.add("-XX:+AlwaysPreTouch");
         }
