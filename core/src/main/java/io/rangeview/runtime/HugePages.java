@@ -26,7 +26,7 @@ public final class HugePages {
 
     /** Returns at once. It changes nothing if the parent process has disabled huge pages. */
     public static void disableUntilProcessGrows() {
-        if (KernelThreads.isLinux()) {
+        if (OperatingSystem.isLinux()) {
             Thread.ofPlatform().name("huge-pages").daemon().start(HugePages::disableAndWait);
         }
     }
@@ -47,7 +47,8 @@ public final class HugePages {
     }
 
     private static void setDisabled(boolean isDisabled) throws Throwable {
-        MethodHandle prctl = KernelThreads.findFunction("prctl", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
+        MethodHandle prctl =
+                OperatingSystem.findFunction("prctl", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
         if ((int) prctl.invokeExact(PR_SET_THP_DISABLE, isDisabled ? 1L : 0L, 0L, 0L, 0L) != 0) {
             throw new IOException("prctl(PR_SET_THP_DISABLE, " + isDisabled + ") failed");
         }

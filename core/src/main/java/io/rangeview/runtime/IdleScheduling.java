@@ -45,7 +45,7 @@ public final class IdleScheduling {
     }
 
     private static boolean enterAndLeavePolicy() {
-        return KernelThreads.isLinux()
+        return OperatingSystem.isLinux()
                 && KernelThreads.setIdlePolicy(KernelThreads.CURRENT_THREAD_ID, true)
                 && KernelThreads.setIdlePolicy(KernelThreads.CURRENT_THREAD_ID, false);
     }

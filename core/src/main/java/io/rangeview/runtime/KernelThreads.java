@@ -5,9 +5,6 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,11 +20,6 @@ final class KernelThreads {
 
     private KernelThreads() {}
 
-    /** The other methods work only if this returns true. */
-    static boolean isLinux() {
-        return "Linux".equals(System.getProperty("os.name"));
-    }
-
     static List<Integer> listThreadIds(String namePrefix) throws IOException {
         try (Stream<Path> tasks = Files.list(Path.of("/proc/self/task"))) {
             return tasks.filter(task -> hasNamePrefix(task, namePrefix))
@@ -38,21 +30,13 @@ final class KernelThreads {
 
     /** Moves a thread into {@code SCHED_IDLE} or out of it, and returns whether the kernel allowed that. */
     static boolean setIdlePolicy(int threadId, boolean isIdle) {
-        MethodHandle setScheduler = findFunction("sched_setscheduler", JAVA_INT, JAVA_INT, ADDRESS);
+        MethodHandle setScheduler = OperatingSystem.findFunction("sched_setscheduler", JAVA_INT, JAVA_INT, ADDRESS);
         int policy = isIdle ? SCHED_IDLE : SCHED_OTHER;
         try (Arena arena = Arena.ofConfined()) {
             return (int) setScheduler.invokeExact(threadId, policy, arena.allocate(JAVA_INT)) == 0;
         } catch (Throwable failure) {
             throw new IllegalStateException("cannot call sched_setscheduler", failure);
         }
-    }
-
-    /** Returns a function of the C library that returns an {@code int}. */
-    @SuppressWarnings("restricted")
-    static MethodHandle findFunction(String name, MemoryLayout... parameters) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(
-                linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
     }
 
     private static boolean hasNamePrefix(Path task, String namePrefix) {

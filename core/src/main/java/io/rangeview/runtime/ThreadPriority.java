@@ -1,7 +1,5 @@
 package io.rangeview.runtime;
 
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import org.slf4j.Logger;
@@ -28,14 +26,11 @@ public enum ThreadPriority {
     /** Applies this priority to the calling thread and those that it starts. Only Linux has a nice value per thread. */
     @SuppressWarnings("restricted")
     public void applyToCurrentThread() {
-        if (!"Linux".equals(System.getProperty("os.name"))) {
+        if (!OperatingSystem.isLinux()) {
             return;
         }
         try {
-            Linker linker = Linker.nativeLinker();
-            MethodHandle nice = linker.downcallHandle(
-                    linker.defaultLookup().findOrThrow("nice"),
-                    FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT));
+            MethodHandle nice = OperatingSystem.findFunction("nice", ValueLayout.JAVA_INT);
             int niceValue = (int) nice.invokeExact(niceIncrement);
             LOGGER.debug(
                     "Thread {} has the nice value {}", Thread.currentThread().getName(), niceValue);

@@ -1,12 +1,12 @@
 package io.rangeview.storage;
 
+import io.rangeview.codec.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +39,7 @@ public final class ChecksummedFile implements DurableFile {
         int checksumOffset = bytes.length - Integer.BYTES;
         if (checksumOffset < HEADER_BYTES
                 || buffer.getInt(0) != MAGIC
-                || buffer.getInt(checksumOffset) != computeChecksum(bytes, checksumOffset)) {
+                || buffer.getInt(checksumOffset) != Checksums.computeCrc32c(bytes, 0, checksumOffset)) {
             throw new CorruptionException(path + " does not match its checksum");
         }
         int version = buffer.getInt(Integer.BYTES);
@@ -54,17 +54,11 @@ public final class ChecksummedFile implements DurableFile {
     public synchronized void write(byte[] content) {
         byte[] bytes = new byte[HEADER_BYTES + content.length + Integer.BYTES];
         ByteBuffer buffer = ByteBuffer.wrap(bytes).putInt(MAGIC).putInt(VERSION).put(content);
-        buffer.putInt(computeChecksum(bytes, buffer.position()));
+        buffer.putInt(Checksums.computeCrc32c(bytes, 0, buffer.position()));
         try {
             DurableFiles.writeFile(path, bytes);
         } catch (IOException exception) {
             throw new StorageException("cannot write " + path + ": " + exception, exception);
         }
-    }
-
-    private static int computeChecksum(byte[] bytes, int length) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, 0, length);
-        return (int) checksum.getValue();
     }
 }

@@ -1,5 +1,6 @@
 package io.rangeview.storage.blob;
 
+import io.rangeview.codec.Checksums;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.StorageException;
 import java.io.IOException;
@@ -47,6 +48,6 @@ record BlobFile(int number, Path path, long byteCount, NativeFile content, Shari
         if (reference.kind() == BlobReference.Kind.FORMAT_2) {
             return KeyedRecord.extractValue(record, key);
         }
-        return BlobReference.computeChecksum(record) == reference.checksum() ? record : null;
+        return Checksums.computeCrc32c(record) == reference.checksum() ? record : null;
     }
 }

@@ -2,7 +2,6 @@ package io.rangeview.storage.blob;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +28,6 @@ record BlobReference(Kind kind, int fileNumber, int offset, int length, int chec
             this.marker = marker;
             this.encodedBytes = fieldCount * Integer.BYTES;
         }
-    }
-
-    static int computeChecksum(byte[] value) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(value);
-        return (int) checksum.getValue();
     }
 
     /** Returns null if {@code storedValue} is the cell itself, as in a write buffer and in store format 1. */

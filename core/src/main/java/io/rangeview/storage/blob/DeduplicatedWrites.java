@@ -1,5 +1,6 @@
 package io.rangeview.storage.blob;
 
+import io.rangeview.codec.Checksums;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
 import java.util.ArrayList;
@@ -50,7 +51,7 @@ public final class DeduplicatedWrites {
         }
         DuplicateIndex index = files.getDuplicateIndex();
         if (index.isEnabled()) {
-            BlobReference reference = index.findRecord(put.value(), BlobReference.computeChecksum(put.value()));
+            BlobReference reference = index.findRecord(put.value(), Checksums.computeCrc32c(put.value()));
             if (reference != null) {
                 duplicates.add(new Duplicate(operationIndex, reference));
             }

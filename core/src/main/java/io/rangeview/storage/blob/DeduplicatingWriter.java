@@ -1,5 +1,6 @@
 package io.rangeview.storage.blob;
 
+import io.rangeview.codec.Checksums;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,7 @@ final class DeduplicatingWriter implements AutoCloseable {
 
     /** Returns a reference that is readable after {@link #publishFile}. */
     BlobReference storeValue(byte[] value) {
-        int checksum = BlobReference.computeChecksum(value);
+        int checksum = Checksums.computeCrc32c(value);
         BlobReference duplicate = files.getDuplicateIndex().findRecord(value, checksum);
         if (duplicate != null && (isInOwnFile(duplicate) || files.tryShareRecord(duplicate, flushNumber))) {
             return duplicate;

@@ -1,8 +1,8 @@
 package io.rangeview.storage.blob;
 
+import io.rangeview.codec.Checksums;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** A record in a blob file of store format 2: {@code [CRC-32C of the rest:4][key length:4][value length:4][key][value]}. */
@@ -17,10 +17,9 @@ final class KeyedRecord {
         if (record.length < valueOffset) {
             return null;
         }
-        CRC32C checksum = new CRC32C();
-        checksum.update(record, Integer.BYTES, record.length - Integer.BYTES);
+        int checksum = Checksums.computeCrc32c(record, Integer.BYTES, record.length - Integer.BYTES);
         ByteBuffer header = ByteBuffer.wrap(record);
-        boolean isIntact = header.getInt() == (int) checksum.getValue()
+        boolean isIntact = header.getInt() == checksum
                 && header.getInt() == key.length
                 && header.getInt() == record.length - valueOffset
                 && Arrays.equals(record, HEADER_BYTES, valueOffset, key, 0, key.length);

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.rangeview.runtime.OperatingSystem;
 import io.rangeview.storage.StorageException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -154,8 +155,6 @@ final class NativeFile implements AutoCloseable {
     /** Links a function of a descriptor, an offset, a length and flags, which does nothing outside Linux. */
     private static MethodHandle linkHint(String name) {
         FunctionDescriptor signature = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
-        return "Linux".equals(System.getProperty("os.name"))
-                ? link(name, signature)
-                : MethodHandles.empty(signature.toMethodType());
+        return OperatingSystem.isLinux() ? link(name, signature) : MethodHandles.empty(signature.toMethodType());
     }
 }

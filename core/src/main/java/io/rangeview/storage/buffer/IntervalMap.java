@@ -1,12 +1,12 @@
 package io.rangeview.storage.buffer;
 
+import io.rangeview.codec.Checksums;
 import io.rangeview.schema.KeyRange;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +67,8 @@ final class IntervalMap implements AutoCloseable {
         pool.loadBytes(interval.blocks, interval.byteCount, output.getArray(), output.getByteCount());
         VarHandle.loadLoadFence();
         if (interval.isRemoved
-                || computeChecksum(output.getArray(), output.getByteCount(), interval.byteCount) != interval.checksum) {
+                || Checksums.computeCrc32c(output.getArray(), output.getByteCount(), interval.byteCount)
+                        != interval.checksum) {
             return false;
         }
         output.indexAppendedBytes(interval.byteCount);
@@ -119,7 +120,7 @@ final class IntervalMap implements AutoCloseable {
 
     private CachedInterval addInterval(KeyRange keys, long epoch, byte[] bytes, int offset, int byteCount) {
         int[] blocks = pool.storeBytes(bytes, offset, byteCount);
-        int checksum = computeChecksum(bytes, offset, byteCount);
+        int checksum = Checksums.computeCrc32c(bytes, offset, byteCount);
         CachedInterval interval = new CachedInterval(keys, epoch, blocks, byteCount, checksum);
         intervalsByStart.put(keys.start(), interval);
         freeHeapBytes -= estimateHeapBytes(keys);
@@ -151,11 +152,5 @@ final class IntervalMap implements AutoCloseable {
 
     private static long estimateHeapBytes(KeyRange keys) {
         return (long) HEAP_BYTES_PER_INTERVAL + keys.start().length + keys.end().length;
-    }
-
-    private static int computeChecksum(byte[] bytes, int offset, int byteCount) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, offset, byteCount);
-        return (int) checksum.getValue();
     }
 }

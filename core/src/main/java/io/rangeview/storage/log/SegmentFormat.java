@@ -2,11 +2,11 @@ package io.rangeview.storage.log;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Checksums;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.StorageException;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +43,7 @@ final class SegmentFormat {
     static byte[] encodeSegmentHeader(long sequence, long salt) {
         ByteBuffer header = ByteBuffer.allocate(SEGMENT_HEADER_BYTES);
         header.putInt(MAGIC).putInt(VERSION).putLong(sequence).putLong(salt);
-        return header.putInt(computeChecksum(header.array(), 0, HEADER_CHECKSUM_OFFSET))
+        return header.putInt(Checksums.computeCrc32c(header.array(), 0, HEADER_CHECKSUM_OFFSET))
                 .array();
     }
 
@@ -69,8 +69,8 @@ final class SegmentFormat {
                 .putLong(salt)
                 .putLong(number)
                 .putInt(payloadLength)
-                .putInt(computeChecksum(frame, FRAME_HEADER_BYTES, payloadLength))
-                .putInt(computeChecksum(frame, 0, HEADER_CHECKSUM_OFFSET));
+                .putInt(Checksums.computeCrc32c(frame, FRAME_HEADER_BYTES, payloadLength))
+                .putInt(Checksums.computeCrc32c(frame, 0, HEADER_CHECKSUM_OFFSET));
     }
 
     /** Returns the frame header at {@code offset}, or null if there is no valid one. */
@@ -88,7 +88,8 @@ final class SegmentFormat {
         int payloadOffset = offset + FRAME_HEADER_BYTES;
         return header.payloadLength() > 0
                 && header.payloadLength() <= segment.limit() - payloadOffset
-                && computeChecksum(segment.array(), segment.arrayOffset() + payloadOffset, header.payloadLength())
+                && Checksums.computeCrc32c(
+                                segment.array(), segment.arrayOffset() + payloadOffset, header.payloadLength())
                         == header.payloadChecksum();
     }
 
@@ -99,14 +100,14 @@ final class SegmentFormat {
         record.writeTo(writer);
         int bodyLength = writer.getLength() - bodyOffset;
         writer.setInt(headerOffset, bodyLength);
-        writer.setInt(headerOffset + Integer.BYTES, computeChecksum(writer.getArray(), bodyOffset, bodyLength));
+        writer.setInt(headerOffset + Integer.BYTES, Checksums.computeCrc32c(writer.getArray(), bodyOffset, bodyLength));
     }
 
     static LogRecord readRecord(ByteReader reader) {
         int bodyLength = reader.readInt();
         int checksum = reader.readInt();
         int bodyOffset = reader.skip(bodyLength);
-        if (computeChecksum(reader.getArray(), bodyOffset, bodyLength) != checksum) {
+        if (Checksums.computeCrc32c(reader.getArray(), bodyOffset, bodyLength) != checksum) {
             throw new DecodingException("record of " + bodyLength + " bytes does not match its checksum");
         }
         return LogRecord.readFrom(new ByteReader(reader.getArray(), bodyOffset, bodyLength));
@@ -114,12 +115,6 @@ final class SegmentFormat {
 
     private static boolean isHeaderIntact(ByteBuffer segment, int offset) {
         return segment.getInt(offset + HEADER_CHECKSUM_OFFSET)
-                == computeChecksum(segment.array(), segment.arrayOffset() + offset, HEADER_CHECKSUM_OFFSET);
-    }
-
-    private static int computeChecksum(byte[] array, int offset, int length) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(array, offset, length);
-        return (int) checksum.getValue();
+                == Checksums.computeCrc32c(segment.array(), segment.arrayOffset() + offset, HEADER_CHECKSUM_OFFSET);
     }
 }

@@ -80,8 +80,7 @@ public final class RangeState {
         try {
             return decodeFormat(keyspace, checkpoint, encodedSchema, 1);
         } catch (DecodingException _) {
-            // Formats 1 and 2 gave one tag of a WriteOutcome different lengths, so only one of them ends with the
-            // array.
+            // One tag of a WriteOutcome has another length in format 2, and a checkpoint has no version.
             return decodeFormat(keyspace, checkpoint, encodedSchema, 2);
         }
     }

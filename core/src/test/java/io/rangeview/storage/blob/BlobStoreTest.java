@@ -3,6 +3,7 @@ package io.rangeview.storage.blob;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangeview.codec.Checksums;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StorageException;
@@ -320,7 +321,7 @@ final class BlobStoreTest {
         // The CRC-32C polynomial, in the bit order of the message.
         byte[] polynomial = HexFormat.of().parseHex("f176ec0501");
         IntStream.range(0, polynomial.length).forEach(index -> otherValue[index] ^= polynomial[index]);
-        assertThat(BlobReference.computeChecksum(otherValue)).isEqualTo(BlobReference.computeChecksum(value));
+        assertThat(Checksums.computeCrc32c(otherValue)).isEqualTo(Checksums.computeCrc32c(value));
         expectedCells.put(1, ByteBuffer.wrap(otherValue));
         WriteSet writes = new WriteSet();
         writes.put(Family.LARGE_CELLS, encodeKey(0), value);
@@ -380,7 +381,7 @@ final class BlobStoreTest {
         ByteBuffer file = ByteBuffer.allocate(2 * recordBytes).position(recordBytes + Integer.BYTES);
         file.putInt(Integer.BYTES).putInt(VALUE_BYTES).put(encodeKey(0)).put(createValue(0));
         byte[] checkedBytes = Arrays.copyOfRange(file.array(), recordBytes + Integer.BYTES, 2 * recordBytes);
-        file.putInt(recordBytes, BlobReference.computeChecksum(checkedBytes));
+        file.putInt(recordBytes, Checksums.computeCrc32c(checkedBytes));
         Files.write(directory.resolve("cells-7.blob"), file.array());
         ByteBuffer reference = ByteBuffer.allocate(4 * Integer.BYTES);
         reference.putInt(0xB10B_F11E).putInt(7).putInt(recordBytes).putInt(recordBytes);

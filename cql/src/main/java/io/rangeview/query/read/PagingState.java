@@ -2,6 +2,7 @@ package io.rangeview.query.read;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Checksums;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.schema.KeyRange;
@@ -9,7 +10,6 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /**
  * Where the next page starts. Any node can continue from it.
@@ -55,7 +55,7 @@ record PagingState(int tableId, long returnedRowCount, int rangeIndex, byte[] re
                     reader.readVarInt(),
                     reader.readBytes(),
                     new PartitionProgress(reader.readBytes(), reader.readVarLong()));
-            int expectedChecksum = computeChecksum(bytes, reader.getPosition());
+            int expectedChecksum = Checksums.computeCrc32c(bytes, 0, reader.getPosition());
             boolean isIntact = reader.readInt() == expectedChecksum && !reader.hasRemaining();
             if (!isIntact || version != VERSION || state.returnedRowCount < 0 || state.partition.rowCount() < 0) {
                 throw createError();
@@ -75,7 +75,7 @@ record PagingState(int tableId, long returnedRowCount, int rangeIndex, byte[] re
                 new ByteWriter().writeByte(VERSION).writeVarLong(tableId).writeVarLong(returnedRowCount);
         writer.writeVarLong(rangeIndex).writeBytes(resumeKey);
         writer.writeBytes(partition.partitionKey()).writeVarLong(partition.rowCount());
-        return writer.writeInt(computeChecksum(writer.getArray(), writer.getLength()))
+        return writer.writeInt(Checksums.computeCrc32c(writer.getArray(), 0, writer.getLength()))
                 .toByteArray();
     }
 
@@ -102,12 +102,6 @@ record PagingState(int tableId, long returnedRowCount, int rangeIndex, byte[] re
             throw createError();
         }
         return limit - returnedRowCount;
-    }
-
-    private static int computeChecksum(byte[] bytes, int length) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, 0, length);
-        return (int) checksum.getValue();
     }
 
     private static QueryException createError() {

@@ -1,5 +1,6 @@
 package io.rangeview.server.config;
 
+import io.rangeview.runtime.OperatingSystem;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -158,7 +159,7 @@ public record MemoryBudget(long totalBytes) {
 
     /** Most of a write's time is cache and TLB misses, but a small node cannot afford to round its memory up. */
     private boolean usesHugePages() {
-        return !isSmallNode() && "Linux".equals(System.getProperty("os.name"));
+        return !isSmallNode() && OperatingSystem.isLinux();
     }
 
     private boolean isSmallNode() {

@@ -2,10 +2,10 @@ package io.rangeview.server.directory;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Checksums;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.storage.CorruptionException;
 import java.util.UUID;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +38,7 @@ public record NodeIdentity(
         if (location != null) {
             location.writeTo(writer);
         }
-        return writer.writeInt(computeChecksum(writer.getArray(), writer.getLength()))
+        return writer.writeInt(Checksums.computeCrc32c(writer.getArray(), 0, writer.getLength()))
                 .toByteArray();
     }
 
@@ -46,7 +46,7 @@ public record NodeIdentity(
         int checksumOffset = bytes.length - Integer.BYTES;
         if (checksumOffset < Integer.BYTES
                 || new ByteReader(bytes, checksumOffset, Integer.BYTES).readInt()
-                        != computeChecksum(bytes, checksumOffset)) {
+                        != Checksums.computeCrc32c(bytes, 0, checksumOffset)) {
             throw new CorruptionException("the identity file has a wrong checksum");
         }
         ByteReader reader = new ByteReader(bytes, 0, checksumOffset);
@@ -62,11 +62,5 @@ public record NodeIdentity(
                 reader.readBoolean(),
                 reader.readBoolean(),
                 reader.hasRemaining() ? NodeLocation.readFrom(reader) : null);
-    }
-
-    private static int computeChecksum(byte[] bytes, int length) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, 0, length);
-        return (int) checksum.getValue();
     }
 }
