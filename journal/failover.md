@@ -61,3 +61,10 @@ In one of five rounds on a quiet machine, a write took 1,884 ms after the return
 that node had skipped to incremental snapshots. Such replicas did not count as behind, so the node opened its CQL port 5 s after its start, and 18 s
 before its last snapshot. In the other rounds a few replicas replayed their logs, which kept the port closed for 14 to 17 s by luck. A replica that
 awaits a snapshot now counts, within the same 30 s.
+With that, six rounds at half of the peak passed.
+
+## Open: restarts in quick succession
+
+`drill resize` restarts the next node as soon as the cluster is healthy, which is every 4 to 6 s on a quiet machine. In one run, two `SERIAL` reads
+were refused a second after the third node had opened its port, and writes took up to 1.5 s. That node still had 1.5 s of apply backlog, and an earlier one
+still counted as slow. A slow node hands over its leaderships without waiting for the target to prove itself, which is the probable cause.

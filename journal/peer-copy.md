@@ -89,3 +89,17 @@ Each guard was removed in turn. "Seeds" are failures among the first 40 of the s
 | Promotion despite a paused build; despite an unavailable range | Not run | `BlockedMoveTest` |
 
 Most seeds of the first two rows fail as false drift, because the same combination gives the span of the digest delta.
+
+## Memory for staged rows
+
+At 2 billion rows, 1,024 ranges and 150,000 writes/s, a `full` view range changes by about 260 KB/s. A receiver's six view ranges thus stage about
+1.1 GB during 12 minutes of copying, and the limit was 32 MiB a shard. Each of them would then catch up, which scans all 1,024 change logs for that time.
+
+| Option | Assessment |
+| --- | --- |
+| Stage on disk, or write live rows behind the copy | The checkpoint and the single write of I15 would need a new proof |
+| Copy one range at a time | One source would have to deliver the whole rate |
+| **A quarter of the heap beyond 1 GiB** | 1.3 GB with `memory` of 12 GiB, and 1.9 GB from 17 GiB. It is used only during a copy |
+
+[Restores of 11 GB](dense-restore.md) now catch up 400 to 2,000 rows. With staging switched off, one had caught up 198,000 rows for its first 24 of 32
+view ranges, and still copied 160 to 190 MB/s in its first half. So at this size the catch-up costs little; at the user's it has not been measured.
