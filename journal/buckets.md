@@ -48,7 +48,11 @@ into the closure, so the next limited the change log.
 
 ## Skewed buckets
 
-During the closure, the hub's first page took 2.5 times an ordinary one at 18,000 moves/s, and 4.2 times at 47,000. We first blamed the deleted keys,
-but a reader skips at most 1,024 of those in a bucket. The margin of three standard deviations assumes that the buckets are equally old. When rows
+During the closure, the hub's first page took 2.5 times an ordinary one at 18,000 moves/s, and 4.2 times at 47,000.
+The margin of three standard deviations assumes that the buckets are equally old. When rows
 leave in key order, the bucket that lags most still has the lowest ones, and soon all 500. Each read then returned an eighth of the remaining rows.
 A result that a bucket's row limit ends below 70% of the page is now read once more, with the whole limit for every bucket.
+
+A test shows that effect, but **the drill gained nothing measurable**: the ratio was 2.8 and 3.1 afterwards, at 24,000 and 19,700 moves/s, while ordinary pages
+had become faster. We had ruled out the deleted keys too early. A profile early in a closure has most of the pages' CPU time in the write buffer's iterator. A buffer
+records at most 64 empty intervals, and after those a reader skips up to 16,384 deletions. Letting an interval replace those that it contains is the next step.
