@@ -78,10 +78,10 @@ public final class RangeState {
     /** Decodes {@link #encodeCheckpoint} and {@link #encodeSchema}, as a state that is not stored yet. */
     public static RangeState decode(RangeKeyspace keyspace, byte[] checkpoint, byte[] encodedSchema) {
         try {
-            return decodeFormat(keyspace, checkpoint, encodedSchema, 1);
-        } catch (DecodingException _) {
-            // One tag of a WriteOutcome has another length in format 2, and a checkpoint has no version.
             return decodeFormat(keyspace, checkpoint, encodedSchema, 2);
+        } catch (DecodingException _) {
+            // A checkpoint has no version. Format 2 comes first, as its reader checks its further zero bytes.
+            return decodeFormat(keyspace, checkpoint, encodedSchema, 1);
         }
     }
 

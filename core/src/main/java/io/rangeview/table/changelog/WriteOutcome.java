@@ -7,6 +7,7 @@ import io.rangeview.codec.Encodable;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +90,9 @@ public record WriteOutcome(
 
     private static WriteOutcome readNotApplied(WriteId id, ByteReader reader, int paddingBytes) {
         ReadResult currentRows = new ReadResult(reader.readVarInt(), reader.readBytes(), null, List.of());
-        reader.skip(paddingBytes);
+        if (!Arrays.equals(reader.readRaw(paddingBytes), new byte[paddingBytes])) {
+            throw new DecodingException("a failed condition must end with " + paddingBytes + " zero bytes");
+        }
         return new WriteOutcome(id, null, currentRows);
     }
 }

@@ -45,6 +45,10 @@ class RangeStateTest {
                         .addOutcome(new WriteOutcome(new WriteId(sessionId, sequence, 0), null, currentRows));
             }
         }
+        // A reader of the wrong format can regain its alignment in a session without failed conditions.
+        random.longs(random.nextInt(3), 1, Long.MAX_VALUE)
+                .forEach(sessionId ->
+                        state.getSessions().addOutcome(new WriteOutcome(new WriteId(sessionId, 0, 0), null)));
         return state;
     }
 }
