@@ -1,14 +1,14 @@
 package io.rangeview.storage.buffer;
 
 import io.rangeview.codec.ByteReader;
+import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Scan;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.StoreIterator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Merges a {@link WriteBuffer}, at a pinned sequence, with the older layers that it hides.
  *
- * <p>An emptied partition is a long run of deletions. The first reader that crosses one records it as a range deletion,
- * and has the buffer flushed, so that later readers skip it in one step.
+ * <p>An emptied partition is a long run of deletions. The first reader that crosses one records it as an empty interval,
+ * which later readers skip in one step and extend. A very long run also has the buffer flushed.
  */
 final class BufferIterator implements StoreIterator {
     private static final int PAGE_VERSION_COUNT = 48;
@@ -32,8 +32,12 @@ final class BufferIterator implements StoreIterator {
     /** The older layers, as one iterator per interval between the buffer's range deletions. */
     private final ArrayDeque<StoreIterator> olderIterators = new ArrayDeque<>(1);
 
+    private final List<EmptyIntervals.Interval> emptyIntervals;
+    /** The parts of the scan between {@code emptyIntervals} that have not been read from the buffer. */
+    private final Iterator<Scan> unreadParts;
+
     private final long[] pageVersions = new long[PAGE_VERSION_COUNT];
-    private WriteBuffer.VersionPage page;
+    private WriteBuffer.VersionPage page = new WriteBuffer.VersionPage(0, null);
     private int versionIndex;
     private boolean isOlderRecordConsumed = true;
     private byte @Nullable [] olderKey;
@@ -53,8 +57,14 @@ final class BufferIterator implements StoreIterator {
         this.family = family;
         this.sequence = sequence;
         this.scan = scan;
-        this.page = new WriteBuffer.VersionPage(0, scan.isEmpty() ? null : scan);
-        for (Scan interval : subtractDeletions(scan, buffer.listRangeDeletions(family, sequence))) {
+        this.emptyIntervals = buffer.listEmptyIntervals(family, sequence);
+        List<KeyRange> emptyRanges = EmptyIntervals.listKeyRanges(emptyIntervals);
+        this.unreadParts = scan.subtractRanges(emptyRanges).iterator();
+        List<KeyRange> hiddenRanges = new ArrayList<>(emptyRanges);
+        for (WriteBuffer.RangeDeletion deletion : buffer.listRangeDeletions(family, sequence)) {
+            hiddenRanges.add(new KeyRange(deletion.start(), deletion.end()));
+        }
+        for (Scan interval : scan.subtractRanges(hiddenRanges)) {
             olderIterators.add(olderLayers.apply(interval));
         }
         buffer.repeatPin();
@@ -76,12 +86,9 @@ final class BufferIterator implements StoreIterator {
         isAtRecord = hasEntry;
         skippedCount += ownSkippedCount;
         if (isFirstCall && skippedCount >= MIN_EMPTY_INTERVAL_DELETIONS) {
-            recordEmptyInterval(scan);
+            recordEmptyInterval(scan, ownSkippedCount);
         } else if (ownSkippedCount >= MIN_EMPTY_INTERVAL_DELETIONS) {
-            recordEmptyInterval(scan.continueAfter(versions.copyKey(firstDeletion)));
-        }
-        if (ownSkippedCount >= MIN_FLUSH_DELETIONS) {
-            buffer.requestFlush();
+            recordEmptyInterval(scan.continueAfter(versions.copyKey(firstDeletion)), ownSkippedCount);
         }
         return isAtRecord;
     }
@@ -117,27 +124,6 @@ final class BufferIterator implements StoreIterator {
         }
     }
 
-    /** Returns the parts of {@code scan} that no deletion covers, in the order of the scan. */
-    private static List<Scan> subtractDeletions(Scan scan, List<WriteBuffer.RangeDeletion> deletions) {
-        List<WriteBuffer.RangeDeletion> overlapping = new ArrayList<>(0);
-        for (WriteBuffer.RangeDeletion deletion : deletions) {
-            if (Arrays.compareUnsigned(deletion.start(), scan.end()) < 0
-                    && Arrays.compareUnsigned(deletion.end(), scan.start()) > 0) {
-                overlapping.add(deletion);
-            }
-        }
-        overlapping.sort(Comparator.comparing(WriteBuffer.RangeDeletion::start, Arrays::compareUnsigned));
-        List<Scan> intervals = new ArrayList<>(1);
-        byte[] start = scan.start();
-        for (WriteBuffer.RangeDeletion deletion : overlapping) {
-            intervals.add(scan.withBounds(start, deletion.start()));
-            start = Arrays.compareUnsigned(start, deletion.end()) < 0 ? deletion.end() : start;
-        }
-        intervals.add(scan.withBounds(start, scan.end()));
-        intervals.removeIf(Scan::isEmpty);
-        return scan.isReversed() ? intervals.reversed() : intervals;
-    }
-
     /** Moves to the next key of any layer, which may be a deletion in the buffer, and returns whether there is one. */
     private boolean advanceEntry() {
         long version = peekVersion();
@@ -154,11 +140,22 @@ final class BufferIterator implements StoreIterator {
         return true;
     }
 
-    /** Records that {@code keys} holds no record before the current one. */
-    private void recordEmptyInterval(Scan keys) {
-        Scan interval = isAtRecord ? keys.stopBefore(getKey()) : keys;
-        if (!interval.isEmpty()) {
-            buffer.addEmptyInterval(family, interval.start(), interval.end(), sequence);
+    /** Records that {@code part} holds no record before the current one. */
+    private void recordEmptyInterval(Scan part, int visitedDeletionCount) {
+        Scan emptyPart = isAtRecord ? part.stopBefore(getKey()) : part;
+        if (emptyPart.isEmpty()) {
+            return;
+        }
+        KeyRange keys = new KeyRange(emptyPart.start(), emptyPart.end());
+        int knownDeletionCount = emptyIntervals.stream()
+                .filter(interval -> !interval.keys().intersect(keys).isEmpty())
+                .mapToInt(EmptyIntervals.Interval::deletionCount)
+                .max()
+                .orElse(0);
+        int deletionCount = knownDeletionCount + visitedDeletionCount;
+        buffer.addEmptyInterval(family, new EmptyIntervals.Interval(keys, sequence, deletionCount));
+        if (deletionCount >= MIN_FLUSH_DELETIONS) {
+            buffer.requestFlush();
         }
     }
 
@@ -170,10 +167,11 @@ final class BufferIterator implements StoreIterator {
                     return pageVersions[versionIndex];
                 }
             }
-            if (page.remainder() == null) {
+            if (page.remainder() == null && !unreadParts.hasNext()) {
                 return Arena.NULL_ADDRESS;
             }
-            page = buffer.readVersions(family, page.remainder(), sequence, pageVersions);
+            Scan part = page.remainder() == null ? unreadParts.next() : page.remainder();
+            page = buffer.readVersions(family, part, sequence, pageVersions);
             versionIndex = 0;
             versions.prefetchVersions(pageVersions, page.count());
         }

@@ -1,5 +1,6 @@
 package io.rangeview.storage.buffer;
 
+import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Scan;
 import io.rangeview.storage.WriteSet;
@@ -7,6 +8,7 @@ import io.rangeview.storage.WriteSink;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.StampedLock;
@@ -27,7 +29,7 @@ final class WriteBuffer {
     static final long LATEST = Long.MAX_VALUE;
 
     private static final int SCAN_ADDRESS_COUNT = 256;
-    private static final int MAX_EMPTY_INTERVAL_COUNT = 64;
+    private static final int MAX_INFERRED_RANGE_DELETION_COUNT = 64;
     private static final int RANGE_DELETION_OVERHEAD_BYTES = 96;
 
     /** The deletion of the keys in {@code [start, end)} of all older layers. */
@@ -40,7 +42,7 @@ final class WriteBuffer {
     /** What the buffer holds for one key. A null {@code value} is a deletion. */
     record Lookup(byte @Nullable [] value) {}
 
-    private record FamilyWrites(KeyTree keys, List<RangeDeletion> rangeDeletions) {}
+    private record FamilyWrites(KeyTree keys, List<RangeDeletion> rangeDeletions, EmptyIntervals emptyIntervals) {}
 
     private final StampedLock lock = new StampedLock();
     private final Arena arena;
@@ -52,7 +54,7 @@ final class WriteBuffer {
     private volatile long byteCount;
     private long lastSequence;
     private long rangeDeletionBytes;
-    private int emptyIntervalCount;
+    private int inferredRangeDeletionCount;
     private volatile boolean isFlushRequested;
     private volatile boolean isReleased;
     private volatile boolean isRetired;
@@ -67,7 +69,8 @@ final class WriteBuffer {
         rowFilter = new KeyFilter(rowFilterBytes);
         arena = new Arena(pool);
         versions = new Versions(arena);
-        Arrays.setAll(families, _ -> new FamilyWrites(new KeyTree(arena, versions), new ArrayList<>()));
+        Arrays.setAll(
+                families, _ -> new FamilyWrites(new KeyTree(arena, versions), new ArrayList<>(), new EmptyIntervals()));
     }
 
     void write(WriteSet writes) {
@@ -154,22 +157,32 @@ final class WriteBuffer {
     }
 
     /**
-     * Adds a range deletion for an interval in which a reader at {@code sequence} has found no record. That changes no
-     * answer, but later readers skip the older layers there, and RocksDB gets it instead of one tombstone per key.
+     * Records an interval in which a reader has found no record, and adds a range deletion for it. That changes no
+     * answer, but later readers skip the interval, and RocksDB gets the range deletion instead of one tombstone per key.
      */
-    void addEmptyInterval(Family family, byte[] start, byte[] end, long sequence) {
-        List<RangeDeletion> deletions = families[family.ordinal()].rangeDeletions();
+    void addEmptyInterval(Family family, EmptyIntervals.Interval interval) {
+        FamilyWrites writes = families[family.ordinal()];
+        byte[] start = interval.keys().start();
+        byte[] end = interval.keys().end();
         long stamp = lock.writeLock();
         try {
-            boolean isKnown = deletions.stream()
+            boolean isKnown = writes.rangeDeletions().stream()
                     .anyMatch(deletion -> deletion.covers(start) && Arrays.compareUnsigned(end, deletion.end()) <= 0);
-            if (!isKnown && emptyIntervalCount < MAX_EMPTY_INTERVAL_COUNT) {
-                emptyIntervalCount++;
-                deletions.add(new RangeDeletion(start, end, sequence));
+            if (!isKnown && inferredRangeDeletionCount < MAX_INFERRED_RANGE_DELETION_COUNT) {
+                inferredRangeDeletionCount++;
+                writes.rangeDeletions().add(new RangeDeletion(start, end, interval.sequence()));
+            }
+            if (isStillEmpty(writes, interval)) {
+                writes.emptyIntervals().addInterval(interval);
             }
         } finally {
             lock.unlockWrite(stamp);
         }
+    }
+
+    /** Returns intervals in which no layer has a record at the pinned {@code sequence}. Never blocks. */
+    List<EmptyIntervals.Interval> listEmptyIntervals(Family family, long sequence) {
+        return families[family.ordinal()].emptyIntervals().listIntervals(sequence);
     }
 
     /** Asks for an early flush, because readers spend their time on this buffer's deletions. */
@@ -256,6 +269,9 @@ final class WriteBuffer {
         if (family == Family.ROWS) {
             rowFilter.addKey(key);
         }
+        if (value != null) {
+            families[family.ordinal()].emptyIntervals().removeIntervalsContaining(key);
+        }
         long field = families[family.ordinal()].keys().findOrInsert(key);
         long address = arena.readLong(field);
         if (address != Arena.NULL_ADDRESS && isUnpinned(address) && versions.hasCapacity(address, value)) {
@@ -263,6 +279,22 @@ final class WriteBuffer {
         } else {
             arena.writeLong(field, versions.appendVersion(lastSequence, address, key, value));
         }
+    }
+
+    /** Returns false if a write after the sequence of {@code interval} may have put a record into it. */
+    private boolean isStillEmpty(FamilyWrites writes, EmptyIntervals.Interval interval) {
+        List<KeyRange> emptyRanges =
+                EmptyIntervals.listKeyRanges(writes.emptyIntervals().listIntervals(interval.sequence()));
+        Scan scan = new Scan(interval.keys().start(), interval.keys().end(), false, false);
+        LongSummaryStatistics sequences = new LongSummaryStatistics();
+        for (Scan part : scan.subtractRanges(emptyRanges)) {
+            forEachAddress(
+                    writes.keys(),
+                    part.start(),
+                    part.end(),
+                    address -> sequences.accept(versions.getSequence(address)));
+        }
+        return sequences.getMax() <= interval.sequence();
     }
 
     private void recycleIfUnpinned() {

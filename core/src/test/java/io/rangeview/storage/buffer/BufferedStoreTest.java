@@ -180,6 +180,73 @@ final class BufferedStoreTest {
         assertThat(buffer.isFlushRequested()).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, true", "3, false", "4, true"})
+    void deletionsInKeyOrderWithReinsertionsMatchSortedMap(long seed, boolean isDescending) {
+        int batchSize = 600;
+        int keyCount = 24 * batchSize;
+        SplittableRandom random = new SplittableRandom(seed);
+        NavigableMap<byte[], byte[]> expected = new TreeMap<>(Arrays::compareUnsigned);
+        List<Version> versions = new ArrayList<>();
+        try (BufferedStore store = openStore(100 << 20)) {
+            writeKeys(store, 0, keyCount, new byte[1], expected);
+            store.flush();
+            for (int deletedCount = batchSize; deletedCount <= keyCount; deletedCount += batchSize) {
+                int firstKey = isDescending ? keyCount - deletedCount : deletedCount - batchSize;
+                writeKeys(store, firstKey, firstKey + batchSize, null, expected);
+                versions.add(new Version(store.openCachingSnapshot(), new TreeMap<>(expected)));
+                int lowestDeletedKey = isDescending ? firstKey : 0;
+                if (random.nextInt(4) == 0) {
+                    int key = lowestDeletedKey + random.nextInt(deletedCount);
+                    writeKeys(store, key, key + 1, new byte[2], expected);
+                    versions.add(new Version(store.openSnapshot(), new TreeMap<>(expected)));
+                    writeKeys(store, key, key + 1, random.nextBoolean() ? null : new byte[3], expected);
+                }
+                byte[] start = encodeInt(Math.max(0, lowestDeletedKey - 10));
+                byte[] end = encodeInt(lowestDeletedKey + deletedCount + 10);
+                for (int scanIndex = 0; scanIndex < 8; scanIndex++) {
+                    Version version = versions.get(Math.max(0, versions.size() - 1 - random.nextInt(4)));
+                    NavigableMap<byte[], byte[]> range = selectRange(version.expected(), start, end);
+                    boolean isReversed = random.nextBoolean();
+                    assertThat(scan(version.snapshot(), start, end, isReversed))
+                            .isEqualTo(format(isReversed ? range.descendingMap() : range));
+                }
+                if (random.nextInt(12) == 0) {
+                    store.flush();
+                }
+            }
+        }
+        try (RocksStore database = openDatabase()) {
+            checkFullScan(database, expected, false);
+        }
+    }
+
+    @Test
+    void repeatedScansExtendOneEmptyIntervalUntilFlushIsRequested() {
+        WriteBuffer buffer = new WriteBuffer(new ChunkPool(1 << 20));
+        try (RocksStore database = openDatabase()) {
+            for (int firstKey = 0; firstKey < 16_384; firstKey += 128) {
+                assertThat(buffer.isFlushRequested()).isFalse();
+                WriteSet writes = new WriteSet();
+                for (int key = firstKey; key < firstKey + 128; key++) {
+                    writes.delete(Family.ROWS, encodeInt(key));
+                }
+                writes.put(Family.ROWS, encodeInt(firstKey + 128), new byte[1]);
+                buffer.write(writes);
+                try (StoreSnapshot snapshot = new LayeredSnapshot(buffer, null, database.openSnapshot())) {
+                    assertThat(scan(snapshot, new byte[0], END_KEY, false)).hasSize(1);
+                }
+            }
+        }
+
+        assertThat(buffer.listEmptyIntervals(Family.ROWS, WriteBuffer.LATEST))
+                .extracting(EmptyIntervals.Interval::keys)
+                .containsExactly(new KeyRange(new byte[0], encodeInt(16_384)));
+        // Only a scan that visits 1,024 deletions adds a range deletion.
+        assertThat(buffer.listRangeDeletions(Family.ROWS, WriteBuffer.LATEST)).hasSize(16);
+        assertThat(buffer.isFlushRequested()).isTrue();
+    }
+
     @Test
     void deletedRowsStayDeletedIfScanCrossesThemDuringTheirFlush() throws ExecutionException, InterruptedException {
         NavigableMap<byte[], byte[]> expected = new TreeMap<>(Arrays::compareUnsigned);
