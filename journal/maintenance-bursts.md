@@ -6,7 +6,7 @@ At 300 nodes, writes failed in the first 20 s of a restore and of a build, and n
 census measured only steady state, and only the mean node. It now runs the three events, and also reports the busiest node:
 `scripts/simulate census 90 2048 2 build restore repair`.
 
-**The 300 nodes were not run again.** The costs below are real and are gone, but their share in those failures is unknown.
+The costs in the first table were found in the simulation, and their share in those failures is unknown. The later sections are from real machines.
 
 ## Causes and changes
 
@@ -75,6 +75,28 @@ build between the rows, so only the compiler's column isolates an option.
 - A sixth of a receiver's event loop went into polling all feeds for readiness, and into the gate's tree sets. Both were made cheaper for the last row.
 
 The third run's start was spoiled by the second run's client, which was still writing to the new cluster. That client reported millions of violations, as it should have.
+
+## 300 nodes again
+
+The full test ran on 8587a86, with `-XX:+AlwaysPreTouch -XX:NewSize=400m`. [Scaling](../docs/scaling.md#1-tb-on-300-nodes) has its figures. Failed writes fell from 207,000
+to 555 in the restore, and from 387,000 to 16,300 in the build. The compiler stayed under 0.1 cores a node. The 294 remaining nodes then restarted on the same data
+with the first two changes below, and a machine's loss and the build's first 50 s were repeated. Their JVMs were cold, and `node_down_timeout` was 30 s.
+
+| Symptom | Cause | Change | In the repeat |
+| --- | --- | --- | --- |
+| Refused writes and 218 refused reads in the build; read p99 of 260 ms without any fault | Pages go to the replica that caches their range. The hottest range gets 1,150 a second, at random positions in millions of rows, so 8% hit the cache. Pages took three quarters of that node's workers. It was declared slow 8 times, and the next slot then got all of them | With four unanswered reads of a range, a coordinator reads its own replica | Read p99 134 ms. The build's start: 492 failed requests and no refused read, against 6,835 and 210 |
+| 555 timeouts within 3 s of the restore's start, and 126 at the start of the second restore | A receiver added its new ranges to all 8,192 feeds in one task. On the slowest machine that took about a second and 300 MB of allocation, for each of two metadata changes | `ViewHost` does that in 32 steps | No failure in the restore's first 11 s, but write p99 of 0.9 s in its first 4 |
+| **In the repeat only: 391,000 writes refused within 4 s**, 14 s into the restore | It was exactly 60 s after the load had begun, so every node flushed its buffers for the first time. The compilers rose from 0.07 to 0.33 cores a node, and proofs aged to 4.9 s | Each store flushes at a random age, from 40 to 80 s | **Not measured** |
+
+What remains:
+
+- Ending a peer copy and adding a view still visit every feed in one task. The repeat had 274 and 492 failed requests at such moments.
+- Every view range depends on every base range. So when proofs are late for 2 s on busy machines, nearly all writes are refused, and not a share of them.
+- The restarted cluster refused 167,000 requests in the first 5 s of a load of 60,000 writes/s.
+- The closed loop had 12,288 requests in flight, too few for a round trip of 60 ms. So it did not find the peak.
+- One client machine fell up to 9 s behind its schedule from the second minute on, although it had passed `measure-speed`. That probe also missed the two
+  slowest servers, because a virtual machine's speed changes with its neighbours.
+- The final check still took 8 minutes. Starting it with the largest partitions did not help, because all 12 clients then page through the same 5 million rows at once.
 
 ## 1,000 nodes
 
