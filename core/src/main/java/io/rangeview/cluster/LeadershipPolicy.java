@@ -8,9 +8,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 
 /**
- * Moves the leadership of one range from this node to the first replica that is ready: reachable, caught up and not slow
- * (I18). The preferred leader comes first. The order of the others varies with the range, so a dead or slow node's
- * ranges spread over all its peers. Only the shard's event loop calls it.
+ * Moves the leadership of one range from this node to the first replica that is ready: reachable, caught up, not replaying its
+ * log and not slow (I18). The preferred leader comes first. The order of the others varies with the range,
+ * so a dead or slow node's ranges spread over all its peers. Only the shard's event loop calls it.
  *
  * <p>Writes wait during a transfer, so its target must have been ready for a while, unless this node is slow.
  */
@@ -26,15 +26,18 @@ final class LeadershipPolicy {
     private final ShardRuntime runtime;
     private final Transport transport;
     private final LongPredicate isSlow;
+    private final LongPredicate mayBeReplaying;
     private long targetId = ShardRuntime.NO_NODE;
     private long targetReadyNanos;
     private long lastTransferNanos;
 
-    LeadershipPolicy(int range, ShardRuntime runtime, Transport transport, LongPredicate isSlow) {
+    LeadershipPolicy(
+            int range, ShardRuntime runtime, Transport transport, LongPredicate isSlow, LongPredicate mayBeReplaying) {
         this.range = range;
         this.runtime = runtime;
         this.transport = transport;
         this.isSlow = isSlow;
+        this.mayBeReplaying = mayBeReplaying;
         this.lastTransferNanos = runtime.getNowNanos() - TRANSFER_INTERVAL_NANOS;
     }
 
@@ -82,6 +85,7 @@ final class LeadershipPolicy {
 
     private boolean isReady(long nodeId, RaftGroup group) {
         return !isSlow.test(nodeId)
+                && !mayBeReplaying.test(nodeId)
                 && (nodeId == runtime.nodeId() || (transport.isReachable(nodeId) && group.isCaughtUp(nodeId)));
     }
 }

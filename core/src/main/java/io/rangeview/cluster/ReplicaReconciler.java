@@ -50,23 +50,26 @@ public final class ReplicaReconciler {
     private final MetadataService metadataService;
     private final IntFunction<@Nullable LocalReplica> localReplicas;
     private final LongPredicate isSlow;
+    private final LongPredicate mayBeReplaying;
     private final Map<Integer, HeldRange> heldRanges = new TreeMap<>();
     private List<Integer> unsettledRanges = List.of();
     private int ticksUntilFullPass;
     private int remainingTransferCount;
 
-    /** Creates a reconciler. {@code localReplicas} returns the open replica of a range, or null; {@code isSlow} tests a node id. */
+    /** Creates a reconciler. {@code localReplicas} returns the open replica of a range, or null; the predicates test a node id. */
     public ReplicaReconciler(
             ShardRuntime runtime,
             Transport transport,
             MetadataService metadataService,
             IntFunction<@Nullable LocalReplica> localReplicas,
-            LongPredicate isSlow) {
+            LongPredicate isSlow,
+            LongPredicate mayBeReplaying) {
         this.runtime = runtime;
         this.transport = transport;
         this.metadataService = metadataService;
         this.localReplicas = localReplicas;
         this.isSlow = isSlow;
+        this.mayBeReplaying = mayBeReplaying;
     }
 
     /** Starts reconciling. Any thread may call it. */
@@ -100,7 +103,9 @@ public final class ReplicaReconciler {
                 heldRanges.remove(range);
             } else if (held == null) {
                 heldRanges.put(
-                        range, new HeldRange(placement, new LeadershipPolicy(range, runtime, transport, isSlow)));
+                        range,
+                        new HeldRange(
+                                placement, new LeadershipPolicy(range, runtime, transport, isSlow, mayBeReplaying)));
             } else if (!held.placement.equals(placement)) {
                 held.placement = placement;
                 reconcileRange(range, held);

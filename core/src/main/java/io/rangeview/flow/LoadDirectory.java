@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +34,15 @@ public final class LoadDirectory {
     /** A report outlives its interval by this long, which covers deferral and the queues of an overloaded node. */
     private static final long REPORT_GRACE_NANOS = ServiceLimits.VIEW_LAG_NANOS / 2;
 
+    /** The event loop of a node that has just started can stall for longer than {@link #REPORT_GRACE_NANOS}. */
+    private static final long REPLAY_GRACE_NANOS = ServiceLimits.VIEW_LAG_NANOS;
+
     private final ShardRuntime runtime;
     private final Transport transport;
     private final Map<Long, ReceivedReport> reportsByNodeId = new ConcurrentHashMap<>();
+
+    /** The time of each peer's latest connection or report of a replay, until {@link #REPLAY_GRACE_NANOS} have passed. */
+    private final Long2LongHashMap replayNanosByPeerId = new Long2LongHashMap(Long.MIN_VALUE);
     /** By descending lag. */
     private List<LaggingRange> laggingRanges = List.of();
 
@@ -50,7 +57,12 @@ public final class LoadDirectory {
         this.runtime = runtime;
         this.transport = transport;
         this.nextReportNanos = runtime.getNowNanos();
-        transport.setHandler(Channel.LOAD, (senderId, reader) -> addReport(senderId, LoadReport.readFrom(reader)));
+        transport.setHandler(Channel.LOAD, (senderId, reader) -> handleReport(senderId, LoadReport.readFrom(reader)));
+        transport.addPeerListener((peerId, isReachable) -> {
+            if (isReachable) {
+                replayNanosByPeerId.put(peerId, runtime.getNowNanos());
+            }
+        });
     }
 
     /** Publishes this shard's own load, and derives the lag of each of {@code ranges} from all current reports. */
@@ -67,6 +79,9 @@ public final class LoadDirectory {
         reportsByNodeId
                 .values()
                 .removeIf(report -> nowNanos - report.receivedNanos() >= reportIntervalNanos + REPORT_GRACE_NANOS);
+        replayNanosByPeerId
+                .values()
+                .removeIf(replayNanos -> nowNanos - replayNanos >= reportIntervalNanos + REPLAY_GRACE_NANOS);
         laggingRanges = reportsByNodeId.isEmpty() ? List.of() : findLaggingRanges(ranges);
     }
 
@@ -74,6 +89,14 @@ public final class LoadDirectory {
     public boolean isReplaying(long nodeId) {
         ReceivedReport report = findReport(nodeId);
         return report != null && report.load().isReplaying();
+    }
+
+    /**
+     * Returns whether this shard of {@code peerId} has recently reported a replay, or has connected so recently that its first report
+     * may not have arrived. It is false for this node.
+     */
+    public boolean mayPeerBeReplaying(long peerId) {
+        return replayNanosByPeerId.containsKey(peerId);
     }
 
     /** Returns whether this shard of {@code nodeId} replays its log, or lags by more than a queue should delay it. */
@@ -110,6 +133,13 @@ public final class LoadDirectory {
 
     private static boolean isBehind(LoadReport load) {
         return load.isReplaying() || load.viewLagNanos() >= MAX_QUEUE_DELAY_NANOS;
+    }
+
+    private void handleReport(long peerId, LoadReport load) {
+        if (load.isReplaying()) {
+            replayNanosByPeerId.put(peerId, runtime.getNowNanos());
+        }
+        addReport(peerId, load);
     }
 
     private void addReport(long nodeId, LoadReport load) {

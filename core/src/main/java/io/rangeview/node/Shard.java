@@ -183,7 +183,14 @@ final class Shard {
             metadata = newMetadata;
             metadataListeners.forEach(Runnable::run);
         });
-        new ReplicaReconciler(runtime, transport, metadataService, this::findLocalReplica, health::isSlow).start();
+        new ReplicaReconciler(
+                        runtime,
+                        transport,
+                        metadataService,
+                        this::findLocalReplica,
+                        health::isSlow,
+                        loads::mayPeerBeReplaying)
+                .start();
     }
 
     /** Runs {@code listener} now and after each change of the shard's metadata. */
@@ -322,6 +329,7 @@ final class Shard {
                 shared.counters(),
                 statistics,
                 health::isSlow,
+                loads::mayPeerBeReplaying,
                 loads::isBehind,
                 options.queueBytes(),
                 options.stagingBytes());

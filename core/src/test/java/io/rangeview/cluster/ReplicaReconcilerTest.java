@@ -34,7 +34,8 @@ class ReplicaReconcilerTest {
         SimulatedProcess peer =
                 new SimulatedProcess(network, SimulatedNetwork.getAddress(1), new SimulatedDisk(simulator, 2), 1);
         self.getTransport(0).setPeerAddresses(List.of(peer.getAddress()));
-        new ReplicaReconciler(self.getShard(0), self.getTransport(0), service, _ -> group, slowNodeIds::contains)
+        new ReplicaReconciler(
+                        self.getShard(0), self.getTransport(0), service, _ -> group, slowNodeIds::contains, _ -> false)
                 .start();
     }
 

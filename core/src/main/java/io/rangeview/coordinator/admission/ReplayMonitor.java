@@ -9,6 +9,7 @@ import io.rangeview.table.replica.ReplicaHost;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Decides when a shard that has just started has applied its own log, and the entries or the snapshots of what it missed. Until
@@ -21,7 +22,7 @@ public final class ReplayMonitor {
     private static final long LEADER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long REPLAY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
-    /** One batch of apply. */
+    /** The limit for entries that were committed during the replay: one batch of apply. */
     private static final int MAX_UNAPPLIED_ENTRIES = 256;
 
     private final ShardRuntime runtime;
@@ -29,6 +30,9 @@ public final class ReplayMonitor {
     private final ReplicaHost replicas;
     private final long startNanos;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
+
+    /** The commit index of each range at the first poll that found it verified. */
+    private final Long2LongHashMap replayEndIndexByRange = new Long2LongHashMap(Long.MIN_VALUE);
 
     public ReplayMonitor(ShardRuntime runtime, Supplier<ClusterMetadata> metadataSupplier, ReplicaHost replicas) {
         this.runtime = runtime;
@@ -76,6 +80,10 @@ public final class ReplayMonitor {
             return true;
         }
         // A follower's commit index stops at the end of its log. It is verified once that has reached the leader's.
-        return !group.isVerified() || group.getCommitIndex() - replica.getAppliedIndex() > MAX_UNAPPLIED_ENTRIES;
+        if (!group.isVerified()) {
+            return true;
+        }
+        long replayEndIndex = replayEndIndexByRange.computeIfAbsent(range, (long _) -> group.getCommitIndex());
+        return replica.getAppliedIndex() < Math.max(replayEndIndex, group.getCommitIndex() - MAX_UNAPPLIED_ENTRIES);
     }
 }

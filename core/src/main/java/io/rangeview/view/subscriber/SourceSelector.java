@@ -9,13 +9,14 @@ import java.util.function.Supplier;
 
 /**
  * Chooses a group's source among the replicas of its base range. It prefers the paired one, takes the next slot after each
- * failure, and passes over a slow node while a healthy one remains to be tried (invariant I18).
+ * failure, and passes over a slow or replaying node while a healthy one remains to be tried (invariant I18).
  */
 final class SourceSelector {
     private final long nodeId;
     private final Supplier<ClusterMetadata> metadata;
     private final LongPredicate isReachable;
     private final LongPredicate isSlow;
+    private final LongPredicate mayBeReplaying;
     private final LongPredicate hasBacklog;
 
     SourceSelector(SubscriberEnvironment environment) {
@@ -23,6 +24,7 @@ final class SourceSelector {
         this.metadata = environment.metadata();
         this.isReachable = environment.transport()::isReachable;
         this.isSlow = environment.isSlow();
+        this.mayBeReplaying = environment.mayBeReplaying();
         this.hasBacklog = environment.hasBacklog();
     }
 
@@ -37,6 +39,12 @@ final class SourceSelector {
                 ? findReplica(group, firstSlot, this::isHealthy)
                 : ShardRuntime.NO_NODE;
         return healthyId == ShardRuntime.NO_NODE ? findReplica(group, firstSlot, isReachable) : healthyId;
+    }
+
+    /** Returns whether {@link #selectSource} would return a healthy replica for {@code group}. */
+    boolean canSelectHealthySource(SegmentGroup group) {
+        long sourceId = selectSource(group);
+        return sourceId != ShardRuntime.NO_NODE && isHealthy(sourceId);
     }
 
     /** Returns whether a healthy replica comes before the group's source, counted from the paired one, and could take it now. */
@@ -65,7 +73,7 @@ final class SourceSelector {
     }
 
     private boolean isHealthy(long sourceId) {
-        return isReachable.test(sourceId) && !isSlow.test(sourceId);
+        return isReachable.test(sourceId) && !isSlow.test(sourceId) && !mayBeReplaying.test(sourceId);
     }
 
     private long findReplica(SegmentGroup group, int firstSlot, LongPredicate isSuitable) {

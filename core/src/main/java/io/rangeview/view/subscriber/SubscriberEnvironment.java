@@ -15,6 +15,7 @@ import java.util.function.Supplier;
  *
  * @param metadata returns the version that the shard has been told of
  * @param isSlow whether a node should source no feed
+ * @param mayBeReplaying whether a peer should take no feed because it may still replay its log
  * @param hasBacklog whether a node should not take feeds back yet
  * @param queueBytes the size limit of the received frames
  * @param stagingBytes the size limit of the staged rows
@@ -28,6 +29,7 @@ public record SubscriberEnvironment(
         Counters counters,
         ShardStatistics statistics,
         LongPredicate isSlow,
+        LongPredicate mayBeReplaying,
         LongPredicate hasBacklog,
         long queueBytes,
         long stagingBytes) {

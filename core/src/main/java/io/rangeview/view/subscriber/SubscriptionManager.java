@@ -239,7 +239,7 @@ final class SubscriptionManager {
         stream.sendPeriodicProbe(readStamp(), computeWindowBytes());
         if (environment.isSlow().test(stream.getSourceId())) {
             stream.listGroups().stream()
-                    .filter(group -> selector.selectSource(group) != stream.getSourceId())
+                    .filter(selector::canSelectHealthySource)
                     .forEach(this::renewSubscription);
         }
     }
