@@ -63,8 +63,42 @@ before its last snapshot. In the other rounds a few replicas replayed their logs
 awaits a snapshot now counts, within the same 30 s.
 With that, six rounds at half of the peak passed.
 
-## Open: restarts in quick succession
+## Restarts in quick succession
 
-`drill resize` restarts the next node as soon as the cluster is healthy, which is every 4 to 6 s on a quiet machine. In one run, two `SERIAL` reads
-were refused a second after the third node had opened its port, and writes took up to 1.5 s. That node still had 1.5 s of apply backlog, and an earlier one
-still counted as slow. A slow node hands over its leaderships without waiting for the target to prove itself, which is the probable cause.
+`drill resize` restarts the next node as soon as the cluster is healthy, about every 6 s. One run had two `SERIAL` reads refused, and four of
+six further runs failed too. In the logs of two of them, the requests that failed began 0.1 to 0.8 s after a restarted node had connected, and before it counted as slow.
+
+A node counts as slow for at least 10 s after its replay, so the two nodes restarted before were still slow. The detector needs 1.5 s, and until then the
+newest node was the only healthy replica of the ranges that it shared with them. The guess that slow nodes gave it their leaderships was right, but incomplete.
+The logs record no transfer, so the evidence for that is `RollingRestartTest`, which reproduces the same refusal.
+
+| Cause | Change | `RollingRestartTest` without it |
+| --- | --- | --- |
+| `LeadershipPolicy` required a complete log, and ignored the report of a replay | A peer is no target for 1.1 s after it connects or reports a replay (`LoadDirectory.mayPeerBeReplaying`) | Fails |
+| `SourceSelector` ignored that report too | The same condition | Fails |
+| A feed left a slow source for its paired one, even if that was not healthy | It leaves only for a healthy replica | Passes; found by reading |
+| `ReplayMonitor` allowed 256 unapplied entries in each range, which at a low write rate is the whole replay. The CQL port opened early, and the next node stopped | Each range must also apply the commit index that it had when it was verified | Fails |
+
+Rejected without a run: counting a replaying node as slow, because after a restart of all nodes the first to finish would take every leadership
+and feed; and a 2 s wait before a slow node's transfer, because a replay can take longer.
+
+The rolling restart of every run, with the command in [Scaling](../docs/scaling.md#growing-shrinking-and-restarting). Each of three machines
+of 8 cores ran twice before the change and then twice after it, so the runs were not alternated. No answer was wrong in any.
+
+| Build | Machine | Write p99 (ms) | Longest write (ms) | Longest view lag (ms) | Failures |
+| --- | --- | --- | --- | --- | --- |
+| Before | 1 | 92 | 898 | 1,223 | 0 |
+| Before | 1 | 193 | 1,578 | 1,825 | 0 |
+| Before | 2 | 109 | 1,389 | 1,691 | 1 `SERIAL` read |
+| Before | 2 | 277 | 1,862 | 2,093 | 2 `SERIAL` reads, 28 write timeouts |
+| Before | 3 | 63 | 1,857 | 1,885 | 1 `SERIAL` read, 2 write timeouts |
+| Before | 3 | 131 | 1,308 | 1,380 | 1 write with `Invalid` |
+| After | 1 | 67 | 671 | 683 | 0 |
+| After | 1 | 28 | 272 | 517 | 0 |
+| After | 2 | 34 | 629 | 536 | 0 |
+| After | 2 | 53 | 353 | 759 | 0 |
+| After | 3 | 29 | 195 | 533 | 0 |
+| After | 3 | 49 | 374 | 585 | 0 |
+
+Open: neither the probe nor the node logs recorded the message of the `Invalid` error. The probe pipelines writes to random rows through all nodes, so
+it was probably an overtaken write that the [write order](../docs/cql.md#write-order) refused. The change shortens such delays, but does not prevent that refusal.
