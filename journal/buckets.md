@@ -54,5 +54,36 @@ leave in key order, the bucket that lags most still has the lowest ones, and soo
 A result that a bucket's row limit ends below 70% of the page is now read once more, with the whole limit for every bucket.
 
 A test shows that effect, but **the drill gained nothing measurable**: the ratio was 2.8 and 3.1 afterwards, at 24,000 and 19,700 moves/s, while ordinary pages
-had become faster. We had ruled out the deleted keys too early. A profile early in a closure has most of the pages' CPU time in the write buffer's iterator. A buffer
-records at most 64 empty intervals, and after those a reader skips up to 16,384 deletions. Letting an interval replace those that it contains is the next step.
+had become faster. We had ruled out the deleted keys too early. A profile early in a closure has most of the pages' CPU time in the write buffer's iterator.
+
+## Deletions in the write buffer
+
+We first blamed the buffer's limit of 64 range deletions. But a range deletion hides only the older layers: with any limit, each page visited the buffer's own
+deletions, up to 16,384 in each bucket. After a closure they stayed until the next flush.
+
+| Option | Assessment |
+| --- | --- |
+| Let a range deletion replace those that it contains | Not built: it saves no visit |
+| Flush after fewer deletions | Not built: each flush writes the whole buffer and adds a file to compact |
+| **Record intervals in which no layer has a record, and skip them in the buffer too** | Chosen (`EmptyIntervals`). A reader extends one after 1,024 further deletions, and a put into one removes it |
+
+A reader's snapshot may be old, so the buffer accepts its interval only if no key in it has been written since. Removing that check, the removal by a put, or
+the reader's comparison of sequences each fails the test against a sorted map. Scanning the buffer for pages fell from 2.7% of the nodes' CPU time to 0.5% during
+a closure, and from 7.9% to 0.7% after it.
+
+Every run follows, on three virtual machines of 8 cores whose speed varied, also within a run. Times are milliseconds, as p50 / p99 of ascending pages.
+
+| Machine | Hub rows | In flight | Skips intervals | Rows/s | Ordinary page | Hub's page | Ratio | Ratio afterwards | Lag p99.9 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A, profiled | 1,500,000 | 1,024 | No | 35,274 | 18 / 76 | 43 / 146 | 2.5 | 2.0 | 231 |
+| A, profiled | 1,500,000 | 1,024 | Yes | 41,256 | 14 / 59 | 26 / 112 | 1.9 | 0.9 | 198 |
+| A | 1,500,000 | 1,024 | No | 35,612 | 17 / 71 | 41 / 165 | 2.4 | 3.0 | 297 |
+| A | 1,500,000 | 1,024 | Yes | 36,406 | 15 / 64 | 28 / 142 | 1.8 | 0.8 | 262 |
+| B | 10,000,000 | 128 | No | 11,770 | 7.2 / 25 | 22 / 64 | 3.1 | 0.8 | 103 |
+| C | 10,000,000 | 256 | Yes | 18,956 | 8.0 / 33 | 14 / 49 | 1.8 | 0.8 | 161 |
+
+A third pair on A was cancelled at its start, for a run with 10,000,000 rows and 128 writes in flight. In the 30 s **before** its closure, just after the
+bulk load, its pages had a p99 of **61 to 76 ms**; B had 44 to 48. We did not look for the cause.
+
+Even 128 writes in flight kept the CPUs 94% busy, so a lower concurrency mainly shortens the queues. The remaining ratio of 1.8 is probably the second
+read of skewed buckets.

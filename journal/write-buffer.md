@@ -37,7 +37,7 @@ On a quiet machine with six nodes, these steps together took the peak from 43,00
 - **The previous buffer stays as a read cache.** The earlier claim that a row cache helps only a small benchmark was wrong:
   a node's busy tenth of 100 million rows is 4.5 GB as rows, but touches nearly every block of 45 GB. The row cache has [replaced this](base-reads.md).
 - **Emptied partitions.** A reader that crosses 1,024 deletions records the interval as a range deletion. RocksDB 11 can do
-  the same inside its memtable, but it would not see the buffer's deletions.
+  the same inside its memtable, but it would not see the buffer's deletions. Readers now [skip those too](buckets.md#deletions-in-the-write-buffer).
 
 ## Mistakes
 
