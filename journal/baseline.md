@@ -15,4 +15,4 @@ write rose from 252 to 457 µs as batches shrank. Any flush or compaction then s
 p99 was 42 ms. [speed.md](speed.md) continues from there.
 
 One Cassandra run of `full` had 1,250 timeouts and 13 checker violations (4 stale rows, 2 missing rows, 6 old values and
-one value never written). They were not investigated, so the last may be a fault of the checker.
+one value never written). The last kind turned out to be [partial view rows](benchmark-checker.md#unwritten_value-on-cassandra).

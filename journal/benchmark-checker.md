@@ -39,3 +39,25 @@ All on a shared 32-core machine with a load average of 70 to 200, one run each, 
   274 page reads. The examples of the second kind were view rows with null columns. Rangeview had none in the same run.
 - After the run with the killed node, `DROP KEYSPACE` failed halfway on Cassandra, and every table created afterwards
   answered `Unknown CF`. The cause was not established; drops on a cluster without failures worked.
+
+## `UNWRITTEN_VALUE` on Cassandra
+
+Cassandra's runs at their peak had up to 404 of these without any failure or build, so we suspected the checker. **The checker is right.** All 19
+examples that we read were view rows with null in a column that the row's insert had set.
+
+A program with only the driver reproduces it. It inserts a row, changes its view key, and polls the view, all at `LOCAL_QUORUM`:
+
+| Attempt | Partial view rows |
+| --- | --- |
+| An insert, then an update of another column. We had guessed that the update's view mutation overtakes the insert's | 0 of 34,028 |
+| An insert, then a change of the key, beside the benchmark's peak | 0 of 8,510 |
+| One of three replicas is frozen during the inserts, with hints off. The keys change after it has resumed | **105 of 5,000**, such as `k:630, id:630, a:NULL, b:NULL`. None after 10 s |
+
+So a base replica that lacks the insert derives a view row from the update alone, and a quorum can return it before a complete one arrives. We infer that
+overload, which delays or drops a replica's mutations, has the effect of the freeze.
+
+## The client at 85,000 writes/s
+
+On 8 cores against one node with 1,000,000 rows, one run of 145 s: the client sustained the rate with 5.0 cores, or 58 µs a write. It allocates
+2 GB/s. Its 418 safepoints took 0.3 ms in the median and 3.3 at most, and no thread waited for memory. The server was saturated, so the run does not
+show the client's share of p99.
