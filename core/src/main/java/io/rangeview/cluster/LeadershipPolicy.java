@@ -1,5 +1,6 @@
 package io.rangeview.cluster;
 
+import io.rangeview.raft.Membership;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Transport;
@@ -57,12 +58,21 @@ final class LeadershipPolicy {
         long sinceTransferNanos = nowNanos - lastTransferNanos;
         boolean isDue = isSlow.test(runtime.nodeId())
                 ? sinceTransferNanos >= SLOW_TRANSFER_INTERVAL_NANOS
-                : sinceTransferNanos >= TRANSFER_INTERVAL_NANOS && nowNanos - targetReadyNanos >= MIN_READY_NANOS;
+                : sinceTransferNanos >= TRANSFER_INTERVAL_NANOS
+                        && nowNanos - targetReadyNanos >= MIN_READY_NANOS
+                        && !isExclusionPending(group.getMembership());
         if (!isDue || targetId == runtime.nodeId() || !group.transferLeadership(targetId)) {
             return false;
         }
         lastTransferNanos = nowNanos;
         return true;
+    }
+
+    /** A new leader would time the voter's absence anew, and until its exclusion the range survives no restart. */
+    private boolean isExclusionPending(Membership membership) {
+        return membership.voters().stream()
+                .filter(nodeId -> nodeId != runtime.nodeId() && !transport.isReachable(nodeId))
+                .anyMatch(nodeId -> !membership.excludedVoters().contains(nodeId));
     }
 
     /** Returns this node if no replica is ready. */
