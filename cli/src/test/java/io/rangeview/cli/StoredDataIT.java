@@ -10,8 +10,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.function.ThrowingConsumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens the data directories that {@code scripts/record-stored-data} recorded with a released version. */
 class StoredDataIT {
@@ -20,9 +20,16 @@ class StoredDataIT {
     /** A fixture has fixed addresses, so the test runs of one machine take turns. */
     private static final Path LOCK_FILE = Path.of("/tmp/rangeview-stored-data.lock");
 
-    @Test
-    void servesAllDataOfFormatOneAndAcceptsNewWrites() throws Throwable {
-        checkFixture("format-1", cluster -> {
+    @ParameterizedTest
+    @ValueSource(strings = {"format-1", "format-2"})
+    void servesAllRecordedDataAndAcceptsNewWrites(String fixtureName) throws Exception {
+        Path archive = RESOURCE_DIRECTORY.resolve(fixtureName + ".tar.gz");
+        try (var lockChannel = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                var _ = lockChannel.lock();
+                var cluster = ProcessCluster.startFromArchive("stored-data", archive)) {
+            assertThat(cluster.createClient().getStatus().nodes()).hasSize(3);
+            assertRecordedAnswers(cluster);
+            runAsAdmin(cluster, "repair", "--dry-run").assertSuccess();
             assertRecordedRole(cluster);
 
             // The second start reads what the first one has migrated.
@@ -32,25 +39,6 @@ class StoredDataIT {
             assertRecordedAnswers(cluster);
             assertNewWrites(cluster);
             runAsAdmin(cluster, "repair", "--dry-run").assertSuccess();
-        });
-    }
-
-    /** Nothing is migrated at the start, so one start is enough. */
-    @Test
-    void servesAllDataOfFormatTwo() throws Throwable {
-        checkFixture("format-2", _ -> {});
-    }
-
-    private static void checkFixture(String fixtureName, ThrowingConsumer<ProcessCluster> furtherChecks)
-            throws Throwable {
-        Path archive = RESOURCE_DIRECTORY.resolve(fixtureName + ".tar.gz");
-        try (var lockChannel = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-                var _ = lockChannel.lock();
-                var cluster = ProcessCluster.startFromArchive("stored-data", archive)) {
-            assertThat(cluster.createClient().getStatus().nodes()).hasSize(3);
-            assertRecordedAnswers(cluster);
-            runAsAdmin(cluster, "repair", "--dry-run").assertSuccess();
-            furtherChecks.accept(cluster);
             for (var node : cluster.listNodes()) {
                 assertThat(node.getDataDirectory().resolve("set-aside-1")).doesNotExist();
             }
