@@ -3,9 +3,7 @@ package io.rangeview.table.replica;
 import io.rangeview.raft.Membership;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.runtime.ShardRuntime;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +35,6 @@ public final class ChainVerifier {
     private final ReplicaObserver observer;
     private final IndexWaiters waiters = new IndexWaiters();
     private final FollowerLag followerLag = new FollowerLag();
-    private final Set<Long> contradictingVoterIds = new HashSet<>();
     private final long openingIndex;
     private long verifiedIndex;
     private long verifiedChain;
@@ -72,11 +69,6 @@ public final class ChainVerifier {
     /** Returns whether a voter has contradicted this replica and no other voter has confirmed it since. */
     boolean hasUnresolvedMismatch() {
         return mismatchIndex > verifiedIndex;
-    }
-
-    /** Returns whether there is an unresolved mismatch with {@code nodeId}, and with no other voter. */
-    boolean isContradictedOnlyBy(long nodeId) {
-        return hasUnresolvedMismatch() && contradictingVoterIds.equals(Set.of(nodeId));
     }
 
     /** Returns whether a voter has confirmed all that the replica had applied before it opened; a restart forgets mismatches. */
@@ -235,10 +227,6 @@ public final class ChainVerifier {
                     senderId);
         }
         boolean wasResolved = !hasUnresolvedMismatch();
-        if (wasResolved) {
-            contradictingVoterIds.clear();
-        }
-        contradictingVoterIds.add(senderId);
         mismatchIndex = Math.max(mismatchIndex, index);
         sendVerifiedChain(senderId);
         if (wasResolved && hasUnresolvedMismatch()) {

@@ -102,7 +102,6 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
             ChainVerifier verifier = replica.getVerifier();
             verifier.awaitVerified(openedScan.getState().getPosition().index(), isVerified -> {
                 boolean isTrusted = isVerified
-                        || isOnlyIntactReplica()
                         || (!verifier.hasUnresolvedMismatch()
                                 && (verifier.wasVerifiedSinceOpening() || !hasThirdVoter()));
                 if (isTrusted && !replica.isClosed()) {
@@ -111,11 +110,6 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
                     callback.accept(null);
                 }
             });
-        }
-
-        /** A replica that has found its own drift cannot contradict this one, and nothing else would resolve that mismatch. */
-        private boolean isOnlyIntactReplica() {
-            return request.isDrifted() && replica.getVerifier().isContradictedOnlyBy(receiverId) && !hasThirdVoter();
         }
 
         /** A voter that has left the cluster, is being replaced, or needs a snapshot itself cannot answer, and does not count. */

@@ -57,7 +57,7 @@ public final class SnapshotChunker {
         this.base = isContinuable(scan, request.base()) ? request.base() : null;
         if (base == null) {
             mode = SnapshotChunk.Mode.FULL;
-            stage = request.isDrifted() ? Stage.CHECKING : Stage.ROWS;
+            stage = request.isCheckedFirst() ? Stage.CHECKING : Stage.ROWS;
         } else if (base.nextKey() == null) {
             mode = SnapshotChunk.Mode.INCREMENTAL;
             stage = Stage.CHANGE_LOG;

@@ -8,19 +8,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks another replica for the {@link SnapshotChunk}s of a base range at {@code minIndex} or later.
  *
- * @param isDrifted whether the receiver has drifted. The source then checks all its rows before it sends any, with empty
- *     chunks meanwhile, so that the receiver never gives up its rows for those of another drifted replica
+ * @param isCheckedFirst the source checks all its rows, sending empty chunks meanwhile, before it sends any, so that a
+ *     drifted receiver never gives up its rows for those of another drifted replica
  * @param base what the receiver holds, or null if it needs all rows
  */
 public record SnapshotRequest(
         int range,
         int epoch,
         long minIndex,
-        boolean isDrifted,
+        boolean isCheckedFirst,
         @Nullable SnapshotBase base) implements Encodable {
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeVarLong(range).writeVarLong(epoch).writeVarLong(minIndex).writeBoolean(isDrifted);
+        writer.writeVarLong(range).writeVarLong(epoch).writeVarLong(minIndex).writeBoolean(isCheckedFirst);
         SnapshotBase.writeNullable(base, writer);
     }
 
