@@ -80,9 +80,10 @@ Every run follows, on three virtual machines of 8 cores whose speed varied, also
 | A | 1,500,000 | 1,024 | No | 35,612 | 17 / 71 | 41 / 165 | 2.4 | 3.0 | 297 |
 | A | 1,500,000 | 1,024 | Yes | 36,406 | 15 / 64 | 28 / 142 | 1.8 | 0.8 | 262 |
 | B | 10,000,000 | 128 | No | 11,770 | 7.2 / 25 | 22 / 64 | 3.1 | 0.8 | 103 |
+| A | 10,000,000 | 128 | Yes | 11,266 | 7.5 / 26 | 11 / 36 | 1.5 | 0.9 | 114 |
 | C | 10,000,000 | 256 | Yes | 18,956 | 8.0 / 33 | 14 / 49 | 1.8 | 0.8 | 161 |
 
-A third pair on A was cancelled at its start, for a run with 10,000,000 rows and 128 writes in flight. In the 30 s **before** its closure, just after the
+A third pair on A was cancelled at its start, for its run with 10,000,000 rows. In the 30 s **before** its closure, just after the
 bulk load, its pages had a p99 of **61 to 76 ms**; B had 44 to 48. We did not look for the cause.
 
 Even 128 writes in flight kept the CPUs 94% busy, so a lower concurrency mainly shortens the queues. The remaining ratio of 1.8 is probably the second
