@@ -27,6 +27,7 @@ divide the chunk sizes.
 | An incremental snapshot across a TRUNCATE left large cells of the old table | The deletion of a table also looks for large cells |
 | A job failed with "cannot be restored" for a node whose replacement was only delayed by an earlier outage | The job waits |
 | Two replicas disagreed and the third needed a snapshot. `recover-range` refused, because all three were live | `recover-range --keep` |
+| A replica contradicted another and then found its own drift, while the third needed a snapshot. The range waited, and the simulated operator did not recognize the case (2 of 4,000 seeds) | Copying the last replica automatically was tried and reverted: if that one had drifted too, acknowledged writes were lost. The range still waits, and the simulated operator now keeps the serving replica |
 | A snapshot never ended: change log records overlap after an incremental snapshot, and the next chunk started at a record's first index, before records already sent | It starts at the record's last index, which is its key |
 | A job failed the moment a second node became unreachable (5 runs) | Jobs fail only when every unreachable node has timed out |
 | A job failed while the dead node's restore waited for the cancellation of another move | That move counts as progress |

@@ -9,6 +9,7 @@ import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.RangeKeyspace;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +74,7 @@ final class RangeRecovery {
     }
 
     /**
-     * Overrides a range in which one replica skipped a write and the third cannot get a snapshot, because the other two
+     * Overrides a range in which one replica has drifted and the third cannot get a snapshot, because the other two
      * contradict each other. Writes pause first, so the override must lose none. Any other stall is left alone.
      */
     void resolveDisagreement(Clients clients) {
@@ -105,20 +106,45 @@ final class RangeRecovery {
             if (copies.size() == 2 && intact.size() == 1 && doChainsDiffer(metadata, range, copies)) {
                 return new Disagreement(range, intact.getFirst().getDisk().getNodeId());
             }
+            Machine lastReplica = findContradictedLastReplica(metadata, range);
+            if (lastReplica != null) {
+                return new Disagreement(range, lastReplica.getDisk().getNodeId());
+            }
         }
         return null;
     }
 
+    /** Returns the range's only serving replica, if one with another chain has reported drift and awaits a snapshot. */
+    private @Nullable Machine findContradictedLastReplica(ClusterMetadata metadata, int range) {
+        List<Machine> serving = listReplicas(metadata, range, (_, replica) -> replica.isServing());
+        List<Machine> drifted =
+                listReplicas(metadata, range, (machine, replica) -> replica.isRestoring() && hasReportedDrift(machine));
+        boolean isContradicted = serving.size() == 1
+                && drifted.stream()
+                        .anyMatch(machine -> doChainsDiffer(metadata, range, List.of(serving.getFirst(), machine)));
+        return isContradicted ? serving.getFirst() : null;
+    }
+
+    private static boolean hasReportedDrift(Machine machine) {
+        return machine.getStatus().counters().get("drifted_base_replicas") > 0;
+    }
+
     private List<Machine> listServingOrDriftedReplicas(ClusterMetadata metadata, int range) {
+        return listReplicas(
+                metadata,
+                range,
+                (machine, replica) -> replica.isServing() || (machine.isSkipInjected() && replica.isRestoring()));
+    }
+
+    private List<Machine> listReplicas(
+            ClusterMetadata metadata, int range, BiPredicate<Machine, NodeStatus.Replica> isSelected) {
         return cluster.getMachines().stream()
                 .filter(machine -> {
                     NodeStatus status = machine.getStatus();
                     return status != null
                             && metadata.ranges().get(range).replicas().contains(status.nodeId())
                             && status.replicas().stream()
-                                    .anyMatch(replica -> replica.range() == range
-                                            && (replica.isServing()
-                                                    || (machine.isSkipInjected() && replica.isRestoring())));
+                                    .anyMatch(replica -> replica.range() == range && isSelected.test(machine, replica));
                 })
                 .toList();
     }
