@@ -26,6 +26,13 @@ final class RangeRecovery {
     /** A range whose only copies are one that skipped a write, serving or awaiting a snapshot, and {@code intactNodeId}. */
     private record Disagreement(int range, long intactNodeId) {}
 
+    private enum ChainComparison {
+        EQUAL,
+        DIFFERENT,
+        /** The change logs no longer overlap. */
+        TRIMMED
+    }
+
     RangeRecovery(SimulatedCluster cluster) {
         this.cluster = cluster;
         this.simulator = cluster.getSimulator();
@@ -103,7 +110,9 @@ final class RangeRecovery {
             List<Machine> copies = listServingOrDriftedReplicas(metadata, range);
             List<Machine> intact =
                     copies.stream().filter(machine -> !machine.isSkipInjected()).toList();
-            if (copies.size() == 2 && intact.size() == 1 && doChainsDiffer(metadata, range, copies)) {
+            if (copies.size() == 2
+                    && intact.size() == 1
+                    && compareChains(metadata, range, copies) == ChainComparison.DIFFERENT) {
                 return new Disagreement(range, intact.getFirst().getDisk().getNodeId());
             }
             Machine lastReplica = findContradictedLastReplica(metadata, range);
@@ -114,14 +123,15 @@ final class RangeRecovery {
         return null;
     }
 
-    /** Returns the range's only serving replica, if one with another chain has reported drift and awaits a snapshot. */
+    /** Returns the range's only serving replica, if one that has reported drift awaits a snapshot and may have another chain. */
     private @Nullable Machine findContradictedLastReplica(ClusterMetadata metadata, int range) {
         List<Machine> serving = listReplicas(metadata, range, (_, replica) -> replica.isServing());
         List<Machine> drifted =
                 listReplicas(metadata, range, (machine, replica) -> replica.isRestoring() && hasReportedDrift(machine));
         boolean isContradicted = serving.size() == 1
                 && drifted.stream()
-                        .anyMatch(machine -> doChainsDiffer(metadata, range, List.of(serving.getFirst(), machine)));
+                        .anyMatch(machine -> compareChains(metadata, range, List.of(serving.getFirst(), machine))
+                                != ChainComparison.EQUAL);
         return isContradicted ? serving.getFirst() : null;
     }
 
@@ -149,7 +159,7 @@ final class RangeRecovery {
                 .toList();
     }
 
-    private static boolean doChainsDiffer(ClusterMetadata metadata, int range, List<Machine> machines) {
+    private static ChainComparison compareChains(ClusterMetadata metadata, int range, List<Machine> machines) {
         RangeKeyspace keyspace = new RangeKeyspace(metadata.getLayout(), range);
         List<ChangeLog> changeLogs = machines.stream()
                 .map(machine -> new ChangeLog(machine.getDisk().getBaseStore(), keyspace))
@@ -161,7 +171,10 @@ final class RangeRecovery {
                 .orElseThrow();
         Long firstChain = changeLogs.getFirst().findChain(index);
         Long lastChain = changeLogs.getLast().findChain(index);
-        return firstChain != null && lastChain != null && !firstChain.equals(lastChain);
+        if (firstChain == null || lastChain == null) {
+            return ChainComparison.TRIMMED;
+        }
+        return firstChain.equals(lastChain) ? ChainComparison.EQUAL : ChainComparison.DIFFERENT;
     }
 
     private void overrideRange(int range, int epoch, long survivorId, boolean isForced) {
