@@ -67,3 +67,16 @@ copied snapshots for ten minutes, during which three of its peers kept 2.5 GB mo
 
 At 30,000 the acknowledged rate alternated between 25,000 and as little as 11,000 every 5 s; we have not looked for the cause. There was time for one long run,
 so we took 12,000. A mistake in our script killed all six nodes after the first steps; the long run used the same data and record after their restart.
+
+## The main run
+
+Write p99 of each minute, in ms: 19, 21, 18, 15, 16, 17, 16, 17, 17, 15, 13, 15, 22, 25, 22, 23, 24, 20, 76, 21, 22, 20, 18, 19, 18, 14, 15, 15, 16, 16.
+Over all 30 it was 19.46.
+
+Builds and tests used up to 7 of the machine's other cores, and steal time was 3 to 6% in minute 18. **We then asked for that work to stop, and it
+largely did from minute 21 on.** Had it continued, the run would probably have missed the limit. An idle machine may hold a higher rate.
+
+The client's longest safepoint took 9.9 ms, and all of them 0.4 s. Its heap after a major collection went from 580 to 682 MiB.
+
+Disk use went from 52.1 to 65.3 GB for 40.5 GB of rows. The separate machines under a limit stayed lower, with fewer writes for each row.
+In memory they wrote 29 and 33 KiB for each write, against 13 and 17 under the limit, by `write_bytes` in `/proc`. We have not found out why.
