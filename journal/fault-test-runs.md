@@ -58,3 +58,55 @@ shared eight cores with them, got about 100 refusals beside 2,756 answered view 
 | 78 | The view's proof was 1.3 to 4.8 s old. That is within `max_staleness`, so we infer `SERIAL` reads, which wait 1.3 s | Open. Admission slows writes only at a higher lag. The message no longer blames only a lost majority |
 | 22 | A row of a page with references [moved to another part](page-snapshots.md) while the view lagged | By design |
 | At least 5 | The read reached its deadline before a worker took it, and was reported as "1 waiting reads" | The message names the timeout |
+
+## Store format 3: commits b8c0463 to 38a7835
+
+The simulation does not run the real stores, so a tester that had not written the code extended that client for them. It adds large
+values that are equal within and across rows, or differ under one CRC32C; range deletions; and repeated, sliced and reversed pages of ten
+views. Six machines of 2 cores ran nodes of 512 MiB and 1 GiB, which `bench` saturated at times. Between two restarts under load, a
+node's view cache answered up to 82% of its reads, and its collector copied up to 630 MB.
+
+| Run | Data written, until SIGKILL, by | Commit | Faults and activities |
+| --- | --- | --- | --- |
+| A | Format 2 | be1177d, then f94ad14 | A build; power loss on all nodes |
+| B | Release 0.1.0 | f94ad14 | A kill during a build, a pause, an empty disk, drift and repair, a partition; power loss on one node, two racks and twice on all |
+| C | Format 2 | 0a08b6c | A build, a partition, a pause, an empty disk; power loss on one node, two racks and all |
+| D | Run C | 38a7835 | Power loss on two racks and on all nodes |
+
+| Method | Acknowledged writes | Checked reads | Violations |
+| --- | --- | --- | --- |
+| Own client, A | 223,126 | 231,708 | 0 |
+| Own client, B | 553,236 | 301,121 | 0 |
+| Own client, C | 406,247 | 367,594 | 0 |
+| Own client, D | 79,587 | 110,412 | 0 |
+| `bench` in A, B and C, seeds 330811 to 330813 | About 1,500,000 | 796,051 | 0 |
+| Chaos, be1177d, seed 330801, 20 rounds | 250,572 | 136,896 | 0 |
+| Chaos, f94ad14, seed 330802, 5 rounds | 558,504 | 65,980 | **A range had no leader for 180 s** |
+| Chaos, f94ad14, seed 330804, 20 rounds | 888,071 | 205,548 | 0 |
+| Chaos, cd77a84, seed 330805, 20 rounds | 543,656 | 189,573 | 0 |
+| Chaos, 0a08b6c, seed 330802 again, 20 rounds | 832,747 | 224,764 | 0 |
+| Chaos, 38a7835, seed 330806, 8 rounds of four faults | 185,882 | 52,533 | 0 |
+
+The client's counts include its requests to the old version. Seed 330804 used `projected` and one shard, and the other chaos runs `full` and two.
+`demo --seed 330803` passed on f94ad14.
+
+### What they found
+
+- **Data of release 0.1.0 did not open** on b8c0463 if a conditional write had not been applied. The stored outcome used the wire encoding of
+  `ReadResult`, which had gained two fields, and no fixture held such an outcome. f94ad14 and 67baa6e fixed it.
+- **A leader change delayed a dead voter's exclusion.** In seed 330802 a range's leader was killed. Its log shows a second leader change
+  about 2.4 s later, which restarted the 3 s timeout, so another replica's restart at 5.35 s left the range waiting. Since 48b849d, balancing
+  waits for the exclusion. The seed's second run chose other victims, so `ExclusionDelayTest` is the evidence for the fix. A slow
+  leader's handover or another election still restarts the timeout.
+- Open: while it migrated format 1, one node logged a warning because `compactAllFiles` raced a background compaction. It kept serving.
+
+### Whether the checker can fail
+
+| Injected error | Result |
+| --- | --- |
+| 21 kinds of edits to a history | All reported |
+| A build whose flushes do not update the view cache | 23,618 violations in 70 s |
+| Run B, with the reads between drift and repair included | 2 wrong answers, both from a damaged view |
+| A build that shares blob records by checksum alone | **Not reported.** The node detects the wrong cell, logs drift and fails the read |
+
+So the product can hide a storage error from clients, and we searched the node logs too. They show drift only after its injection in run B.
