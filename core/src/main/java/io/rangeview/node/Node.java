@@ -68,6 +68,14 @@ public final class Node {
         return shards.getFirst().getFaults();
     }
 
+    /** Reads the state of every shard from the calling thread, so only the single-threaded simulation may call it. */
+    public boolean hasUnresolvedMismatch(int range) {
+        return shards.stream()
+                .flatMap(shard -> shard.getReplicas().listReplicas().stream())
+                .filter(replica -> replica.getRange() == range)
+                .anyMatch(replica -> replica.getVerifier().hasUnresolvedMismatch());
+    }
+
     public CompletableFuture<NodeStatus> getLocalStatus() {
         NodeStatusBuilder builder = new NodeStatusBuilder(
                 environment, gate, shards.getFirst().getCounters(), metadataService.getMetadata());

@@ -67,7 +67,7 @@ public final class ChainVerifier {
     }
 
     /** Returns whether a voter has contradicted this replica and no other voter has confirmed it since. */
-    boolean hasUnresolvedMismatch() {
+    public boolean hasUnresolvedMismatch() {
         return mismatchIndex > verifiedIndex;
     }
 

@@ -140,6 +140,10 @@ final class Machine {
         process.getClock().setWallClockOffsetMicros(offsetMicros);
     }
 
+    boolean hasUnresolvedMismatch(int range) {
+        return isNodeStarted && node.hasUnresolvedMismatch(range);
+    }
+
     boolean isSkipInjected() {
         return isSkipInjected;
     }

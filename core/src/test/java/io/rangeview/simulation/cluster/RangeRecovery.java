@@ -128,7 +128,10 @@ final class RangeRecovery {
         List<Machine> serving = listReplicas(metadata, range, (_, replica) -> replica.isServing());
         List<Machine> drifted =
                 listReplicas(metadata, range, (machine, replica) -> replica.isRestoring() && hasReportedDrift(machine));
+        List<Machine> restoring = listReplicas(metadata, range, (_, replica) -> replica.isRestoring());
         boolean isContradicted = serving.size() == 1
+                && restoring.size() == 2
+                && serving.getFirst().hasUnresolvedMismatch(range)
                 && drifted.stream()
                         .anyMatch(machine -> compareChains(metadata, range, List.of(serving.getFirst(), machine))
                                 != ChainComparison.EQUAL);
