@@ -33,7 +33,9 @@ class ReplicaReconcilerTest {
                 new SimulatedProcess(network, SimulatedNetwork.getAddress(0), new SimulatedDisk(simulator, 1), 1);
         SimulatedProcess peer =
                 new SimulatedProcess(network, SimulatedNetwork.getAddress(1), new SimulatedDisk(simulator, 2), 1);
-        self.getTransport(0).setPeerAddresses(List.of(peer.getAddress()));
+        SimulatedProcess otherPeer =
+                new SimulatedProcess(network, SimulatedNetwork.getAddress(2), new SimulatedDisk(simulator, 3), 1);
+        self.getTransport(0).setPeerAddresses(List.of(peer.getAddress(), otherPeer.getAddress()));
         new ReplicaReconciler(
                         self.getShard(0), self.getTransport(0), service, _ -> group, slowNodeIds::contains, _ -> false)
                 .start();
