@@ -22,6 +22,10 @@ class ReplicaReconcilerTest {
     private static final List<Long> REPLICAS = List.of(1L, 2L, 3L);
     private static final List<Long> SWAPPED_REPLICAS = List.of(1L, 2L, 4L);
 
+    /** Node 3 never runs in these tests. */
+    private static final Membership THIRD_VOTER_EXCLUDED =
+            new Membership(1, REPLICAS, List.of(), List.of(), List.of(3L), List.of(3L));
+
     private final Simulator simulator = new Simulator(1);
     private final List<Long> slowNodeIds = new ArrayList<>();
     private final FakeLeader group = new FakeLeader();
@@ -33,9 +37,7 @@ class ReplicaReconcilerTest {
                 new SimulatedProcess(network, SimulatedNetwork.getAddress(0), new SimulatedDisk(simulator, 1), 1);
         SimulatedProcess peer =
                 new SimulatedProcess(network, SimulatedNetwork.getAddress(1), new SimulatedDisk(simulator, 2), 1);
-        SimulatedProcess otherPeer =
-                new SimulatedProcess(network, SimulatedNetwork.getAddress(2), new SimulatedDisk(simulator, 3), 1);
-        self.getTransport(0).setPeerAddresses(List.of(peer.getAddress(), otherPeer.getAddress()));
+        self.getTransport(0).setPeerAddresses(List.of(peer.getAddress()));
         new ReplicaReconciler(
                         self.getShard(0), self.getTransport(0), service, _ -> group, slowNodeIds::contains, _ -> false)
                 .start();
@@ -83,6 +85,7 @@ class ReplicaReconcilerTest {
 
     @Test
     void transfersLeadershipOnlyToASteadyReplicaAndNotRepeatedly() {
+        group.membership = THIRD_VOTER_EXCLUDED;
         publishPlacement(new RangePlacement(1, 0, REPLICAS, REPLICAS, null, 2));
         for (int second = 0; second < 10; second++) {
             group.arePeersCaughtUp = second % 2 == 0;
@@ -96,6 +99,7 @@ class ReplicaReconcilerTest {
 
     @Test
     void keepsLeadershipWhileThePreferredReplicaIsSlow() {
+        group.membership = THIRD_VOTER_EXCLUDED;
         group.arePeersCaughtUp = true;
         slowNodeIds.add(2L);
         publishPlacement(new RangePlacement(1, 0, REPLICAS, REPLICAS, null, 2));
@@ -103,6 +107,17 @@ class ReplicaReconcilerTest {
         assertThat(group.transferTargetIds).isEmpty();
         slowNodeIds.clear();
         simulator.runFor(Duration.ofSeconds(5));
+        assertThat(group.transferTargetIds).containsExactly(2L);
+    }
+
+    @Test
+    void keepsLeadershipUntilAnUnreachableVoterIsExcluded() {
+        group.arePeersCaughtUp = true;
+        publishPlacement(new RangePlacement(1, 0, REPLICAS, REPLICAS, null, 2));
+        simulator.runFor(Duration.ofSeconds(5));
+        assertThat(group.transferTargetIds).isEmpty();
+        group.membership = THIRD_VOTER_EXCLUDED;
+        simulator.runFor(Duration.ofSeconds(1));
         assertThat(group.transferTargetIds).containsExactly(2L);
     }
 
