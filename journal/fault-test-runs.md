@@ -110,3 +110,8 @@ The client's counts include its requests to the old version. Seed 330804 used `p
 | A build that shares blob records by checksum alone | **Not reported.** The node detects the wrong cell, logs drift and fails the read |
 
 So the product can hide a storage error from clients, and we searched the node logs too. They show drift only after its injection in run B.
+
+### Simulation of the same builds
+
+4,000 seeds from 6,000,000 on f94ad14 gave no wrong answer, but [two never recovered](simulation.md): `mixed` 6001085 and `drift` 6002630, both with `ledger`.
+1,500 seeds from 7,000,000 on df984c4 had no failure.
