@@ -8,10 +8,6 @@ import java.util.List;
 
 /** The arguments of {@link StoreReader#openIterator}. */
 public record Scan(byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
-    public static byte[] getSuccessor(byte[] key) {
-        return Arrays.copyOf(key, key.length + 1);
-    }
-
     public boolean isEmpty() {
         return Arrays.compareUnsigned(start, end) >= 0;
     }
@@ -22,12 +18,12 @@ public record Scan(byte[] start, byte[] end, boolean isReversed, boolean isBulkS
 
     /** Returns the part of this scan that follows {@code key}. */
     public Scan continueAfter(byte[] key) {
-        return isReversed ? withBounds(start, key) : withBounds(getSuccessor(key), end);
+        return isReversed ? withBounds(start, key) : withBounds(KeyRange.getSuccessor(key), end);
     }
 
     /** Returns the part of this scan that precedes {@code key}. */
     public Scan stopBefore(byte[] key) {
-        return isReversed ? withBounds(getSuccessor(key), end) : withBounds(start, key);
+        return isReversed ? withBounds(KeyRange.getSuccessor(key), end) : withBounds(start, key);
     }
 
     /** Returns the non-empty parts of this scan outside {@code ranges}, in the order of the scan. */

@@ -1,7 +1,7 @@
 package io.rangeview.storage.blob;
 
+import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
-import io.rangeview.storage.Scan;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.WriteSink;
 import io.rangeview.storage.rocks.RocksStore;
@@ -102,7 +102,7 @@ final class ReferenceIndex {
             while (nextStart == null && iterator.next()) {
                 cellCount++;
                 if (!visitor.test(iterator) || cellCount == MAX_CELLS_PER_SCAN) {
-                    nextStart = Scan.getSuccessor(iterator.getKey());
+                    nextStart = KeyRange.getSuccessor(iterator.getKey());
                 }
             }
         }

@@ -338,7 +338,7 @@ final class WriteBuffer {
             if (count < addresses.length) {
                 return;
             }
-            nextStart = Scan.getSuccessor(versions.copyKey(addresses[count - 1]));
+            nextStart = KeyRange.getSuccessor(versions.copyKey(addresses[count - 1]));
         }
     }
 }

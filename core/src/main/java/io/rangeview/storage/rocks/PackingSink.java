@@ -1,5 +1,6 @@
 package io.rangeview.storage.rocks;
 
+import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Scan;
 import io.rangeview.storage.StoreIterator;
@@ -57,7 +58,7 @@ final class PackingSink implements WriteSink {
 
     @Override
     public void delete(Family family, byte[] key) {
-        splitPacksAt(family, key, Scan.getSuccessor(key));
+        splitPacksAt(family, key, KeyRange.getSuccessor(key));
         target.delete(family, key);
     }
 

@@ -2,7 +2,7 @@ package io.rangeview.storage.rocks;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
-import io.rangeview.storage.Scan;
+import io.rangeview.schema.KeyRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,7 +35,7 @@ final class RecordPack {
     /** Returns an exclusive upper bound of the keys that may share a pack with {@code key}: those of its base range. */
     static byte[] getGroupEnd(byte[] key) {
         if (key.length <= GROUP_PREFIX_BYTES || key[GROUP_PREFIX_BYTES] == (byte) 0xFF) {
-            return Scan.getSuccessor(key);
+            return KeyRange.getSuccessor(key);
         }
         byte[] end = Arrays.copyOf(key, GROUP_PREFIX_BYTES + 1);
         end[GROUP_PREFIX_BYTES] = (byte) 0xFF;

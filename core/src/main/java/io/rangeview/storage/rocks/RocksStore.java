@@ -1,5 +1,6 @@
 package io.rangeview.storage.rocks;
 
+import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Backlog;
 import io.rangeview.storage.ChecksummedFile;
 import io.rangeview.storage.CorruptionException;
@@ -275,7 +276,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
 
     private static byte @Nullable [] findPackedValue(StoreReader reader, byte[] key) {
         try (StoreIterator iterator =
-                reader.openIterator(Family.CHANGE_LOG, key, Scan.getSuccessor(key), false, false)) {
+                reader.openIterator(Family.CHANGE_LOG, key, KeyRange.getSuccessor(key), false, false)) {
             return iterator.next() ? iterator.getValue() : null;
         }
     }
