@@ -11,23 +11,30 @@ import java.util.List;
  * neither a clock nor the network.
  *
  * <p>Encoding: {@code [formatVersion:1][timeMillis:8][list of nodeId:8][batch]}.
+ *
+ * @param formatVersion selects the rules by which the commands are applied. Releases up to 0.2.0 wrote 1
  */
-record MetadataEntry(long timeMillis, List<Long> unreachableNodeIds, CommandBatch batch) implements Encodable {
-    private static final int FORMAT_VERSION = 1;
+record MetadataEntry(int formatVersion, long timeMillis, List<Long> unreachableNodeIds, CommandBatch batch)
+        implements Encodable {
+    private static final int FORMAT_VERSION = 2;
+
+    MetadataEntry(long timeMillis, List<Long> unreachableNodeIds, CommandBatch batch) {
+        this(FORMAT_VERSION, timeMillis, unreachableNodeIds, batch);
+    }
 
     static MetadataEntry readFrom(ByteReader reader) {
         int formatVersion = reader.readByte();
-        if (formatVersion != FORMAT_VERSION) {
+        if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
             throw new DecodingException(
-                    "metadata entry format version must be " + FORMAT_VERSION + ", got " + formatVersion);
+                    "metadata entry format version must be from 1 to " + FORMAT_VERSION + ", got " + formatVersion);
         }
         return new MetadataEntry(
-                reader.readLong(), reader.readList(ByteReader::readLong), CommandBatch.readFrom(reader));
+                formatVersion, reader.readLong(), reader.readList(ByteReader::readLong), CommandBatch.readFrom(reader));
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeByte(FORMAT_VERSION).writeLong(timeMillis);
+        writer.writeByte(formatVersion).writeLong(timeMillis);
         writer.writeList(unreachableNodeIds, (nodeId, output) -> output.writeLong(nodeId));
         batch.writeTo(writer);
     }

@@ -113,9 +113,10 @@ public final class BatchApplier {
         return changes;
     }
 
-    /** A malformed entry is not drift: every replica has it, so no snapshot can help. */
+    /** Also selects the entry's format. A malformed entry is not drift: every replica has it, so no snapshot can help. */
     private Command decodeCommand(Entry entry) {
         try {
+            state.setEntryFormat(EntryFormat.readFormat(entry.payload()));
             return Command.decode(entry.payload(), state.getSchemaCache());
         } catch (DecodingException exception) {
             throw new IllegalStateException("entry " + entry.index() + " is malformed", exception);

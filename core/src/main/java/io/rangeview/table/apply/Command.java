@@ -13,8 +13,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The payload of a command entry in a range's Raft log: a tag byte, the leader's cluster time (8 bytes), and the fields.
- * Apply never reads another clock.
+ * The payload of a command entry in a range's Raft log: a byte with the {@link EntryFormat} and the tag, the leader's
+ * cluster time (8 bytes), and the fields. Apply never reads another clock.
  */
 public sealed interface Command {
     int WRITE_TAG = 1;
@@ -78,7 +78,7 @@ public sealed interface Command {
     static byte[] encodeWrite(
             long leaderTimeMicros, WriteId id, EncodedWrite write, @Nullable BitSet refusedViewRanges) {
         ByteWriter writer = new ByteWriter(MAX_HEADER_BYTES + write.payload().length);
-        writer.writeByte(refusedViewRanges == null ? WRITE_TAG : RESTRICTED_WRITE_TAG)
+        writer.writeByte(EntryFormat.CURRENT.encodeTag(refusedViewRanges == null ? WRITE_TAG : RESTRICTED_WRITE_TAG))
                 .writeLong(leaderTimeMicros);
         if (refusedViewRanges != null) {
             writer.writeBytes(refusedViewRanges.toByteArray());
@@ -123,7 +123,7 @@ public sealed interface Command {
             return write;
         }
         ByteReader reader = new ByteReader(payload);
-        int tag = reader.readByte();
+        int tag = EntryFormat.decodeTag(reader.readByte());
         long leaderTimeMicros = reader.readLong();
         return switch (tag) {
             case FINISH_BATCH_TAG -> new FinishBatch(leaderTimeMicros, reader.readVarLong());
@@ -139,7 +139,7 @@ public sealed interface Command {
     /** Decodes {@code payload} if {@link #encodeWrite} made it, and otherwise returns null. */
     static @Nullable Command findWrite(byte[] payload) {
         ByteReader reader = new ByteReader(payload);
-        int tag = reader.readByte();
+        int tag = EntryFormat.decodeTag(reader.readByte());
         long leaderTimeMicros = reader.readLong();
         return switch (tag) {
             case WRITE_TAG -> decodeWrite(leaderTimeMicros, null, reader);
@@ -160,6 +160,6 @@ public sealed interface Command {
     }
 
     private static ByteWriter startCommand(int tag, long leaderTimeMicros) {
-        return new ByteWriter().writeByte(tag).writeLong(leaderTimeMicros);
+        return new ByteWriter().writeByte(EntryFormat.CURRENT.encodeTag(tag)).writeLong(leaderTimeMicros);
     }
 }

@@ -44,6 +44,7 @@ public final class RangeState {
     private AppliedPosition position;
     private long chain;
     private long leaderTimeMicros;
+    private EntryFormat entryFormat = EntryFormat.CURRENT;
     private long changeLogBytes;
     private long checkpointIndex;
     private boolean needsCheckpoint = true;
@@ -252,6 +253,15 @@ public final class RangeState {
         largeColumns.removeDroppedTables(newSchema);
         isSchemaStored = false;
         needsCheckpoint = true;
+    }
+
+    /** Returns the format of the entry that is being applied. It is not stored. */
+    EntryFormat getEntryFormat() {
+        return entryFormat;
+    }
+
+    void setEntryFormat(EntryFormat format) {
+        entryFormat = format;
     }
 
     void setLeaderTimeMicros(long micros) {

@@ -97,15 +97,15 @@ class DataDirectoryTest {
     void marksADirectoryOfFormatVersion1AsVersion2() throws IOException {
         writeIdentityFile(1);
         assertThat(directory.loadIdentity(CLUSTER_ID).nodeId()).isEqualTo(founder.nodeId());
-        assertThat(Files.readAllBytes(path.resolve("identity"))).startsWith(0, 0, 0, 2);
+        assertThat(Files.readAllBytes(path.resolve("identity"))).startsWith(0, 0, 0, 3);
     }
 
     @Test
     void refusesALaterFormatVersionWithoutDistrustingTheData() throws IOException {
-        writeIdentityFile(3);
+        writeIdentityFile(4);
         assertThatThrownBy(() -> directory.loadIdentity(CLUSTER_ID))
                 .isInstanceOf(ConfigurationException.class)
-                .hasMessageContaining("format version 3");
+                .hasMessageContaining("format version 4");
     }
 
     @ParameterizedTest
