@@ -37,10 +37,13 @@ final class ConditionEvaluator {
     private final BaseTable table;
     private final byte[] partitionPrefix;
     private final long nowSeconds;
+    private final EntryFormat format;
     private final NavigableMap<byte[], VisibleRow> rows = new TreeMap<>(Arrays::compareUnsigned);
     private long readBytes;
 
-    ConditionEvaluator(RowBuffer buffer, BaseTable table, byte[] partitionPrefix, long leaderTimeMicros) {
+    ConditionEvaluator(
+            RowBuffer buffer, BaseTable table, byte[] partitionPrefix, long leaderTimeMicros, EntryFormat format) {
+        this.format = format;
         this.buffer = buffer;
         this.table = table;
         this.partitionPrefix = partitionPrefix;
@@ -94,7 +97,10 @@ final class ConditionEvaluator {
         CompositeType type = (CompositeType) column.type();
         int fieldIndex = (int) Values.decodeInteger(elementKey);
         byte[] field = value == null ? null : type.decodeFields(value).get(fieldIndex);
-        return compareValue(field, type.fieldTypes().get(fieldIndex), condition);
+        CqlType fieldType = type.fieldTypes().get(fieldIndex);
+        // A field is stored whole, so an empty collection in it is not null.
+        return compareValue(
+                field, format.isAtLeast(EntryFormat.FORMAT_4) ? fieldType.toFrozen() : fieldType, condition);
     }
 
     private static byte @Nullable [] findElement(CollectionType type, byte[] collection, byte[] key) {

@@ -140,7 +140,8 @@ final class WriteApplier {
         }
         byte[] partitionPrefix = RowKeys.encodePartitionPrefix(table.getTable(), write.partitionKey());
         if (write.conditions() != null) {
-            ReadResult currentRows = new ConditionEvaluator(buffer, table, partitionPrefix, command.leaderTimeMicros())
+            ReadResult currentRows = new ConditionEvaluator(
+                            buffer, table, partitionPrefix, command.leaderTimeMicros(), state.getEntryFormat())
                     .findFailure(write.conditions());
             if (currentRows != null) {
                 return new WriteOutcome(command.id(), null, currentRows);
