@@ -33,6 +33,10 @@ final class FakeDatabase {
             _ -> CompletableFuture.completedFuture(null);
     volatile Function<ReadRequest, CompletableFuture<ReadResult>> readHandler =
             _ -> CompletableFuture.completedFuture(new ReadResult(0, new byte[0], null, List.of()));
+    volatile ConditionResult conditionResult = ConditionResult.APPLIED;
+    /** Runs on each thread that reads a node's metadata. */
+    volatile Runnable metadataReadListener = () -> {};
+
     volatile boolean isMetadataGroupDown;
     /** A schema that is committed, but that the nodes see only after they refresh. */
     volatile Schema unseenSchema;
@@ -81,6 +85,7 @@ final class FakeDatabase {
 
         @Override
         public ClusterMetadata getMetadata() {
+            metadataReadListener.run();
             return metadata;
         }
 
@@ -121,7 +126,7 @@ final class FakeDatabase {
 
         @Override
         public CompletableFuture<ConditionResult> writeIf(PartitionWrite write) {
-            return write(write).thenApply(_ -> ConditionResult.APPLIED);
+            return write(write).thenApply(_ -> conditionResult);
         }
 
         @Override

@@ -23,6 +23,7 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,8 @@ final class InMemoryDatabase implements Database {
 
     List<String> readWarnings = List.of();
     int maxRowsPerRead = 3;
+    Instant clusterTime = QueryFixture.NOW;
+    long readResultBytes;
     int maxPendingCount;
     int refreshCount;
     int schemaBarrierCount;
@@ -118,7 +121,7 @@ final class InMemoryDatabase implements Database {
 
     @Override
     public OptionalLong findClusterTimeMicros() {
-        return isClockSynchronized ? OptionalLong.of(QueryFixture.NOW.toEpochMilli() * 1000) : OptionalLong.empty();
+        return isClockSynchronized ? OptionalLong.of(clusterTime.toEpochMilli() * 1000) : OptionalLong.empty();
     }
 
     @Override
@@ -273,6 +276,7 @@ final class InMemoryDatabase implements Database {
         KeyRange tokenRange = RowKeys.getKeyRange(table.id(), layout, layout.getRange(RowKeys.getToken(keys.start())));
         assertThat(tokenRange.intersect(keys)).isEqualTo(keys);
         ReadResult result = range.readRows(request, maxRowsPerRead, readWarnings);
+        readResultBytes += result.rows().length;
         readListener.run();
         return result;
     }

@@ -1,0 +1,66 @@
+package io.rangeview.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.query.api.QueryException;
+import io.rangeview.testing.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+
+/** Statements near a limit that must not be refused. */
+final class FalseRefusalTest {
+    private final QueryFixture fixture =
+            new QueryFixture("CREATE TABLE loads (id int PRIMARY KEY, depot int, origin text, destination text)");
+
+    @Test
+    @ExpectedFailure(message = "with id = 99 belongs to it")
+    void readThatEndsBeforeAnOversizedViewKeyIsAnswered() {
+        fixture.database.maxRowsPerRead = Integer.MAX_VALUE;
+        for (int id = 0; id < 40; id++) {
+            fixture.executeQuery("INSERT INTO loads (id, depot, origin) VALUES (%d, 1, 'a')".formatted(id));
+        }
+        fixture.executeQuery(
+                "INSERT INTO loads (id, depot, origin) VALUES (99, 1, '%s')".formatted("z".repeat(70_000)));
+        fixture.executeQuery("CREATE MATERIALIZED VIEW by_origin AS SELECT * FROM loads"
+                + " WHERE depot IS NOT NULL AND origin IS NOT NULL PRIMARY KEY (depot, origin, id)");
+
+        assertThat(fixture.selectValues("SELECT id FROM by_origin WHERE depot = 1 PER PARTITION LIMIT 30"))
+                .hasSize(30);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the partition key's size in bytes is 80006")
+    void compositeViewKeyIsReadableUnlessItsWriteIsRefused() {
+        fixture.executeQuery("CREATE MATERIALIZED VIEW by_route AS SELECT * FROM loads"
+                + " WHERE origin IS NOT NULL AND destination IS NOT NULL PRIMARY KEY ((origin, destination), id)");
+        String name = "a".repeat(40_000);
+
+        try {
+            fixture.executeQuery(
+                    "INSERT INTO loads (id, origin, destination) VALUES (1, '%s', '%s')".formatted(name, name));
+        } catch (QueryException refusal) {
+            assertThat(refusal.getKind()).isEqualTo(QueryException.Kind.INVALID);
+            return;
+        }
+
+        assertThat(fixture.selectValues(
+                        "SELECT id FROM by_route WHERE origin = '%s' AND destination = '%s'".formatted(name, name)))
+                .containsExactly(1);
+    }
+
+    @Test
+    @ExpectedFailure(message = "range deletes of one partition in 10 days")
+    void rangeDeleteRepeatedWithFallingTimestampsCountsOnce() {
+        fixture.executeQuery("CREATE TABLE labels (depot int, label text, PRIMARY KEY (depot, label))");
+        fixture.executeQuery("INSERT INTO labels (depot, label) VALUES (1, 'z')");
+        // Long bounds reach the limit on their bytes after 70 tombstones, instead of that on their number after 10,000.
+        String range = "label > '%s' AND label < '%s'".formatted("a".repeat(60_000), "b".repeat(60_000));
+
+        for (int timestamp = 80; timestamp > 0; timestamp--) {
+            fixture.executeQuery(
+                    "DELETE FROM labels USING TIMESTAMP %d WHERE depot = 1 AND %s".formatted(timestamp, range));
+        }
+        fixture.executeQuery("DELETE FROM labels WHERE depot = 1 AND label > 'y'");
+
+        assertThat(fixture.selectRows("SELECT label FROM labels")).isEmpty();
+    }
+}

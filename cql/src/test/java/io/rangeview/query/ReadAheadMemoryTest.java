@@ -1,0 +1,47 @@
+package io.rangeview.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.query.api.PreparedStatement;
+import io.rangeview.query.api.QueryOptions;
+import io.rangeview.query.api.QueryResult;
+import io.rangeview.schema.Values;
+import io.rangeview.testing.ExpectedFailure;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class ReadAheadMemoryTest {
+    private static final int SMALL_ROW_COUNT = 32;
+    private static final int ROW_COUNT = 64;
+    private static final int LARGE_ROW_BYTES = 1 << 20;
+    private static final long RESULT_MEMORY_BYTES = 4L * LARGE_ROW_BYTES;
+
+    @Test
+    @ExpectedFailure(message = "[bytes read for one page]")
+    void readAheadAfterSmallRowsStaysNearTheResultMemory() {
+        QueryFixture fixture =
+                new QueryFixture("CREATE TABLE photos (depot int, id int, photo blob, PRIMARY KEY (depot, id))");
+        PreparedStatement insert = fixture.prepareStatement("INSERT INTO photos (depot, id, photo) VALUES (1, ?, ?)");
+        for (int id = 0; id < ROW_COUNT; id++) {
+            fixture.executePrepared(
+                    insert, Values.encodeInt(2 * id), new byte[id < SMALL_ROW_COUNT ? 1 : LARGE_ROW_BYTES]);
+        }
+        QueryProcessor processor = new QueryProcessor(fixture.database, List.of(), true, fixture, RESULT_MEMORY_BYTES);
+        // Consecutive ids would be merged into one key range.
+        String ids = IntStream.range(0, ROW_COUNT)
+                .mapToObj(id -> Integer.toString(2 * id))
+                .collect(Collectors.joining(", "));
+
+        QueryResult page = fixture.waitForResult(processor.executeQuery(
+                "SELECT photo FROM photos WHERE depot = 1 AND id IN (" + ids + ")",
+                QueryOptions.DEFAULT.withPage(ROW_COUNT, null),
+                fixture.client));
+
+        assertThat(((QueryResult.Rows) page).rowCount()).isBetween(SMALL_ROW_COUNT, SMALL_ROW_COUNT + 6);
+        assertThat(fixture.database.readResultBytes)
+                .as("bytes read for one page")
+                .isLessThan(3 * RESULT_MEMORY_BYTES);
+    }
+}
