@@ -139,7 +139,10 @@ public final class Schema {
         return withTables(newTables);
     }
 
-    /** Returns the next version, with {@code newType} added to its keyspace or replaced wherever it is used. */
+    /**
+     * Returns the next version, with {@code newType} added to its keyspace or replaced wherever it is used. {@link
+     * StagedTables} keep the types of their backup, which the restore compares with the schema's when it publishes them.
+     */
     public Schema withUserType(UserType newType) {
         List<Keyspace> newKeyspaces = new ArrayList<>();
         for (Keyspace keyspace : keyspaces) {
@@ -152,7 +155,9 @@ public final class Schema {
         }
         return withContent(
                 newKeyspaces,
-                tables.stream().map(table -> table.withUserType(newType)).toList());
+                tables.stream()
+                        .map(table -> StagedTables.isStaged(table) ? table : table.withUserType(newType))
+                        .toList());
     }
 
     /** Returns the next version, whose {@link #nextTableId} is above every id in {@code newTables}. */

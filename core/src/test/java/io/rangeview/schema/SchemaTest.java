@@ -41,6 +41,20 @@ class SchemaTest {
     }
 
     @Test
+    void keepsTheTypesOfAStagedTableWhenATypeOfTheSameNameIsCreated() {
+        UserType restoredType =
+                new UserType("library", "point", List.of("x", "y"), List.of(ScalarType.INT, ScalarType.INT), false);
+        Table stagedTable = BASE_TABLE
+                .withColumns(List.of(ID, new Column(1, "location", restoredType, ColumnKind.REGULAR, false)))
+                .withName(StagedTables.getKeyspaceName(7), "1");
+
+        Schema schema = SCHEMA.withTables(List.of(stagedTable))
+                .withUserType(new UserType("library", "point", List.of("x"), List.of(ScalarType.INT), false));
+
+        assertThat(schema.tables()).containsExactly(stagedTable);
+    }
+
+    @Test
     void replacesUserTypeWhereverItIsNestedAndKeepsItThroughJson() {
         UserType point = new UserType("library", "Point", List.of("x"), List.of(ScalarType.INT), false);
         UserType widerPoint =
