@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotSender implements TransferEndpoint.SourceFactory {
     private static final long REQUESTER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** The changed rows of this many snapshots, which a shard may serve at once, take the memory of one queue. */
+    private static final int SNAPSHOTS_PER_QUEUE = 4;
+
     private final ReplicaEnvironment environment;
     private final IntFunction<@Nullable BaseReplica> replicaFinder;
 
@@ -140,7 +143,10 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
         private SnapshotChunk readNextChunk(RangeScan openedScan) {
             if (chunker == null) {
                 chunker = new SnapshotChunker(
-                        openedScan, request, environment.faults().getChunkSize(CHUNK_BYTES));
+                        openedScan,
+                        request,
+                        environment.faults().getChunkSize(CHUNK_BYTES),
+                        environment.queueBytes() / SNAPSHOTS_PER_QUEUE);
             }
             return chunker.readChunk();
         }

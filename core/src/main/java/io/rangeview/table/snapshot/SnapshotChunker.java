@@ -25,11 +25,12 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotChunker {
     private static final int CHECKED_BYTES_PER_CHUNK = 16 << 20;
 
-    /** The changes of up to this many rows, in about 30 MB, are merged before any is sent. */
-    private static final int MAX_CHANGED_ROWS = 250_000;
+    /** The heap that an entry of {@link #changedRows} takes besides its key's bytes. */
+    private static final int CHANGED_ROW_OVERHEAD_BYTES = 64;
 
     private final RangeScan scan;
     private final int chunkBytes;
+    private final long maxChangedRowBytes;
 
     /** The request's base if this snapshot's change log continues it, and otherwise null. */
     private final @Nullable SnapshotBase base;
@@ -42,6 +43,7 @@ public final class SnapshotChunker {
     private Stage stage;
     private byte[] nextKey = new byte[0];
     private long nextChangeLogIndex;
+    private long changedRowBytes;
 
     private enum Stage {
         CHECKING,
@@ -50,10 +52,16 @@ public final class SnapshotChunker {
         LAST_CHANGED_ROWS
     }
 
-    /** It blocks on the disk. */
-    public SnapshotChunker(RangeScan scan, SnapshotRequest request, int chunkBytes) {
+    /**
+     * It blocks on the disk.
+     *
+     * @param maxChangedRowBytes the memory in which the changes of rows are merged before any is sent. The keys of one
+     *     chunk of the change log can exceed it
+     */
+    public SnapshotChunker(RangeScan scan, SnapshotRequest request, int chunkBytes, long maxChangedRowBytes) {
         this.scan = scan;
         this.chunkBytes = chunkBytes;
+        this.maxChangedRowBytes = maxChangedRowBytes;
         this.base = isContinuable(scan, request.base()) ? request.base() : null;
         if (base == null) {
             mode = SnapshotChunk.Mode.FULL;
@@ -77,7 +85,7 @@ public final class SnapshotChunker {
             case CHECKING -> checkRows();
             case ROWS -> readRows(rows);
             case CHANGE_LOG -> {
-                if (changedRows.size() >= MAX_CHANGED_ROWS) {
+                if (changedRowBytes > maxChangedRowBytes) {
                     readChangedRows(rows);
                 } else if (!readChangeLog(records)) {
                     stage = Stage.LAST_CHANGED_ROWS;
@@ -152,9 +160,17 @@ public final class SnapshotChunker {
                 index++) {
             for (RowChange change : record.getEntry(index).rowChanges()) {
                 if (endKey == null || Arrays.compareUnsigned(change.rowKey(), endKey) < 0) {
-                    changedRows.merge(change.rowKey(), change.largeColumns(), ColumnMask::addColumns);
+                    addChangedRow(change);
                 }
             }
+        }
+    }
+
+    private void addChangedRow(RowChange change) {
+        int oldRowCount = changedRows.size();
+        changedRows.merge(change.rowKey(), change.largeColumns(), ColumnMask::addColumns);
+        if (changedRows.size() > oldRowCount) {
+            changedRowBytes += CHANGED_ROW_OVERHEAD_BYTES + change.rowKey().length;
         }
     }
 
@@ -163,6 +179,7 @@ public final class SnapshotChunker {
         while (byteCount < chunkBytes && !changedRows.isEmpty()) {
             Map.Entry<byte[], ColumnMask> changedRow = changedRows.pollFirstEntry();
             byte[] key = changedRow.getKey();
+            changedRowBytes -= CHANGED_ROW_OVERHEAD_BYTES + key.length;
             byte[] record = scan.getSnapshot().get(Family.ROWS, key);
             List<Cell> cells = BaseRow.decodeLiveCells(record).cells();
             List<Integer> largeColumnIds = scan.getState().getLargeColumns().getColumnIds(RowKeys.getTableId(key));

@@ -95,7 +95,8 @@ final class SnapshotWriterTest {
         SimulatedStore store = new SimulatedStore(new SplittableRandom(1));
         try (RangeScan scan = RangeScan.open(driftedSource, TestRange.KEYSPACE).orElseThrow()) {
             createWriter(store)
-                    .storeChunk(new SnapshotChunker(scan, new SnapshotRequest(0, 0, 1, false, null), 1).readChunk());
+                    .storeChunk(new SnapshotChunker(scan, new SnapshotRequest(0, 0, 1, false, null), 1, Long.MAX_VALUE)
+                            .readChunk());
         }
 
         SnapshotWriter writer = storeChunks(source, store, Integer.MAX_VALUE);
@@ -152,7 +153,7 @@ final class SnapshotWriterTest {
     private static List<SnapshotChunk> readChunks(SimulatedStore source, SnapshotBase base) {
         List<SnapshotChunk> chunks = new ArrayList<>();
         try (RangeScan scan = RangeScan.open(source, TestRange.KEYSPACE).orElseThrow()) {
-            var chunker = new SnapshotChunker(scan, new SnapshotRequest(0, 0, 1, false, base), 1);
+            var chunker = new SnapshotChunker(scan, new SnapshotRequest(0, 0, 1, false, base), 1, Long.MAX_VALUE);
             do {
                 chunks.add(chunker.readChunk());
             } while (!chunks.getLast().isLast());

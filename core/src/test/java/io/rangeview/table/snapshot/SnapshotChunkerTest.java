@@ -38,7 +38,7 @@ final class SnapshotChunkerTest {
         var base = SnapshotBase.ofIntactReplica(laggingState.getPosition().index(), laggingState.getChain());
         try (RangeScan scan =
                 RangeScan.open(range.baseStore, TestRange.KEYSPACE).orElseThrow()) {
-            var chunker = new SnapshotChunker(scan, new SnapshotRequest(0, 0, 1, false, base), 1000);
+            var chunker = new SnapshotChunker(scan, new SnapshotRequest(0, 0, 1, false, base), 1000, Long.MAX_VALUE);
             SnapshotChunk chunk;
             do {
                 chunk = chunker.readChunk();
@@ -54,6 +54,34 @@ final class SnapshotChunkerTest {
             assertThat(TestRange.dumpFamily(laggingStore, family))
                     .isEqualTo(TestRange.dumpFamily(range.baseStore, family));
         }
+    }
+
+    @Test
+    void limitsTheBytesOfTheKeysThatItHasReadAndNotSent() {
+        TestRange range = new TestRange();
+        RangeState laggingState = RangeState.load(range.baseStore, TestRange.KEYSPACE);
+        for (int stop = 0; stop < 500; stop++) {
+            range.write(WriteTimestamp.NONE, TestRange.update(stop, TestRange.NOTE, "x"));
+        }
+        int maxKeyCount = 50;
+        long maxBytes = (long) maxKeyCount * TestRange.getRowKey(0).length;
+
+        int recordCount = 0;
+        int rowCount = 0;
+        var base = SnapshotBase.ofIntactReplica(laggingState.getPosition().index(), laggingState.getChain());
+        try (RangeScan scan =
+                RangeScan.open(range.baseStore, TestRange.KEYSPACE).orElseThrow()) {
+            var chunker = new SnapshotChunker(scan, new SnapshotRequest(0, 0, 1, false, base), 1, maxBytes);
+            SnapshotChunk chunk;
+            do {
+                chunk = chunker.readChunk();
+                recordCount += chunk.changeLogRecords().size();
+                rowCount += chunk.rows().size();
+                assertThat(recordCount - rowCount).isLessThanOrEqualTo(maxKeyCount);
+            } while (!chunk.isLast());
+        }
+
+        assertThat(rowCount).isEqualTo(500);
     }
 
     @Test
@@ -80,7 +108,8 @@ final class SnapshotChunkerTest {
         List<Long> lastIndexes = new ArrayList<>();
         try (RangeScan scan =
                 RangeScan.open(range.baseStore, TestRange.KEYSPACE).orElseThrow()) {
-            SnapshotChunker chunker = new SnapshotChunker(scan, new SnapshotRequest(0, 0, 1, false, null), 1);
+            SnapshotChunker chunker =
+                    new SnapshotChunker(scan, new SnapshotRequest(0, 0, 1, false, null), 1, Long.MAX_VALUE);
             SnapshotChunk chunk;
             do {
                 chunk = chunker.readChunk();
