@@ -49,15 +49,13 @@ record ReferenceHandler(ReadThrottle readThrottle) {
                 replica.isPlanStale(viewRead.tableId(), viewRead.schemaVersion())
                         ? new Reply.Failure(RequestException.createStaleSchema(viewRead.tableId()))
                         : reply);
-        RangeSchema schema = replica.getSchema();
-        ViewFunction view = schema.findView(viewRead.tableId());
-        if (view == null) {
-            checkedCallback.accept(
-                    Reply.createUnavailable("its replica lacks schema version " + viewRead.schemaVersion()));
-            return;
-        }
         ReadThrottle.Read read = readThrottle.createRead(viewRead, deadlineNanos, callback);
         Function<StoreReader, Reply> reader = snapshot -> {
+            RangeSchema schema = replica.getLatestSchema();
+            ViewFunction view = schema.findView(viewRead.tableId());
+            if (view == null) {
+                return Reply.createUnavailable("its replica lacks schema version " + viewRead.schemaVersion());
+            }
             try {
                 return new Reply.Success(
                         read.countResult(ReferencingRow.readCurrentRow(snapshot, view, request.baseKey(), viewRead)));

@@ -116,6 +116,14 @@ public final class BaseReplica {
         return schema;
     }
 
+    /**
+     * Returns a schema that is at least as new as every store snapshot opened before this call, and so can decode its
+     * values. Any thread may call this.
+     */
+    public RangeSchema getLatestSchema() {
+        return state.getSchema();
+    }
+
     /** Returns whether the table or view was dropped in the store, or is about to be. Any thread may call this. */
     public boolean isDropped(int tableId) {
         return isPlanStale(tableId, Long.MAX_VALUE);

@@ -26,9 +26,10 @@ import org.jspecify.annotations.Nullable;
  * ends with the base partition prefix. So it does if the view adds omitted fields to such a column ({@link PartitionKeys}),
  * because a base table of format 1 can have a partition for each encoding.
  *
- * <p>The function is the same at every schema version, so a task may apply it to rows of a later one. That is why a
- * {@code SELECT *} view takes every stored cell, and not those of the columns that it has now. For the same reason, a view
- * keeps its id across a change of {@link Table#formatVersion} only if both versions derive the same from all its rows.
+ * <p>The function of a later schema version derives the same from the same row. That is why a {@code SELECT *} view
+ * takes every stored cell, and not those of the columns that it has now. For the same reason, a view keeps its id across a
+ * change of {@link Table#formatVersion} only if both versions derive the same from all its rows. The function of an
+ * earlier version cannot decode a field that a user type has gained, so a reader takes it after opening its snapshot.
  */
 public final class ViewFunction {
     /** The longest value of a key column. A base row with a longer one has an {@link OmittedRow}, or in version 1 no row. */
@@ -92,7 +93,7 @@ public final class ViewFunction {
         ValueLoader loader = input.loader;
         List<byte[]> partitionKey = loadKeyValues(view.partitionKey(), row, loader);
         List<byte[]> clustering = partitionKey == null ? null : loadKeyValues(view.clusteringKey(), row, loader);
-        if (partitionKey == null || clustering == null || !filter.matchesRow(row, loader)) {
+        if (partitionKey == null || clustering == null || !matchesFilter(row, loader)) {
             return null;
         }
         partitionKey = toCanonicalKey(partitionKey);
@@ -137,6 +138,14 @@ public final class ViewFunction {
             }
         }
         return false;
+    }
+
+    private boolean matchesFilter(BaseRow row, ValueLoader loader) {
+        try {
+            return filter.matchesRow(row, loader);
+        } catch (InvalidValueException exception) {
+            throw new DriftException("a stored value that the view filters is invalid: " + exception.getMessage());
+        }
     }
 
     private List<byte[]> toCanonicalKey(List<byte[]> partitionKey) {

@@ -29,13 +29,11 @@ final class CatchUpReader {
     private static final long MAX_CHUNK_BYTES = 4 << 20;
     private static final int SCANNED_ENTRIES_PER_CHUNK_ROW = 32;
 
-    /** At about 200 bytes a pending row, a reader holds up to 13 MB. */
-    private static final int PENDING_ROWS_PER_CHUNK_ROW = 64;
-
     private final RangeKeyspace keyspace;
-    private final ViewFunction view;
+    private final int viewId;
     private final BitSet viewRanges;
     private final int maxChunkRows;
+    private final long maxPendingBytes;
     private PendingRows pendingRows;
     private FeedPosition position;
 
@@ -49,15 +47,22 @@ final class CatchUpReader {
     enum NoChunk implements Result {
         /** The scan of the change log has not reached the snapshot's index. The next read continues it. */
         SCANNING,
-        CHANGE_LOG_TRIMMED
+        CHANGE_LOG_TRIMMED,
+        VIEW_DROPPED
     }
 
     CatchUpReader(
-            RangeKeyspace keyspace, ViewFunction view, BitSet viewRanges, FeedPosition position, int maxChunkRows) {
+            RangeKeyspace keyspace,
+            int viewId,
+            BitSet viewRanges,
+            FeedPosition position,
+            int maxChunkRows,
+            long maxPendingBytes) {
         this.keyspace = keyspace;
-        this.view = view;
+        this.viewId = viewId;
         this.viewRanges = (BitSet) viewRanges.clone();
         this.maxChunkRows = maxChunkRows;
+        this.maxPendingBytes = maxPendingBytes;
         this.position = position;
         this.pendingRows = createPendingRows();
     }
@@ -70,27 +75,28 @@ final class CatchUpReader {
     }
 
     /**
-     * Reads the next chunk, which always moves the cursor if any entry follows it.
+     * Reads the next chunk. It moves the cursor if any entry follows it, unless a limit in bytes ends it first.
      *
+     * @param view from a schema that is at least as new as {@code snapshot}
      * @param baseLargeColumnIds the base table's columns that have held a large cell up to the feed's high-water mark
      */
-    Result readChunk(StoreReader snapshot, List<Integer> baseLargeColumnIds) {
+    Result readChunk(StoreReader snapshot, ViewFunction view, List<Integer> baseLargeColumnIds) {
         ChangeLog changeLog = new ChangeLog(snapshot, keyspace);
         ChangeLogRecord lastRecord = changeLog.findLastRecord();
         long endIndex = pendingRows.getScannedIndex() + (long) maxChunkRows * SCANNED_ENTRIES_PER_CHUNK_ROW;
         boolean isReachable = changeLog.visitEntries(pendingRows.getScannedIndex(), (index, changes) -> {
             pendingRows.addEntry(index, changes);
-            return index < endIndex;
+            return index < endIndex && !pendingRows.hasTooManyRemovedKeys();
         });
         if (!isReachable || lastRecord == null) {
             return NoChunk.CHANGE_LOG_TRIMMED;
         }
-        if (pendingRows.getScannedIndex() < lastRecord.getLastIndex()) {
-            return NoChunk.SCANNING;
-        }
         List<Integer> largeColumnIds =
                 baseLargeColumnIds.stream().filter(view::copiesLargeCell).toList();
-        List<RowMutation> mutations = readRows(snapshot, largeColumnIds);
+        if (pendingRows.getScannedIndex() < lastRecord.getLastIndex()) {
+            return pendingRows.hasTooManyRemovedKeys() ? deleteRemovedKeys(largeColumnIds) : NoChunk.SCANNING;
+        }
+        List<RowMutation> mutations = readRows(snapshot, view, largeColumnIds);
         position = new FeedPosition(
                 SegmentState.COMPLETE,
                 pendingRows.getCursor(),
@@ -104,29 +110,50 @@ final class CatchUpReader {
     }
 
     private PendingRows createPendingRows() {
-        return new PendingRows(view.getView().id(), viewRanges, position, maxChunkRows * PENDING_ROWS_PER_CHUNK_ROW);
+        return new PendingRows(viewId, viewRanges, position, maxPendingBytes);
     }
 
-    /** Ends between two entries, since the cursor cannot name a part of one. */
-    private List<RowMutation> readRows(StoreReader snapshot, List<Integer> largeColumnIds) {
+    /** Returns a chunk that keeps the cursor. Its rows stay pending, so one that has returned to a deleted key follows whole. */
+    private Chunk deleteRemovedKeys(List<Integer> largeColumnIds) {
+        if (pendingRows.getScannedIndex() > position.highWaterMark()) {
+            position = new FeedPosition(
+                    SegmentState.COMPLETE,
+                    position.cursor(),
+                    pendingRows.getScannedIndex(),
+                    pendingRows.getScannedChain(),
+                    null);
+        }
+        return new Chunk(
+                position,
+                pendingRows.takeRemovedKeys().stream()
+                        .map(key -> RowMutation.createDelete(key, largeColumnIds))
+                        .toList());
+    }
+
+    /**
+     * Prefers to end between two entries, since the cursor cannot name a part of one. But an entry's rows can have grown
+     * to any total size since, so the byte limit ends a chunk anywhere, and the cursor then stays before that entry.
+     */
+    private List<RowMutation> readRows(StoreReader snapshot, ViewFunction view, List<Integer> largeColumnIds) {
         List<RowMutation> mutations = new ArrayList<>();
         long byteCount = 0;
         int rowCount = 0;
         while (!pendingRows.isEmpty()) {
             PendingRows.Row row = pendingRows.removeFirstRow();
-            for (RowMutation mutation : readRow(snapshot, row, largeColumnIds)) {
+            for (RowMutation mutation : readRow(snapshot, view, row, largeColumnIds)) {
                 mutations.add(mutation);
                 byteCount += mutation.getByteCount();
             }
-            boolean isFull = ++rowCount >= maxChunkRows || byteCount >= MAX_CHUNK_BYTES;
-            if (isFull && pendingRows.getCursor() >= row.firstIndex) {
+            boolean isEntryComplete = pendingRows.getCursor() >= row.firstIndex;
+            if (byteCount >= MAX_CHUNK_BYTES || (++rowCount >= maxChunkRows && isEntryComplete)) {
                 break;
             }
         }
         return mutations;
     }
 
-    private List<RowMutation> readRow(StoreReader snapshot, PendingRows.Row row, List<Integer> largeColumnIds) {
+    private List<RowMutation> readRow(
+            StoreReader snapshot, ViewFunction view, PendingRows.Row row, List<Integer> largeColumnIds) {
         ValueLoader loader = ValueLoader.forStoredRow(snapshot, row.baseKey);
         ViewRow viewRow = row.isPresent
                 ? view.deriveRow(row.baseKey, BaseRow.decodeLiveCells(snapshot.get(Family.ROWS, row.baseKey)), loader)

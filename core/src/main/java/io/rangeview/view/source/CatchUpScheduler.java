@@ -42,13 +42,14 @@ final class CatchUpScheduler {
     /** About 10 s of a busy range: a feed that is further behind has stopped serving reads anyway. */
     private static final int MAX_FOREGROUND_ENTRIES = 2048;
 
-    /** Bounds the memory of the readers' pending rows. */
+    /** The readers have equal shares of the memory for pending rows. */
     private static final int MAX_READERS = 8;
 
     private static final long STALLED_READER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final SourceEnvironment environment;
     private final FeedControl control;
+    private final int maxReaderBytes;
     private final NavigableMap<Priority, OutgoingFeed> waitingFeeds = new TreeMap<>(
             Comparator.comparingLong(Priority::missingEntryCount).thenComparingLong(Priority::arrivalNumber));
     private final Map<OutgoingFeed, Priority> prioritiesByFeed = new HashMap<>();
@@ -59,9 +60,11 @@ final class CatchUpScheduler {
 
     private record Priority(long missingEntryCount, long arrivalNumber) {}
 
-    CatchUpScheduler(SourceEnvironment environment, FeedControl control) {
+    /** {@code maxPendingBytes} limits the pending rows of all readers together. */
+    CatchUpScheduler(SourceEnvironment environment, FeedControl control, long maxPendingBytes) {
         this.environment = environment;
         this.control = control;
+        this.maxReaderBytes = Math.toIntExact(maxPendingBytes / MAX_READERS);
         this.dispatcher = new CoalescedTask(environment.runtime().loop(), this::startReads);
     }
 
@@ -124,11 +127,15 @@ final class CatchUpScheduler {
 
     private void startRead(OutgoingFeed feed) {
         BaseReplica replica = feed.getReplica();
-        ViewFunction view = requireNonNull(replica.getSchema().findView(feed.getViewId()));
-        CatchUpReader reader = getOrCreateReader(feed, view);
-        List<Integer> largeColumnIds = replica.getLargeColumnIds(view.getBaseTableId());
+        CatchUpReader reader = getOrCreateReader(feed);
+        int tableId =
+                requireNonNull(replica.getSchema().findView(feed.getViewId())).getBaseTableId();
+        List<Integer> largeColumnIds = replica.getLargeColumnIds(tableId);
         runningChunkCount++;
-        Function<StoreReader, CatchUpReader.Result> read = snapshot -> reader.readChunk(snapshot, largeColumnIds);
+        Function<StoreReader, CatchUpReader.Result> read = snapshot -> {
+            ViewFunction view = replica.getLatestSchema().findView(feed.getViewId());
+            return view == null ? CatchUpReader.NoChunk.VIEW_DROPPED : reader.readChunk(snapshot, view, largeColumnIds);
+        };
         if (countMissingEntries(feed) <= MAX_FOREGROUND_ENTRIES) {
             replica.readSnapshot(environment.runtime().foregroundWorkers(), read, result -> handleResult(feed, result));
         } else {
@@ -151,15 +158,16 @@ final class CatchUpScheduler {
         return mutations.stream().mapToLong(RowMutation::getByteCount).sum();
     }
 
-    private CatchUpReader getOrCreateReader(OutgoingFeed feed, ViewFunction view) {
+    private CatchUpReader getOrCreateReader(OutgoingFeed feed) {
         CatchUpReader reader = readersByFeed.get(feed);
         if (reader == null || !reader.continuesFrom(feed.getViewRanges(), feed.getPosition())) {
             reader = new CatchUpReader(
                     feed.getReplica().getKeyspace(),
-                    view,
+                    feed.getViewId(),
                     feed.getViewRanges(),
                     feed.getPosition(),
-                    environment.faults().getChunkSize(CatchUpReader.MAX_CHUNK_ROWS));
+                    environment.faults().getChunkSize(CatchUpReader.MAX_CHUNK_ROWS),
+                    environment.faults().getChunkSize(maxReaderBytes));
             readersByFeed.put(feed, reader);
         }
         return reader;
@@ -173,7 +181,7 @@ final class CatchUpScheduler {
             sendOnceVerified(feed, chunk);
         } else if (result == CatchUpReader.NoChunk.CHANGE_LOG_TRIMMED) {
             rejectFeed(feed, RejectionCause.CHANGE_LOG_TRIMMED);
-        } else if (result == null || feed.getStage() == OutgoingFeed.Stage.CLOSED) {
+        } else if (result != CatchUpReader.NoChunk.SCANNING || feed.getStage() == OutgoingFeed.Stage.CLOSED) {
             rejectFeed(feed, RejectionCause.UNAVAILABLE);
         } else {
             addFeed(feed);

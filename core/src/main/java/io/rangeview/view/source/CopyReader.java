@@ -3,6 +3,7 @@ package io.rangeview.view.source;
 import io.rangeview.metrics.Counters;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.StoreReader;
+import io.rangeview.table.apply.RangeSchema;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.RangeKeyspace;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +36,6 @@ final class CopyReader {
     private final RangeKeyspace keyspace;
     private final KeyRange tableKeys;
     private final List<Destination> destinations;
-    private final List<ViewFunction> views;
     private final Counters counters;
     private final long[] shareBytes;
     private final int chunkBytes;
@@ -44,7 +45,7 @@ final class CopyReader {
     private long rowCount;
 
     /** One feed's share of the chunk: the rows of {@code viewRanges} from base keys of at least {@code startKey}. */
-    record Destination(ViewFunction view, BitSet viewRanges, byte[] startKey, List<RowMutation> mutations) {}
+    record Destination(int viewId, BitSet viewRanges, byte[] startKey, List<RowMutation> mutations) {}
 
     /** The snapshot's position, and the first base key after the chunk, or null at the end of the range. */
     record ChunkEnd(long index, long chain, byte @Nullable [] nextKey) {}
@@ -58,7 +59,6 @@ final class CopyReader {
         this.keyspace = keyspace;
         this.tableKeys = tableKeys;
         this.destinations = destinations;
-        this.views = destinations.stream().map(Destination::view).distinct().toList();
         this.counters = counters;
         this.shareBytes = new long[destinations.size()];
         this.chunkBytes = chunkBytes;
@@ -66,20 +66,28 @@ final class CopyReader {
                 * Math.clamp(destinations.size() / DESTINATIONS_PER_CHUNK_FACTOR, 1, MAX_CHUNK_FACTOR);
     }
 
-    /** Fills the destinations' lists, from the lowest of their start keys on. */
-    Optional<ChunkEnd> readChunk(StoreReader snapshot) {
+    /**
+     * Fills the destinations' lists, from the lowest of their start keys on.
+     *
+     * @param schema at least as new as {@code snapshot}. The destinations of a view that it has dropped get no rows
+     */
+    Optional<ChunkEnd> readChunk(StoreReader snapshot, RangeSchema schema) {
         ChangeLogRecord lastRecord = new ChangeLog(snapshot, keyspace).findLastRecord();
         if (lastRecord == null) {
             return Optional.empty();
         }
 
+        List<ViewFunction> views = destinations.stream()
+                .flatMap(destination -> Stream.ofNullable(schema.findView(destination.viewId())))
+                .distinct()
+                .toList();
         byte[] nextKey = null;
         try (RowScanner rows = new RowScanner(snapshot, tableKeys.withStart(getStartKey()), copiesMostRows())) {
             while (nextKey == null && rows.next()) {
                 if (byteCount >= maxTotalBytes || largestShareBytes >= chunkBytes) {
                     nextKey = rows.getKey();
                 } else {
-                    copyRow(rows.getKey(), rows.getRecord(), rows);
+                    copyRow(views, rows.getKey(), rows.getRecord(), rows);
                     rowCount++;
                 }
             }
@@ -109,7 +117,7 @@ final class CopyReader {
         return 2 * viewRanges.cardinality() >= keyspace.layout().rangeCount();
     }
 
-    private void copyRow(byte[] key, byte[] record, ValueLoader loader) {
+    private void copyRow(List<ViewFunction> views, byte[] key, byte[] record, ValueLoader loader) {
         byteCount += key.length + record.length;
         BaseRow baseRow = BaseRow.decodeLiveCells(record);
         for (ViewFunction view : views) {
@@ -124,7 +132,7 @@ final class CopyReader {
         int viewRange = row.getViewRange(keyspace.layout());
         for (int index = 0; index < destinations.size(); index++) {
             Destination destination = destinations.get(index);
-            if (destination.view().equals(view)
+            if (destination.viewId() == view.getView().id()
                     && destination.viewRanges().get(viewRange)
                     && Arrays.compareUnsigned(baseKey, destination.startKey()) >= 0) {
                 RowMutation mutation = RowMutation.createPut(row, List.of(), loader);

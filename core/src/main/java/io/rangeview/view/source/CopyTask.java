@@ -1,11 +1,8 @@
 package io.rangeview.view.source;
 
-import static java.util.Objects.requireNonNull;
-
 import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.table.replica.BaseReplica;
-import io.rangeview.table.row.ViewFunction;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.FrameKind;
 import io.rangeview.view.stream.RejectionCause;
@@ -91,7 +88,10 @@ final class CopyTask {
         ToLongFunction<Optional<CopyReader.ChunkEnd>> indexExtractor =
                 end -> end.map(CopyReader.ChunkEnd::index).orElse(0L);
         replica.readVerifiedSnapshot(
-                environment.runtime().backgroundWorkers(), reader::readChunk, indexExtractor, chunkEnd -> {
+                environment.runtime().backgroundWorkers(),
+                snapshot -> reader.readChunk(snapshot, replica.getLatestSchema()),
+                indexExtractor,
+                chunkEnd -> {
                     sendChunks(activeFeeds, destinations, reader, chunkEnd == null ? null : chunkEnd.orElse(null));
                 });
     }
@@ -125,9 +125,8 @@ final class CopyTask {
     }
 
     private CopyReader.Destination createDestination(OutgoingFeed feed) {
-        ViewFunction view = requireNonNull(replica.getSchema().findView(feed.getViewId()));
         byte[] startKey = Objects.requireNonNullElse(feed.getPosition().checkpointKey(), tableKeys.start());
-        return new CopyReader.Destination(view, feed.getViewRanges(), startKey, new ArrayList<>());
+        return new CopyReader.Destination(feed.getViewId(), feed.getViewRanges(), startKey, new ArrayList<>());
     }
 
     private void sendChunk(OutgoingFeed feed, CopyReader.Destination destination, CopyReader.ChunkEnd end) {

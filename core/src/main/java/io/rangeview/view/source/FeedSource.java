@@ -49,7 +49,7 @@ public final class FeedSource implements ReplicaObserver {
     private final CopyScheduler copyScheduler;
     private final CatchUpScheduler catchUpScheduler;
 
-    /** {@code queueBytes} limits the recent deltas. */
+    /** {@code queueBytes} limits the recent deltas, and scales the limits of queued frames and of catch-ups. */
     public FeedSource(
             SourceEnvironment environment,
             Transport transport,
@@ -65,7 +65,7 @@ public final class FeedSource implements ReplicaObserver {
         this.queuePool = new StreamSender.QueuePool(2 * queueBytes);
         this.proofRounds = new ProofRounds(runtime, sourcesByRange.values());
         this.copyScheduler = new CopyScheduler(environment, control);
-        this.catchUpScheduler = new CatchUpScheduler(environment, control);
+        this.catchUpScheduler = new CatchUpScheduler(environment, control, 2 * queueBytes);
         transport.setHandler(Channel.FEED_SOURCE, this::handleMessage);
         transport.addPeerListener((nodeId, isReachable) ->
                 resetStreams(stream -> !isReachable && stream.getSender().getSubscriberId() == nodeId));

@@ -8,9 +8,11 @@ import io.rangeview.view.stream.FeedPosition;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /**
  * The base rows whose changes one catching-up feed has not been sent, merged over all scanned change log entries, in the
@@ -20,18 +22,32 @@ import java.util.SequencedMap;
  * high-water mark. So it may hold a row under each key that the row left up to the initial high-water mark, and under
  * the key that the row had there, or when it was last sent. It never holds a key that the row entered later.
  *
- * <p>At {@code maxRowCount} no further row is added, but the scan goes on for those that are pending. The cursor then stops
- * before the first omitted change, and a new instance continues from there.
+ * <p>Once the rows take three quarters of {@code maxBytes}, no further entry adds one, but the scan goes on for those that
+ * are pending. The cursor then stops before the first omitted change, and a new instance continues from there. The last
+ * quarter is for removed keys, which the caller sends early if they fill it. One entry can exceed either limit.
  */
 final class PendingRows {
     private static final long NO_INDEX = Long.MAX_VALUE;
 
+    /** The heap that a pending row takes besides its key's bytes. */
+    private static final int ROW_OVERHEAD_BYTES = 170;
+
+    private static final int REMOVED_KEY_OVERHEAD_BYTES = 100;
+
     private final int viewId;
     private final BitSet viewRanges;
     private final long initialHighWaterMark;
-    private final int maxRowCount;
+    private final long maxRowBytes;
+    private final long maxRemovedKeyBytes;
     private final SequencedMap<ByteBuffer, Row> rowsByKey = new LinkedHashMap<>();
+
+    /** The removed keys of all rows. Two base rows never share a view key. */
+    private final Set<ByteBuffer> allRemovedKeys = new HashSet<>();
+
+    private long rowBytes;
+    private long removedKeyBytes;
     private long scannedIndex;
+    private long scannedChain;
     private long firstOmittedIndex = NO_INDEX;
 
     /** The merged changes of one base row. */
@@ -39,8 +55,8 @@ final class PendingRows {
         final byte[] baseKey;
         final long firstIndex;
 
-        /** The view keys that the row has left, and under which the subscriber may hold it. */
-        final List<byte[]> removedKeys = new ArrayList<>(0);
+        /** The distinct view keys that the row has left, and under which the subscriber may hold it. */
+        List<byte[]> removedKeys = new ArrayList<>(0);
 
         /** The large cells that the subscriber may lack under the row's current view key. */
         ColumnMask largeColumns = ColumnMask.NONE;
@@ -57,16 +73,39 @@ final class PendingRows {
         }
     }
 
-    PendingRows(int viewId, BitSet viewRanges, FeedPosition position, int maxRowCount) {
+    PendingRows(int viewId, BitSet viewRanges, FeedPosition position, long maxBytes) {
         this.viewId = viewId;
         this.viewRanges = viewRanges;
         this.initialHighWaterMark = position.highWaterMark();
-        this.maxRowCount = maxRowCount;
+        this.maxRemovedKeyBytes = Math.ceilDiv(maxBytes, 4);
+        this.maxRowBytes = 3 * maxRemovedKeyBytes;
         this.scannedIndex = position.cursor();
     }
 
     long getScannedIndex() {
         return scannedIndex;
+    }
+
+    /** Returns the delta chain at the scanned index. An entry must have been added. */
+    long getScannedChain() {
+        return scannedChain;
+    }
+
+    boolean hasTooManyRemovedKeys() {
+        return removedKeyBytes >= maxRemovedKeyBytes;
+    }
+
+    /** Takes the removed keys from all rows. The caller must send their deletion before any further row. */
+    List<byte[]> takeRemovedKeys() {
+        List<byte[]> keys = new ArrayList<>(allRemovedKeys.size());
+        for (Row row : rowsByKey.values()) {
+            if (!row.removedKeys.isEmpty()) {
+                keys.addAll(row.removedKeys);
+                row.removedKeys = new ArrayList<>(0);
+            }
+        }
+        releaseRemovedKeys(keys);
+        return keys;
     }
 
     /** Returns the feed's cursor once all removed rows are sent. */
@@ -82,13 +121,17 @@ final class PendingRows {
 
     /** Removes the row with the oldest unsent change. The caller must send its state at the scanned index. */
     Row removeFirstRow() {
-        return rowsByKey.pollFirstEntry().getValue();
+        Row row = rowsByKey.pollFirstEntry().getValue();
+        rowBytes -= ROW_OVERHEAD_BYTES + row.baseKey.length;
+        releaseRemovedKeys(row.removedKeys);
+        return row;
     }
 
     /** Merges the entry at {@code index}, which must follow the scanned index. */
     void addEntry(long index, EntryChanges changes) {
         scannedIndex = index;
-        if (firstOmittedIndex == NO_INDEX && rowsByKey.size() >= maxRowCount) {
+        scannedChain = changes.chain();
+        if (firstOmittedIndex == NO_INDEX && rowBytes >= maxRowBytes) {
             firstOmittedIndex = index;
         }
         for (RowChange rowChange : changes.rowChanges()) {
@@ -100,16 +143,28 @@ final class PendingRows {
         }
     }
 
+    private void releaseRemovedKeys(List<byte[]> keys) {
+        for (byte[] key : keys) {
+            allRemovedKeys.remove(ByteBuffer.wrap(key));
+            removedKeyBytes -= REMOVED_KEY_OVERHEAD_BYTES + key.length;
+        }
+    }
+
     private void addChange(long index, RowChange rowChange, SegmentChange change) {
         ByteBuffer key = ByteBuffer.wrap(rowChange.rowKey());
-        Row row = firstOmittedIndex == NO_INDEX
-                ? rowsByKey.computeIfAbsent(key, _ -> new Row(rowChange.rowKey(), index))
-                : rowsByKey.get(key);
+        Row row = rowsByKey.get(key);
         if (row == null) {
-            return;
+            if (firstOmittedIndex != NO_INDEX) {
+                return;
+            }
+            row = new Row(rowChange.rowKey(), index);
+            rowsByKey.put(key, row);
+            rowBytes += ROW_OVERHEAD_BYTES + row.baseKey.length;
         }
-        if (change.removedKey() != null && !row.hasChangedKey) {
-            row.removedKeys.add(change.removedKey());
+        byte[] removedKey = change.removedKey();
+        if (removedKey != null && !row.hasChangedKey && allRemovedKeys.add(ByteBuffer.wrap(removedKey))) {
+            row.removedKeys.add(removedKey);
+            removedKeyBytes += REMOVED_KEY_OVERHEAD_BYTES + removedKey.length;
         }
         boolean isUpdate = change.kind() == SegmentChange.Kind.UPDATE;
         row.hasChangedKey |= !isUpdate && index > initialHighWaterMark;

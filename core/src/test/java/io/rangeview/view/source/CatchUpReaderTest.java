@@ -3,6 +3,7 @@ package io.rangeview.view.source;
 import static io.rangeview.table.apply.TestRange.dumpFamily;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.simulation.SimulatedStore;
 import io.rangeview.storage.Family;
@@ -13,14 +14,20 @@ import io.rangeview.table.changelog.FormatOneChangeLog;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.ViewFunction;
 import io.rangeview.view.stream.FeedPosition;
+import io.rangeview.view.stream.SegmentState;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CatchUpReaderTest {
     private static final String LARGE_NOTE = "x".repeat(6400);
+    private static final ViewFunction VIEW = new ViewFunction(TestRange.TABLE, TestRange.VIEW);
+    private static final long PENDING_BYTES_PER_CHUNK_ROW = 16 << 10;
 
     private final TestRange range = new TestRange();
     private final Random random = new Random(3);
@@ -126,7 +133,7 @@ class CatchUpReaderTest {
         assertThat(sentMutations).isEmpty();
     }
 
-    /** A reader of one row a chunk holds 64 pending rows. */
+    /** A reader of one row a chunk holds about 64 pending rows. */
     @Test
     void sendsLargeCellOfALateMoveWhenTheSpanHasMoreRowsThanAReaderHolds() {
         insertLargeRows(200);
@@ -158,6 +165,64 @@ class CatchUpReaderTest {
 
         assertThat(sentMutations).hasSizeBetween(1, 5);
         assertThat(position.cursor()).isEqualTo(cursor + sentMutations.size());
+    }
+
+    @Test
+    void limitsTheBytesOfAChunkWithinOneEntryWhoseRowsHaveGrown() {
+        detachSubscriber();
+        range.write(
+                WriteTimestamp.NONE,
+                IntStream.range(0, 20)
+                        .mapToObj(stop -> TestRange.update(stop, TestRange.DEPOT, "north"))
+                        .toArray(RowOperation[]::new));
+        IntStream.range(0, 20).forEach(stop -> update(stop, TestRange.NOTE, "x".repeat(1 << 20)));
+        CatchUpReader reader = createReader(CatchUpReader.MAX_CHUNK_ROWS);
+
+        do {
+            assertThat(applyPartialChunk(reader).size()).isBetween(1, 5);
+        } while (!position.isExact());
+
+        assertSubscriberIsCurrent();
+    }
+
+    /** After a copy, the subscriber may hold a row under each key that it had from the cursor to the high-water mark. */
+    @ParameterizedTest(name = "{0} distinct keys")
+    @ValueSource(ints = {3, 1000})
+    void limitsTheRemovedKeysOfARowThatMovedDuringACopy(int keyCount) {
+        insertLargeRows(1);
+        detachSubscriber();
+        IntStream.range(0, 1000).forEach(number -> update(0, TestRange.DEPOT, "depot" + number % keyCount));
+        update(0, TestRange.DEPOT, "north");
+        position = new FeedPosition(SegmentState.COMPLETE, position.cursor(), range.getAppliedIndex(), 0L, null);
+        CatchUpReader reader = createReader(1);
+
+        do {
+            assertThat(applyPartialChunk(reader).size()).isLessThan(100);
+        } while (!position.isExact());
+
+        assertThat(sentMutations.size()).isLessThanOrEqualTo(keyCount + 2);
+        assertSubscriberIsCurrent();
+    }
+
+    @Test
+    void reachesTheResultOfLiveFramesWhenRemovedKeysAreSentEarly() {
+        for (int round = 0; round < 300; round++) {
+            detachSubscriber();
+            applyRandomWrites(1 + random.nextInt(100));
+            long maxPendingBytes = 1L + random.nextInt(2000);
+            CatchUpReader reader = createReader(2, maxPendingBytes);
+
+            applyPartialChunk(reader);
+            for (int chunkCount = 0; !position.isExact(); chunkCount++) {
+                if (chunkCount < 20) {
+                    applyRandomWrites(random.nextInt(3));
+                    reader = random.nextInt(4) == 0 ? createReader(2, maxPendingBytes) : reader;
+                }
+                applyPartialChunk(reader);
+            }
+
+            assertSubscriberIsCurrent();
+        }
     }
 
     @Test
@@ -214,25 +279,38 @@ class CatchUpReaderTest {
     }
 
     private void applyChunk(CatchUpReader reader) {
+        long oldCursor = position.cursor();
+        applyPartialChunk(reader);
+        assertThat(position.cursor()).isGreaterThan(oldCursor);
+    }
+
+    /** Applies a chunk that need not move the cursor, and returns its mutations. */
+    private List<RowMutation> applyPartialChunk(CatchUpReader reader) {
         CatchUpReader.Result result = readChunk(reader);
         while (result == CatchUpReader.NoChunk.SCANNING) {
             result = readChunk(reader);
         }
         CatchUpReader.Chunk chunk = (CatchUpReader.Chunk) result;
-        assertThat(chunk.position().cursor()).isGreaterThan(position.cursor());
+        assertThat(chunk.position().highWaterMark()).isGreaterThanOrEqualTo(position.highWaterMark());
         WriteSet writes = new WriteSet();
         chunk.mutations().forEach(mutation -> mutation.addTo(writes));
         laggingStore.write(writes);
         sentMutations.addAll(chunk.mutations());
         position = chunk.position();
+        return chunk.mutations();
     }
 
     private CatchUpReader.Result readChunk(CatchUpReader reader) {
-        return reader.readChunk(range.baseStore, List.of(TestRange.NOTE, TestRange.STATUS));
+        return reader.readChunk(range.baseStore, VIEW, List.of(TestRange.NOTE, TestRange.STATUS));
     }
 
     private CatchUpReader createReader(int maxChunkRows) {
-        ViewFunction view = new ViewFunction(TestRange.TABLE, TestRange.VIEW);
-        return new CatchUpReader(TestRange.KEYSPACE, view, BitSet.valueOf(new long[] {1}), position, maxChunkRows);
+        return createReader(maxChunkRows, maxChunkRows * PENDING_BYTES_PER_CHUNK_ROW);
+    }
+
+    private CatchUpReader createReader(int maxChunkRows, long maxPendingBytes) {
+        BitSet viewRanges = BitSet.valueOf(new long[] {1});
+        return new CatchUpReader(
+                TestRange.KEYSPACE, TestRange.VIEW_ID, viewRanges, position, maxChunkRows, maxPendingBytes);
     }
 }

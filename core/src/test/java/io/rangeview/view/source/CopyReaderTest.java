@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.metrics.Counters;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.apply.TestRange;
-import io.rangeview.table.row.ViewFunction;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -25,16 +25,18 @@ class CopyReaderTest {
             range.write(WriteTimestamp.NONE, TestRange.update(stop, TestRange.DEPOT, "north"));
         }
         var tableKeys = TestRange.KEYSPACE.getRowKeys(TestRange.TABLE.id());
-        var view = new ViewFunction(TestRange.TABLE, TestRange.VIEW);
+        var schema = RangeState.load(range.baseStore, TestRange.KEYSPACE).getSchema();
         List<CopyReader.Destination> destinations = new ArrayList<>();
         for (int index = 0; index < destinationCount; index++) {
             BitSet viewRanges = new BitSet();
             viewRanges.set(0, index < receivingCount);
-            destinations.add(new CopyReader.Destination(view, viewRanges, tableKeys.start(), new ArrayList<>()));
+            destinations.add(
+                    new CopyReader.Destination(TestRange.VIEW_ID, viewRanges, tableKeys.start(), new ArrayList<>()));
         }
         var reader = new CopyReader(TestRange.KEYSPACE, tableKeys, destinations, new Counters(), CHUNK_BYTES);
 
-        assertThat(reader.readChunk(range.baseStore).orElseThrow().nextKey()).isNotNull();
+        assertThat(reader.readChunk(range.baseStore, schema).orElseThrow().nextKey())
+                .isNotNull();
 
         assertThat(reader.getByteCount() / CHUNK_BYTES).isEqualTo(expectedFactor);
     }
