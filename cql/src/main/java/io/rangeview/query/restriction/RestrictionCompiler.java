@@ -4,6 +4,7 @@ import static io.rangeview.query.api.QueryException.createInvalid;
 
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.parse.Relation;
+import io.rangeview.query.term.Function;
 import io.rangeview.query.term.Term;
 import io.rangeview.query.term.TermCompiler;
 import io.rangeview.schema.Column;
@@ -124,8 +125,27 @@ public final class RestrictionCompiler {
             throw createInvalid("token() takes the partition key columns in order, and one of =, <, <=, > and >=");
         }
         Term term = compiler.compileTerm(relation.operand(), ScalarType.BIGINT, "partition key token");
+        if (table.isView() && relation.operator().isSlice() && columns.size() == 1) {
+            term = refuseTokenOfEmptyKey(term);
+        }
         Bound bound = new Bound(List.of(), List.of(term), relation.operator().isInclusive());
         tokenSlice = tokenSlice.withBound(relation.operator(), bound, "the token");
+    }
+
+    private static Term refuseTokenOfEmptyKey(Term token) {
+        if (!(token instanceof Term.Call(Function function, List<Term> key))
+                || !function.name().equals("token")) {
+            return token;
+        }
+        Term checkedKey = Function.createRawCall("token", key, key.getFirst().type(), (arguments, _) -> {
+            if (arguments.getFirst().length == 0) {
+                throw createInvalid(
+                        "the token of the empty key is ambiguous as a bound of a view; use " + Long.MIN_VALUE
+                                + " for either end of the ring, or 0 for the partition that has the empty key");
+            }
+            return arguments.getFirst();
+        });
+        return new Term.Call(function, List.of(checkedKey));
     }
 
     /** Removes and returns the equalities on the longest fully restricted prefix of {@code keyColumns}. */

@@ -47,7 +47,7 @@ public record Function(
     }
 
     /** As {@link #createCall}, for a function of {@link #createRaw}. */
-    static Term createRawCall(String name, List<Term> arguments, CqlType resultType, Body body) {
+    public static Term createRawCall(String name, List<Term> arguments, CqlType resultType, Body body) {
         List<CqlType> parameterTypes = arguments.stream().map(Term::type).toList();
         return new Term.Call(createRaw(name, parameterTypes, resultType, body), arguments);
     }

@@ -15,6 +15,7 @@ import java.net.InetAddress;
 import java.time.DateTimeException;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -62,12 +63,23 @@ public final class Literals {
                 }
                 yield bitCount < Long.SIZE ? ScalarType.BIGINT : ScalarType.VARINT;
             }
-            case FLOAT -> ScalarType.DOUBLE;
+            case FLOAT -> isExactDouble(literal) ? ScalarType.DOUBLE : ScalarType.DECIMAL;
             case BOOLEAN -> ScalarType.BOOLEAN;
             case UUID -> ScalarType.UUID;
             case HEX -> ScalarType.BLOB;
             case DURATION -> ScalarType.DURATION;
         };
+    }
+
+    /** Returns whether {@code literal} has the value that the nearest double is printed with. */
+    private static boolean isExactDouble(Literal literal) {
+        if (literal.text().endsWith("nan") || literal.text().endsWith("infinity")) {
+            return true;
+        }
+        BigDecimal decimal =
+                Values.decodeDecimal(Objects.requireNonNull(encodeLiteral(literal, ScalarType.DECIMAL, "an operand")));
+        double value = Double.parseDouble(literal.text());
+        return Double.isFinite(value) && BigDecimal.valueOf(value).compareTo(decimal) == 0;
     }
 
     static boolean canHaveType(LiteralKind kind, CqlType type) {

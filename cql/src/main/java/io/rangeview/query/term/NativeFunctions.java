@@ -34,17 +34,15 @@ final class NativeFunctions {
         if (name.equals("token")) {
             List<CqlType> types =
                     table.partitionKey().stream().map(Column::type).toList();
-            return List.of(Function.createRaw(
-                    name,
-                    types,
-                    BIGINT,
-                    (arguments, _) -> computeToken(PartitionKeys.toCanonicalKey(table, arguments))));
+            return List.of(Function.createRaw(name, types, BIGINT, (arguments, _) -> computeToken(table, arguments)));
         }
         return FUNCTIONS_BY_NAME.getOrDefault(name, List.of());
     }
 
-    private static byte[] computeToken(List<byte[]> partitionKey) {
-        return Values.encodeBigint(Tokens.computeToken(Tokens.serializePartitionKey(partitionKey)));
+    /** A base table has no empty key, which has the minimum token, as in Cassandra. A view stores it under its hash. */
+    private static byte[] computeToken(Table table, List<byte[]> partitionKey) {
+        byte[] key = Tokens.serializePartitionKey(PartitionKeys.toCanonicalKey(table, partitionKey));
+        return Values.encodeBigint(key.length == 0 && !table.isView() ? Long.MIN_VALUE : Tokens.computeToken(key));
     }
 
     private static List<Function> createFunctions() {

@@ -5,7 +5,6 @@ import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.CqlType;
-import io.rangeview.schema.UserType;
 import io.rangeview.schema.Values;
 import io.rangeview.schema.ZeroLengthValues;
 import java.util.ArrayList;
@@ -97,10 +96,7 @@ public sealed interface Term {
             for (Term part : parts) {
                 byte[] value = part.evaluate(scope);
                 if (QueryOptions.isUnset(value)) {
-                    if (!(type instanceof UserType) || !type.isMultiCell()) {
-                        throw QueryException.createInvalid("invalid unset value inside a " + type.getCqlName());
-                    }
-                    value = null;
+                    throw QueryException.createInvalid("invalid unset value inside a " + type.getCqlName());
                 }
                 values.add(value);
                 byteCount += Integer.BYTES + (value == null ? 0 : value.length);

@@ -14,6 +14,7 @@ import io.rangeview.schema.CqlType;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.TupleType;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -176,6 +177,13 @@ public final class TermCompiler {
         if (!isAssignable(term.type(), expectedType)) {
             throw createInvalid("expected type " + expectedType.getCqlName() + " for " + subject + ", got "
                     + term.type().getCqlName());
+        }
+        if (expectedType == ScalarType.VARINT && term.type() != expectedType) {
+            // A token is the hash of the bytes, so they must be those of the literal.
+            return Function.createRawCall("a conversion to varint", List.of(term), expectedType, (arguments, _) -> {
+                byte[] value = arguments.getFirst();
+                return value.length == 0 ? value : new BigInteger(value).toByteArray();
+            });
         }
         return term;
     }

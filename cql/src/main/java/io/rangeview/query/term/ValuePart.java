@@ -45,7 +45,8 @@ public record ValuePart(CqlType containerType, Term key, CqlType type, String na
             int index = getFieldIndex(userType, field.name());
             String name = CqlFormatter.formatExpression(field.value()) + "." + field.name();
             Term key = new Term.Constant(ScalarType.INT, Values.encodeInt(index));
-            return new ValuePart(containerType, key, userType.fieldTypes().get(index), name);
+            return new ValuePart(
+                    containerType, key, userType.fieldTypes().get(index).toFrozen(), name);
         }
         throw createInvalid(
                 "type " + containerType.getCqlName() + " has no part " + CqlFormatter.formatExpression(part));

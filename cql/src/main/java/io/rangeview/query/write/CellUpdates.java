@@ -7,6 +7,8 @@ import io.rangeview.query.term.Term;
 import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.RowOperation;
 import io.rangeview.schema.CollectionType;
+import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.UserType;
 import io.rangeview.schema.Values;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +33,7 @@ record CellUpdates(List<CellUpdate> updates) {
             List<RowOperation> operations) {
         List<RowOperation.Assignment> assignments = new ArrayList<>(updates.size());
         List<ElementUpdate> elementUpdates = List.of();
-        for (CellUpdate update : updates) {
+        for (CellUpdate update : splitPartlyUnsetValues(scope)) {
             byte[] value = update.value().evaluate(scope);
             ElementUpdate.Kind kind = update.kind();
             if (kind != null) {
@@ -49,6 +51,28 @@ record CellUpdates(List<CellUpdate> updates) {
                 operations.add(new RowOperation.Upsert(clustering, isInsert, assignments, elementUpdates, ttlSeconds));
             }
         }
+    }
+
+    /** Replaces each assignment of a multi-cell user type literal that has an unset field by one for each field. */
+    private List<CellUpdate> splitPartlyUnsetValues(Scope scope) {
+        List<CellUpdate> splitUpdates = new ArrayList<>(updates.size());
+        for (CellUpdate update : updates) {
+            if (update.value() instanceof Term.NullDefault(Term.Compound(UserType type, List<Term> fields), byte[] _)
+                    && fields.stream()
+                            .anyMatch(field ->
+                                    field instanceof Term.Variable && QueryOptions.isUnset(field.evaluate(scope)))) {
+                for (int index = 0; index < type.fieldTypes().size(); index++) {
+                    Term key = new Term.Constant(ScalarType.INT, Values.encodeInt(index));
+                    Term field = index < fields.size()
+                            ? fields.get(index)
+                            : new Term.Constant(type.fieldTypes().get(index), null);
+                    splitUpdates.add(new CellUpdate(update.column(), ElementUpdate.Kind.SET, key, field, false));
+                }
+            } else {
+                splitUpdates.add(update);
+            }
+        }
+        return splitUpdates;
     }
 
     private static void appendElementUpdate(
