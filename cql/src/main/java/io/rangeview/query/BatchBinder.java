@@ -10,6 +10,7 @@ import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.parse.WriteStatement;
 import io.rangeview.query.role.Authorizer;
+import io.rangeview.query.term.FunctionBudget;
 import io.rangeview.query.term.Scope;
 import io.rangeview.query.term.ValueGenerator;
 import io.rangeview.query.write.BatchPlan;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds, authorizes, plans and binds the statements of a {@code BATCH} message. Thread-safe. */
 record BatchBinder(StatementCache cache, Planner planner, Authorizer authorizer, ValueGenerator generator) {
-    List<BatchPlan.BoundWrite> bindWrites(BatchRequest batch, ClientState client, ClusterMetadata metadata) {
+    List<BatchPlan.BoundWrite> bindWrites(
+            BatchRequest batch, ClientState client, ClusterMetadata metadata, FunctionBudget budget) {
         BatchPlan.checkStatementCount(batch.entries().size());
         List<BatchPlan.BoundWrite> writes = new ArrayList<>(batch.entries().size());
         long textLength = 0;
@@ -35,8 +37,8 @@ record BatchBinder(StatementCache cache, Planner planner, Authorizer authorizer,
                     planWrite(cache.getUnprepared(text, client.keyspace(), !values.isEmpty()), null, client, metadata);
                 case BatchRequest.PreparedEntry prepared -> planPrepared(prepared.id(), client, metadata);
             };
-            Scope scope =
-                    Scope.bindValues(plan.getVariables(), QueryOptions.DEFAULT.withValues(entry.values()), generator);
+            Scope scope = Scope.bindValues(
+                    plan.getVariables(), QueryOptions.DEFAULT.withValues(entry.values()), generator, budget);
             writes.add(new BatchPlan.BoundWrite(plan, scope));
         }
         return writes;

@@ -22,6 +22,7 @@ import io.rangeview.query.plan.Plan;
 import io.rangeview.query.plan.ResultMemory;
 import io.rangeview.query.role.Authorizer;
 import io.rangeview.query.role.PasswordHasher;
+import io.rangeview.query.term.FunctionBudget;
 import io.rangeview.query.term.Scope;
 import io.rangeview.query.term.ValueGenerator;
 import io.rangeview.query.write.BatchPlan;
@@ -32,7 +33,9 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +58,7 @@ public final class QueryProcessor {
     private final Database database;
     private final ResultMemory resultMemory;
     private final Clock clock;
+    private final Executor functionExecutor;
     private final ValueGenerator generator;
     private final Planner planner;
     private final Authorizer authorizer;
@@ -68,7 +72,8 @@ public final class QueryProcessor {
                 virtualTables,
                 isLoginRequired,
                 new SystemClock(),
-                Runtime.getRuntime().maxMemory() / RESULT_HEAP_DIVISOR);
+                Runtime.getRuntime().maxMemory() / RESULT_HEAP_DIVISOR,
+                Thread::startVirtualThread);
     }
 
     QueryProcessor(
@@ -76,10 +81,12 @@ public final class QueryProcessor {
             List<VirtualTable> virtualTables,
             boolean isLoginRequired,
             Clock clock,
-            long maxResultMemoryBytes) {
+            long maxResultMemoryBytes,
+            Executor functionExecutor) {
         SecureRandom random = new SecureRandom();
         this.database = database;
         this.clock = clock;
+        this.functionExecutor = functionExecutor;
         this.resultMemory = new ResultMemory(maxResultMemoryBytes);
         this.generator = new ValueGenerator(database::findClusterTimeMicros, random);
         this.planner = new Planner(virtualTables, new PasswordHasher(ForkJoinPool.commonPool(), random));
@@ -172,22 +179,39 @@ public final class QueryProcessor {
         ClusterMetadata metadata = database.getMetadata();
         authorizer.checkAccess(statement.getParsedStatement().statement(), client, metadata);
         Plan plan = statement.getPlan(metadata.schema(), planner, preparedId);
-        Scope scope = Scope.bindValues(plan.getVariables(), options, generator);
-        long schemaVersion = metadata.schema().version();
-        return plan.executeStatement(
-                new Execution(database, clock, schemaVersion, scope, options, client, resultMemory));
+        return runWithBudget(budget -> {
+            Scope scope = Scope.bindValues(plan.getVariables(), options, generator, budget);
+            return plan.executeStatement(createExecution(metadata, scope, options, client));
+        });
     }
 
     private CompletableFuture<QueryResult> executeBatchOnce(
             BatchRequest batch, QueryOptions options, ClientState client) {
         ClusterMetadata metadata = database.getMetadata();
-        List<BatchPlan.BoundWrite> writes =
-                new BatchBinder(cache, planner, authorizer, generator).bindWrites(batch, client, metadata);
-        Scope scope = new Scope(List.of(), List.of(), generator);
-        return BatchPlan.executeBatch(
+        return runWithBudget(budget -> BatchPlan.executeBatch(
                 batch.isLogged(),
-                writes,
-                new Execution(database, clock, metadata.schema().version(), scope, options, client, resultMemory));
+                new BatchBinder(cache, planner, authorizer, generator).bindWrites(batch, client, metadata, budget),
+                createExecution(metadata, new Scope(generator, budget), options, client)));
+    }
+
+    private Execution createExecution(ClusterMetadata metadata, Scope scope, QueryOptions options, ClientState client) {
+        return new Execution(
+                database, clock, metadata.schema().version(), scope, options, client, resultMemory, functionExecutor);
+    }
+
+    /** The values that functions build count as a result until the request ends. */
+    private CompletableFuture<QueryResult> runWithBudget(
+            Function<FunctionBudget, CompletableFuture<QueryResult>> action) {
+        ResultMemory.Reservation reservation = resultMemory.createReservation();
+        FunctionBudget budget = new FunctionBudget(clock, byteCount -> {
+            reservation.addBytes(byteCount);
+            if (reservation.isExhausted()) {
+                throw new QueryException(
+                        Kind.OVERLOADED,
+                        "the node has no memory left for the large values that functions and literals build");
+            }
+        });
+        return captureFailure(() -> action.apply(budget)).whenComplete((_, _) -> reservation.releaseBytes());
     }
 
     private <T> CompletableFuture<T> runWithRefresh(

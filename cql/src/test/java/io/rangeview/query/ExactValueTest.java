@@ -106,7 +106,10 @@ class ExactValueTest {
     }
 
     private boolean isConditionMet(String id, String condition) {
-        return (Boolean) fixture.selectValues("UPDATE parcels SET depot = 'a' WHERE id = '" + id + "' IF " + condition)
-                .getFirst();
+        fixture.executeQuery("DELETE depot FROM parcels WHERE id = '" + id + "'");
+        fixture.executeQuery("UPDATE parcels SET depot = 'a' WHERE id = '" + id + "' IF " + condition);
+        return fixture.selectValues("SELECT depot FROM parcels WHERE id = '" + id + "'")
+                        .getFirst()
+                != null;
     }
 }

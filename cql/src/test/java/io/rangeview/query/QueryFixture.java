@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
@@ -45,8 +46,14 @@ final class QueryFixture implements Clock {
     static final ClientState SUPERUSER = new ClientState("library", WRITER_ID, null).withSuperuser("admin");
 
     final InMemoryDatabase database = new InMemoryDatabase();
-    final QueryProcessor processor =
-            new QueryProcessor(database, List.of(new NumberTable()), true, this, RESULT_MEMORY_BYTES);
+    final QueryProcessor processor = new QueryProcessor(
+            database,
+            List.of(new NumberTable()),
+            true,
+            this,
+            RESULT_MEMORY_BYTES,
+            task -> this.functionExecutor.execute(task));
+    Executor functionExecutor = Runnable::run;
     ClientState client = SUPERUSER;
     long monotonicNanos;
 

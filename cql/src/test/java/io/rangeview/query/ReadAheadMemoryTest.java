@@ -28,7 +28,8 @@ final class ReadAheadMemoryTest {
             fixture.executePrepared(
                     insert, Values.encodeInt(2 * id), new byte[id < SMALL_ROW_COUNT ? 1 : LARGE_ROW_BYTES]);
         }
-        QueryProcessor processor = new QueryProcessor(fixture.database, List.of(), true, fixture, RESULT_MEMORY_BYTES);
+        QueryProcessor processor =
+                new QueryProcessor(fixture.database, List.of(), true, fixture, RESULT_MEMORY_BYTES, Runnable::run);
         // Consecutive ids would be merged into one key range.
         String ids = IntStream.range(0, ROW_COUNT)
                 .mapToObj(id -> Integer.toString(2 * id))

@@ -12,6 +12,12 @@ public final class QueryLimits {
     /** The most bytes in a value that a literal or function builds. */
     public static final int MAX_VALUE_BYTES = 16 << 20;
 
+    /** The most bytes in all such values of a statement outside its selectors, and in those of its selectors for one row. */
+    public static final int MAX_FUNCTION_BYTES = 64 << 20;
+
+    /** The most work that computing those values may take. */
+    public static final long MAX_FUNCTION_WORK_UNITS = 1_000_000_000;
+
     /** The most bytes in a partition key, a clustering value or a value of a view's key column. */
     public static final int MAX_KEY_BYTES = 65_535;
 

@@ -65,6 +65,19 @@ record Aggregate(Kind kind, Term argument, int resultIndex) {
         return kind == Kind.COUNT ? ScalarType.BIGINT : argument.type();
     }
 
+    /** Returns whether the work for a row can far exceed that of reading it. */
+    boolean isComputeBound() {
+        return !(argument instanceof Term.RowValue || argument instanceof Term.Constant) || addsDecimals();
+    }
+
+    long estimateWork(byte[] value) {
+        return addsDecimals() ? Numbers.estimateWork(ScalarType.DECIMAL, value) : 0;
+    }
+
+    private boolean addsDecimals() {
+        return (kind == Kind.SUM || kind == Kind.AVG) && argument.type() == ScalarType.DECIMAL;
+    }
+
     Accumulator createAccumulator() {
         return switch (kind) {
             case COUNT -> new Count();

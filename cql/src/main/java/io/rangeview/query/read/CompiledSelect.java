@@ -5,6 +5,7 @@ import static io.rangeview.query.api.QueryException.createUnsupported;
 
 import io.rangeview.query.api.ColumnSpecification;
 import io.rangeview.query.parse.Statement;
+import io.rangeview.query.plan.Execution;
 import io.rangeview.query.restriction.ReadRestrictions;
 import io.rangeview.query.restriction.ReadRestrictions.Filtering;
 import io.rangeview.query.term.TermCompiler;
@@ -12,6 +13,7 @@ import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.Table;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** The clauses of a {@code SELECT}, checked against one table. Immutable once constructed. */
@@ -32,6 +34,8 @@ final class CompiledSelect {
 
     /** Whether the rows that are read are also encoded as the result rows, so that they need no decoding. */
     final boolean isPassThrough;
+
+    private final boolean isComputeBound;
 
     /** As in Cassandra, a restriction of a clustering column excludes partitions that have only static values. */
     final boolean includesStaticOnlyRows;
@@ -67,6 +71,7 @@ final class CompiledSelect {
                 && !isDistinct
                 && !restrictions.singleValuedColumns().containsAll(table.partitionKey());
         sortIndexes = layout.addColumns(mayNeedSorting ? order.columns() : List.of());
+        isComputeBound = selection.isComputeBound();
         isPassThrough =
                 keepsEveryRow && selection.isPassThrough(layout.getSelectors().size());
         keyLayout = createKeyLayout(statement, table, grouping, keepsEveryRow, layout);
@@ -107,5 +112,10 @@ final class CompiledSelect {
         if (!restrictions.keys().hasPartitionKey() && !selectedColumns.containsAll(table.partitionKey())) {
             throw createInvalid("DISTINCT must select the whole partition key, or restrict it by = or IN");
         }
+    }
+
+    /** Returns where the rows are processed. Functions must not occupy the event loop that completes a read. */
+    Executor getRowExecutor(Execution execution) {
+        return isComputeBound ? execution.functionExecutor() : Runnable::run;
     }
 }

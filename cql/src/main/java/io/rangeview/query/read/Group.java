@@ -31,6 +31,7 @@ final class Group {
             for (int index = 0; index < aggregates.size(); index++) {
                 byte[] value = aggregates.get(index).argument().evaluate(row);
                 if (value != null && !QueryOptions.isUnset(value)) {
+                    row.budget().addWork(aggregates.get(index).estimateWork(value));
                     accumulators.get(index).addValue(value);
                 }
             }

@@ -87,8 +87,12 @@ final class RangeScanner {
     CompletableFuture<Optional<ScanPosition>> scanFrom(ScanPosition start) {
         nextRangeIndex = start.rangeIndex() + 1;
         pendingReads.add(startRead(start, List.of(), false));
-        resumeScan();
+        resumeAfter(pendingReads.getFirst().future());
         return completion;
+    }
+
+    private void resumeAfter(CompletableFuture<ReadResult> read) {
+        var _ = read.whenCompleteAsync((_, _) -> resumeScan(), source.select().getRowExecutor(source.execution()));
     }
 
     private void resumeScan() {
@@ -97,7 +101,7 @@ final class RangeScanner {
                 CompletableFuture<ReadResult> oldestRead =
                         pendingReads.getFirst().future();
                 if (!oldestRead.isDone()) {
-                    oldestRead.whenComplete((_, _) -> resumeScan());
+                    resumeAfter(oldestRead);
                     return;
                 }
                 if (oldestRead.isCompletedExceptionally()) {

@@ -32,6 +32,12 @@ record Selection(
         return isPassThrough;
     }
 
+    /** Returns whether the work for a row can far exceed that of reading it. */
+    boolean isComputeBound() {
+        return outputs.stream().anyMatch(output -> output instanceof Term.Call || output instanceof Term.Compound)
+                || aggregates.stream().anyMatch(Aggregate::isComputeBound);
+    }
+
     /** Appends the result row for {@code row} to the rows in {@code writer}. */
     void writeRow(Scope row, ByteWriter writer) {
         List<byte @Nullable []> values = new ArrayList<>(outputs.size());

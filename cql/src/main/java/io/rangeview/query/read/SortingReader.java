@@ -47,7 +47,8 @@ final class SortingReader implements RowOutput {
                 return new RowScan(source, PartitionProgress.NONE, this).scanRanges(ranges, null);
             });
         }
-        return lastScan.thenApply(_ -> buildResult()).whenComplete((_, _) -> page.releaseMemory());
+        return lastScan.thenApplyAsync(_ -> buildResult(), select.getRowExecutor(source.execution()))
+                .whenComplete((_, _) -> page.releaseMemory());
     }
 
     @Override

@@ -28,7 +28,7 @@ record VirtualTableReader(CompiledSelect select, VirtualTable table) {
     }
 
     CompletableFuture<QueryResult> readPage(Execution execution) {
-        return table.refresh().thenApply(_ -> buildPage(execution));
+        return table.refresh().thenApplyAsync(_ -> buildPage(execution), select.getRowExecutor(execution));
     }
 
     private QueryResult buildPage(Execution execution) {

@@ -3,6 +3,7 @@ package io.rangeview.query.restriction;
 import static io.rangeview.query.api.QueryException.createUnsupported;
 
 import io.rangeview.query.parse.Relation;
+import io.rangeview.query.term.FunctionBudget;
 import io.rangeview.query.term.Scope;
 import io.rangeview.query.term.TermCompiler;
 import io.rangeview.query.term.ValueGenerator;
@@ -29,7 +30,7 @@ public final class ViewFilterCompiler {
         ValueGenerator generator = ValueGenerator.createRefusing("a view's restriction of "
                 + String.join(", ", relation.columnNames()) + " cannot depend on the current time or a random value");
         List<List<byte[]>> tuples = Equality.compileRelation(relation, operandColumns, compiler)
-                .evaluateTuples(new Scope(List.of(), List.of(), generator));
+                .evaluateTuples(new Scope(generator, FunctionBudget.createForViewFilter()));
         boolean isMultiColumn = columns.size() > 1;
         return new ColumnFilter(
                 columns.getFirst().id(),

@@ -18,13 +18,19 @@ import org.jspecify.annotations.Nullable;
 public final class JsonEncoder {
     private static final String NULL_TEXT = "null";
 
-    private final StringBuilder text = new StringBuilder();
+    /** Escapes can make a string six times as long, so the length is checked after each part. */
+    private static final int QUOTED_PART_LENGTH = 1 << 16;
 
-    private JsonEncoder() {}
+    private final StringBuilder text = new StringBuilder();
+    private final int maxLength;
+
+    private JsonEncoder(int maxLength) {
+        this.maxLength = maxLength;
+    }
 
     /** Returns a {@code text} value: the object that {@code SELECT JSON} gives for one row. */
     public static byte[] encodeRow(List<String> names, List<CqlType> types, List<byte @Nullable []> values) {
-        JsonEncoder encoder = new JsonEncoder();
+        JsonEncoder encoder = new JsonEncoder(QueryLimits.MAX_RESULT_BYTES);
         encoder.appendObject(names, types, values);
         return Values.encodeText(encoder.text.toString());
     }
@@ -38,7 +44,7 @@ public final class JsonEncoder {
     }
 
     private static String formatValue(CqlType type, byte[] value) {
-        JsonEncoder encoder = new JsonEncoder();
+        JsonEncoder encoder = new JsonEncoder(QueryLimits.MAX_VALUE_BYTES);
         encoder.appendValue(type, value);
         return encoder.text.toString();
     }
@@ -59,7 +65,11 @@ public final class JsonEncoder {
             case UserType userType ->
                 appendObject(userType.fieldNames(), userType.fieldTypes(), userType.decodeFields(value));
         }
-        QueryLimits.checkLimit("the length of a JSON text", text.length(), QueryLimits.MAX_RESULT_BYTES);
+        checkLength();
+    }
+
+    private void checkLength() {
+        QueryLimits.checkLimit("the length of a JSON text", text.length(), maxLength);
     }
 
     private void appendScalar(ScalarType type, byte[] value) {
@@ -114,7 +124,11 @@ public final class JsonEncoder {
 
     private void appendString(String string) {
         text.append('"');
-        JsonStringEncoder.getInstance().quoteAsString(string, text);
+        for (int start = 0; start < string.length(); start += QUOTED_PART_LENGTH) {
+            int end = Math.min(string.length(), start + QUOTED_PART_LENGTH);
+            JsonStringEncoder.getInstance().quoteAsString(string.substring(start, end), text);
+            checkLength();
+        }
         text.append('"');
     }
 

@@ -1,5 +1,6 @@
 package io.rangeview.query.term;
 
+import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Values;
@@ -7,6 +8,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,30 @@ public final class Numbers {
         };
         type.validate(value);
         return value;
+    }
+
+    /**
+     * Returns the {@link FunctionBudget} units of a computation with {@code value}, which may have any type. For a {@code
+     * varint} or {@code decimal} they are quadratic in the digits, including those that its scale stands for.
+     */
+    public static long estimateWork(CqlType type, byte[] value) {
+        long workUnits = value.length;
+        if (type instanceof CollectionType collection
+                && hasUnboundedDigits(collection.getValueType())
+                && collection.kind() != CollectionType.Kind.MAP) {
+            for (byte[] element : collection.decodeElements(value)) {
+                workUnits += estimateWork(collection.getValueType(), element);
+            }
+        } else if (hasUnboundedDigits(type) && value.length > 0) {
+            long scale = type == ScalarType.DECIMAL ? ByteBuffer.wrap(value).getInt() : 0;
+            long digitCount = value.length * 5L / 2 + Math.min(Math.abs(scale), MAX_EXPANDED_SCALE);
+            workUnits += digitCount * digitCount / 2;
+        }
+        return workUnits;
+    }
+
+    private static boolean hasUnboundedDigits(CqlType type) {
+        return type == ScalarType.VARINT || type == ScalarType.DECIMAL;
     }
 
     /** Returns the type of the result of an operator. */

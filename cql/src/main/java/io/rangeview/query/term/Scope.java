@@ -17,10 +17,22 @@ import org.jspecify.annotations.Nullable;
  * @param variables for each bind marker, null, {@link QueryOptions#UNSET} or a valid value
  * @param row the values of the row that was read; empty outside the selectors of a {@code SELECT}
  */
-public record Scope(List<byte @Nullable []> variables, List<byte @Nullable []> row, ValueGenerator generator) {
+public record Scope(
+        List<byte @Nullable []> variables,
+        List<byte @Nullable []> row,
+        ValueGenerator generator,
+        FunctionBudget budget) {
+    /** Creates a scope without variables. */
+    public Scope(ValueGenerator generator, FunctionBudget budget) {
+        this(List.of(), List.of(), generator, budget);
+    }
+
     /** Matches the values of {@code options} to {@code variables} and validates and normalizes them. */
     public static Scope bindValues(
-            List<ColumnSpecification> variables, QueryOptions options, ValueGenerator generator) {
+            List<ColumnSpecification> variables,
+            QueryOptions options,
+            ValueGenerator generator,
+            FunctionBudget budget) {
         List<String> valueNames = options.valueNames();
         List<byte @Nullable []> values =
                 valueNames == null ? options.values() : orderByName(variables, valueNames, options.values());
@@ -41,11 +53,13 @@ public record Scope(List<byte @Nullable []> variables, List<byte @Nullable []> r
                 normalizedValues.set(index, variable.type().normalize(value));
             }
         }
-        return new Scope(normalizedValues == null ? values : normalizedValues, List.of(), generator);
+        return new Scope(normalizedValues == null ? values : normalizedValues, List.of(), generator, budget);
     }
 
+    /** Also starts the budget's allowance for that row. */
     public Scope withRow(List<byte @Nullable []> newRow) {
-        return new Scope(variables, newRow, generator);
+        budget.startRow();
+        return new Scope(variables, newRow, generator, budget);
     }
 
     private static void validateValue(ColumnSpecification variable, byte[] value) {

@@ -102,6 +102,7 @@ public sealed interface Term {
                 byteCount += Integer.BYTES + (value == null ? 0 : value.length);
                 QueryLimits.checkValueSize(byteCount);
             }
+            scope.budget().addBytes((int) byteCount);
             return encodeParts(type, values);
         }
 
@@ -140,8 +141,15 @@ public sealed interface Term {
                     return function.resultForNull();
                 }
                 values.add(value);
+                scope.budget()
+                        .addWork(
+                                function.acceptsZeroLength()
+                                        ? value.length
+                                        : Numbers.estimateWork(argument.type(), value));
             }
-            return function.applyTo(values, scope.generator());
+            byte[] result = function.applyTo(values, scope.generator());
+            scope.budget().addBytes(result == null ? 0 : result.length);
+            return result;
         }
     }
 }

@@ -178,7 +178,7 @@ public final class TermCompiler {
             throw createInvalid("expected type " + expectedType.getCqlName() + " for " + subject + ", got "
                     + term.type().getCqlName());
         }
-        if (expectedType == ScalarType.VARINT && term.type() != expectedType) {
+        if (expectedType == ScalarType.VARINT && term.type() != ScalarType.VARINT) {
             // A token is the hash of the bytes, so they must be those of the literal.
             return Function.createRawCall("a conversion to varint", List.of(term), expectedType, (arguments, _) -> {
                 byte[] value = arguments.getFirst();

@@ -70,7 +70,11 @@ record ResendGuard(Execution execution, List<CompiledWrite> statements, IntFunct
                 () -> OptionalLong.of(execution.options().timestampMicros()), new SplittableRandom(getRequestHash()));
         for (int index = 0; index < statements.size(); index++) {
             CompiledWrite statement = statements.get(index);
-            Scope scope = new Scope(scopes.apply(index).variables(), List.of(), generator);
+            Scope scope = new Scope(
+                    scopes.apply(index).variables(),
+                    List.of(),
+                    generator,
+                    execution.scope().budget());
             for (List<byte[]> key : statement.evaluatePartitionKeys(scope)) {
                 if (!hashes.contains(computeHash(statement.table().id(), key))) {
                     return createClaim(statement.table().id(), key);
