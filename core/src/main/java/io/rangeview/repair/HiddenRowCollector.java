@@ -5,6 +5,7 @@ import io.rangeview.codec.DecodingException;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
+import io.rangeview.table.row.LargeCellKeys;
 import io.rangeview.table.row.LargeCells;
 import io.rangeview.table.row.ViewRow;
 import io.rangeview.view.gate.ViewGate;
@@ -55,6 +56,10 @@ record HiddenRowCollector(ViewStorage storage, ViewGate gate) {
         byte[] key = candidate.key();
         if (candidate.family() == Family.ROWS) {
             return visibleRows.get(Family.ROWS, key) != null;
+        }
+        if (LargeCellKeys.isHashedKey(key)) {
+            // The key does not name the cell's row.
+            return true;
         }
         int rowKeyLength = key.length - Integer.BYTES;
         byte[] record = visibleRows.get(Family.ROWS, Arrays.copyOf(key, rowKeyLength));

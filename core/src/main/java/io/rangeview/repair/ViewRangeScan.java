@@ -12,6 +12,7 @@ import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.Hashes;
+import io.rangeview.table.row.LargeCellKeys;
 import io.rangeview.table.row.LargeCells;
 import io.rangeview.table.row.RowStorage;
 import io.rangeview.table.row.ViewRow;
@@ -202,7 +203,9 @@ public final class ViewRangeScan implements AutoCloseable {
     private boolean areLargeCellsIntact(byte[] key, byte[] record) {
         try {
             for (Cell cell : ViewRow.listLargeCells(record)) {
-                byte[] value = readCell(LargeCells.encodeKey(key, cell.columnId()));
+                byte[] value = LargeCellKeys.needsHashedKey(key, cell.columnId())
+                        ? LargeCells.findStoredValue(snapshot, key, cell.columnId())
+                        : readCell(LargeCells.encodeKey(key, cell.columnId()));
                 if (value == null || !LargeCells.isValueOf(cell, value)) {
                     return false;
                 }

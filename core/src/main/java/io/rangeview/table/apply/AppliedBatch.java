@@ -9,11 +9,14 @@ import java.util.List;
  * The result of applying consecutive entries to one range.
  *
  * @param outcomes the writes to answer, retries of earlier writes included
- * @param deltas in index order
+ * @param deltas in index order; incomplete if {@code deltaBytes} exceeds {@link #MAX_DELTA_BYTES}
  */
 public record AppliedBatch(
         ChangeLogRecord record,
         AppliedPosition position,
         List<WriteOutcome> outcomes,
         List<ViewDelta> deltas,
-        long deltaBytes) {}
+        long deltaBytes) {
+    /** A live frame holds the deltas of one batch, and only a catch-up can divide them. */
+    public static final long MAX_DELTA_BYTES = 16 << 20;
+}

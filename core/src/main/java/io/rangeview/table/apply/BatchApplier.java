@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * writes, deltas and outcomes, however their entries are divided into batches. It blocks on the disk.
  */
 public final class BatchApplier {
-    private static final long MAX_DELTA_BYTES = 4 << 20;
+    /** The store writes and view deltas after which a batch takes no further entry. */
+    private static final long MAX_OUTPUT_BYTES = 4 << 20;
 
     /** A batch is one change log record, which a reader decodes whole. One entry may still exceed this. */
     private static final int MAX_ROW_COUNT = 1024;
@@ -45,10 +46,16 @@ public final class BatchApplier {
     private long nextExpirySeconds;
 
     public BatchApplier(StoreReader store, RangeState state, FaultInjector faults, Counters counters) {
+        this(store, state, faults, counters, () -> {});
+    }
+
+    /** Creates an applier that calls {@code permitAcquirer}, which may block, whenever an entry needs much memory. */
+    public BatchApplier(
+            StoreReader store, RangeState state, FaultInjector faults, Counters counters, Runnable permitAcquirer) {
         this.state = state;
         this.faults = faults;
         this.counters = counters;
-        this.buffer = new RowBuffer(store);
+        this.buffer = new RowBuffer(store, new ApplyBudget(permitAcquirer));
         this.recorder = new ChangeRecorder(state, buffer);
         this.writeApplier = new WriteApplier(state, buffer, recorder, faults, counters, outcomes);
     }
@@ -72,7 +79,8 @@ public final class BatchApplier {
         for (Entry entry : entries) {
             changes.add(applyEntry(entry));
             rowCount += changes.getLast().rowChanges().size();
-            if (recorder.getDeltaBytes() >= MAX_DELTA_BYTES || rowCount >= MAX_ROW_COUNT || isTimeUp.getAsBoolean()) {
+            long outputBytes = recorder.getDeltaBytes() + buffer.getWrites().getByteCount();
+            if (outputBytes >= MAX_OUTPUT_BYTES || rowCount >= MAX_ROW_COUNT || isTimeUp.getAsBoolean()) {
                 break;
             }
         }
@@ -117,6 +125,9 @@ public final class BatchApplier {
     private Command decodeCommand(Entry entry) {
         try {
             state.setEntryFormat(EntryFormat.readFormat(entry.payload()));
+            buffer.getBudget().startEntry(state.getEntryFormat());
+            buffer.getBudget()
+                    .reserveUnchargedBytes(MemoryCosts.MAX_DECODED_BYTES_PER_COMMAND_BYTE * entry.payload().length);
             return Command.decode(entry.payload(), state.getSchemaCache());
         } catch (DecodingException exception) {
             throw new IllegalStateException("entry " + entry.index() + " is malformed", exception);

@@ -1,5 +1,6 @@
 package io.rangeview.table.apply;
 
+import io.rangeview.request.RequestException;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.changelog.ColumnMask;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns edited rows into store writes, change log entries and view deltas, for one batch of entries. */
@@ -25,15 +27,19 @@ final class ChangeRecorder {
     private final RangeState state;
     private final RangeLayout layout;
     private final RowBuffer buffer;
-    private final List<ViewDelta> deltas = new ArrayList<>();
-    private long deltaBytes;
+    private final DeltaCollector deltas;
     private long index;
     private List<RowChange> rowChanges = new ArrayList<>(0);
+
+    /** The change of one record, which is charged to the {@link ApplyBudget} and not stored yet. */
+    private record PreparedChange(
+            RowMutation mutation, RowChange rowChange, long oldCleanupSeconds, long newCleanupSeconds) {}
 
     ChangeRecorder(RangeState state, RowBuffer buffer) {
         this.state = state;
         this.layout = state.getKeyspace().layout();
         this.buffer = buffer;
+        this.deltas = new DeltaCollector(buffer.getBudget());
     }
 
     /** Starts the entry at {@code entryIndex}, and returns the list that will collect its row changes. */
@@ -43,37 +49,78 @@ final class ChangeRecorder {
         return rowChanges;
     }
 
+    /**
+     * Records the edits of {@code partition}, and takes its rows.
+     *
+     * @throws RequestException if the write exceeds a limit; nothing is recorded then
+     */
     void recordPartition(PartitionEditor partition) {
+        try {
+            for (PreparedChange change : prepareChanges(partition)) {
+                recordMutation(change.mutation(), change.rowChange());
+                recordExpiry(change.mutation().key(), change.oldCleanupSeconds(), change.newCleanupSeconds());
+            }
+            deltas.commitDeltas();
+        } catch (RequestException refusal) {
+            deltas.rollBackDeltas();
+            throw refusal;
+        }
+    }
+
+    /** Records nothing, and throws what {@link #recordPartition} would. */
+    void checkPartition(PartitionEditor partition) {
+        try {
+            prepareChanges(partition);
+        } finally {
+            deltas.rollBackDeltas();
+        }
+    }
+
+    private List<PreparedChange> prepareChanges(PartitionEditor partition) {
+        List<PreparedChange> changes = new ArrayList<>(1);
         byte[] oldHeaderRecord = partition.getOldHeaderRecord();
         byte[] headerRecord = partition.getHeader().encode();
         if (!Arrays.equals(oldHeaderRecord, headerRecord)) {
-            recordInternal(partition.getHeaderKey(), oldHeaderRecord, headerRecord);
+            RowMutation mutation = new RowMutation(partition.getHeaderKey(), headerRecord, List.of(), List.of());
+            changes.add(prepareChange(mutation, createRowChange(mutation, oldHeaderRecord, List.of()), 0, 0));
         }
-        for (RowEditor row : partition.getRows()) {
-            recordRow(row, partition.getViews());
+        partition.drainRows(row -> prepareRow(row, partition, changes));
+        return changes;
+    }
+
+    private PreparedChange prepareChange(
+            RowMutation mutation, RowChange rowChange, long oldCleanupSeconds, long newCleanupSeconds) {
+        long byteCount = MemoryCosts.estimateChange(mutation, rowChange.segmentChanges());
+        if (oldCleanupSeconds != newCleanupSeconds) {
+            int indexChangeCount = oldCleanupSeconds == 0 || newCleanupSeconds == 0 ? 1 : 2;
+            byteCount += indexChangeCount * MemoryCosts.estimateLoggedKey(mutation.key());
         }
+        buffer.getBudget().chargeBytes(byteCount);
+        return new PreparedChange(mutation, rowChange, oldCleanupSeconds, newCleanupSeconds);
     }
 
     /** Replaces a record that has no cells, and so no view rows. Null stands for no record. */
     void recordInternal(byte[] key, byte @Nullable [] oldRecord, byte @Nullable [] record) {
-        recordMutation(new RowMutation(key, record, List.of(), List.of()), oldRecord, List.of());
+        RowMutation mutation = new RowMutation(key, record, List.of(), List.of());
+        recordMutation(mutation, createRowChange(mutation, oldRecord, List.of()));
     }
 
     /** Adds a whole row, which must be absent, to a table that has no views. */
     void recordInsert(RowMutation row) {
-        recordMutation(row, null, List.of());
+        recordMutation(row, createRowChange(row, null, List.of()));
         recordExpiry(row.key(), 0, BaseRow.decode(row.record()).getCleanupSeconds());
     }
 
     List<ViewDelta> getDeltas() {
-        return deltas;
+        return deltas.getDeltas();
     }
 
     long getDeltaBytes() {
-        return deltaBytes;
+        return deltas.getByteCount();
     }
 
-    private void recordRow(RowEditor editor, List<ViewFunction> views) {
+    private void prepareRow(RowEditor editor, PartitionEditor partition, List<PreparedChange> changes) {
+        List<ViewFunction> views = partition.getViews();
         BaseRow oldRow = editor.getOldRow();
         BaseRow newRow = editor.buildRow();
         byte[] record = newRow.encode();
@@ -89,13 +136,16 @@ final class ChangeRecorder {
             if (hasExpiry || view.dependsOnColumns(changedColumnIds)) {
                 ViewRow oldViewRow = view.deriveRow(oldInput);
                 ViewRow newViewRow = view.deriveNextRow(oldViewRow, changedColumnIds, newInput);
+                if (newViewRow != null && (oldViewRow == null || !Arrays.equals(oldViewRow.key(), newViewRow.key()))) {
+                    partition.countInsertedViewKey(newViewRow.key());
+                }
                 recordViewChange(view.getView().id(), oldViewRow, newViewRow, editor, segmentChanges);
             }
         }
         RowMutation mutation =
                 RowMutation.createUpdate(editor.getKey(), record, oldRow.cells(), newRow.cells(), editor);
-        recordMutation(mutation, editor.getOldRecord(), segmentChanges);
-        recordExpiry(editor.getKey(), oldRow.getCleanupSeconds(), newRow.getCleanupSeconds());
+        RowChange rowChange = createRowChange(mutation, editor.getOldRecord(), segmentChanges);
+        changes.add(prepareChange(mutation, rowChange, oldRow.getCleanupSeconds(), newRow.getCleanupSeconds()));
     }
 
     private void recordExpiry(byte[] rowKey, long oldSeconds, long newSeconds) {
@@ -121,40 +171,49 @@ final class ChangeRecorder {
             List<SegmentChange> changes) {
         if (oldRow != null && newRow != null && Arrays.equals(oldRow.key(), newRow.key())) {
             if (!Arrays.equals(oldRow.record(), newRow.record())) {
-                RowMutation update =
+                Supplier<RowMutation> update = () ->
                         RowMutation.createUpdate(newRow.key(), newRow.record(), oldRow.cells(), newRow.cells(), loader);
                 changes.add(recordDelta(
-                        viewId, SegmentChange.Kind.UPDATE, update, newRow.computeHash() - oldRow.computeHash()));
+                        viewId,
+                        SegmentChange.Kind.UPDATE,
+                        newRow.key(),
+                        update,
+                        newRow.computeHash() - oldRow.computeHash()));
             }
             return;
         }
         if (oldRow != null) {
-            RowMutation delete = RowMutation.createDelete(oldRow.key(), LargeCells.listColumnIds(oldRow.cells()));
-            changes.add(recordDelta(viewId, SegmentChange.Kind.DELETE, delete, -oldRow.computeHash()));
+            Supplier<RowMutation> delete =
+                    () -> RowMutation.createDelete(oldRow.key(), LargeCells.listColumnIds(oldRow.cells()));
+            changes.add(recordDelta(viewId, SegmentChange.Kind.DELETE, oldRow.key(), delete, -oldRow.computeHash()));
         }
         if (newRow != null) {
-            RowMutation insert = RowMutation.createPut(newRow, List.of(), loader);
-            changes.add(recordDelta(viewId, SegmentChange.Kind.INSERT, insert, newRow.computeHash()));
+            Supplier<RowMutation> insert = () -> RowMutation.createPut(newRow, List.of(), loader);
+            changes.add(recordDelta(viewId, SegmentChange.Kind.INSERT, newRow.key(), insert, newRow.computeHash()));
         }
     }
 
-    private SegmentChange recordDelta(int viewId, SegmentChange.Kind kind, RowMutation mutation, long digestDelta) {
-        int viewRange = layout.getRange(RowKeys.getToken(mutation.key()));
-        deltas.add(new ViewDelta(index, viewId, viewRange, mutation));
-        deltaBytes += mutation.getByteCount();
+    private SegmentChange recordDelta(
+            int viewId, SegmentChange.Kind kind, byte[] key, Supplier<RowMutation> mutationSupplier, long digestDelta) {
+        int viewRange = layout.getRange(RowKeys.getToken(key));
+        deltas.addDelta(index, viewId, viewRange, mutationSupplier);
 
-        return new SegmentChange(
-                viewId, viewRange, digestDelta, kind, mutation.record() == null ? mutation.key() : null);
+        return new SegmentChange(viewId, viewRange, digestDelta, kind, kind == SegmentChange.Kind.DELETE ? key : null);
     }
 
-    private void recordMutation(RowMutation mutation, byte @Nullable [] oldRecord, List<SegmentChange> segmentChanges) {
+    private static RowChange createRowChange(
+            RowMutation mutation, byte @Nullable [] oldRecord, List<SegmentChange> segmentChanges) {
 
         byte[] key = mutation.key();
         long digestDelta = Hashes.hashRow(key, mutation.record()) - Hashes.hashRow(key, oldRecord);
-        rowChanges.add(new RowChange(key, digestDelta, ColumnMask.fromMutation(mutation), segmentChanges));
+        return new RowChange(key, digestDelta, ColumnMask.fromMutation(mutation), segmentChanges);
+    }
+
+    private void recordMutation(RowMutation mutation, RowChange rowChange) {
+        rowChanges.add(rowChange);
         buffer.addMutation(mutation);
         for (RowMutation.LargeValue largeValue : mutation.largeValues()) {
-            state.addLargeColumn(RowKeys.getTableId(key), largeValue.columnId());
+            state.addLargeColumn(RowKeys.getTableId(mutation.key()), largeValue.columnId());
         }
     }
 }

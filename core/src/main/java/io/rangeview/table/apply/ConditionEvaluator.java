@@ -176,6 +176,7 @@ final class ConditionEvaluator {
     private VisibleRow getRowAt(byte[] key) {
         return rows.computeIfAbsent(key, _ -> {
             byte[] record = countRead(buffer.getRecord(key));
+            buffer.getBudget().chargeBytes(MemoryCosts.estimateVisibleRow(key, record));
             ValueLoader loader =
                     cell -> cell.isLarge() ? requireNonNull(countRead(buffer.loadValue(key, cell))) : cell.payload();
             return new VisibleRow(record, loader, nowSeconds);
@@ -185,6 +186,7 @@ final class ConditionEvaluator {
     private byte @Nullable [] countRead(byte @Nullable [] bytes) {
         readBytes += bytes == null ? 0 : bytes.length;
         table.checkLimit("the size in bytes of what its conditions read", readBytes, MAX_READ_BYTES);
+        buffer.getBudget().reserveUnchargedBytes(readBytes);
         return bytes;
     }
 

@@ -21,9 +21,10 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,13 +76,23 @@ final class ElementEditor {
         }
         if (value != null
                 && column.type() instanceof CollectionType type
-                && stamps.valueStamps().stream()
-                        .allMatch(stamp -> stamp != null && !stamp.isExpired(leaderTimeMicros))) {
-            storedElements = new StoredElements(type, value, stamps.valueStamps());
+                && stamps.valueStamps().stream().allMatch(Objects::nonNull)) {
+            storedElements = expireElements(new StoredElements(type, value, stamps.valueStamps()), leaderTimeMicros);
             oldListValues = isList ? storedElements.listValues() : List.of();
         } else if (value != null) {
             loadEntries(decodeEntries(value), stamps, leaderTimeMicros);
         }
+    }
+
+    private StoredElements expireElements(StoredElements stored, long leaderTimeMicros) {
+        for (int index = 0; index < stored.getCount(); index++) {
+            if (stored.getStamp(index).isExpired(leaderTimeMicros)) {
+                stored.removeElement(index);
+                loadTombstone(stored.getKey(index), stored.getStamp(index).toExpiryTombstone(), leaderTimeMicros);
+            }
+        }
+        // The indexes of a list count only its live elements.
+        return isList ? stored.compactElements() : stored;
     }
 
     private void loadEntries(List<Entry> entries, ElementStamps stamps, long leaderTimeMicros) {
@@ -115,37 +126,46 @@ final class ElementEditor {
      * microsecond before the new elements.
      */
     void assignValue(byte @Nullable [] value, WriteOrder order, Stamp valueStamp) {
-        loadAllElements();
         Stamp tombstone = order.createTombstoneStamp();
         if (value == null) {
             deletion = order.overrides(deletion) ? tombstone : deletion;
-            elements.values().removeIf(element -> order.overrides(element.stamp()));
+            removeMatchingElements(order::overrides);
             return;
         }
         if (order.beats(deletion)) {
             long micros = Math.max(Long.MIN_VALUE + 1, tombstone.micros()) - 1;
             deletion = new Stamp(micros, tombstone.origin(), tombstone.expiresAtSeconds(), true);
         }
-        elements.values().removeIf(element -> order.beats(element.stamp()));
+        removeMatchingElements(order::beats);
         addElements(value, order, valueStamp);
     }
 
     /** Applies a row or range delete, which holds the tombstone. */
     void removeElements(WriteOrder order) {
-        loadAllElements();
         deletion = order.overrides(deletion) ? null : deletion;
-        elements.values().removeIf(element -> order.overrides(element.stamp()));
+        removeMatchingElements(order::overrides);
     }
 
     /** Returns one statement's {@code updates} of this column as {@link #applyUpdate} takes them. */
     List<ElementUpdate> resolveUpdates(List<ElementUpdate> updates, Consumer<String> errorHandler) {
+        return needsResolution(updates)
+                ? ListUpdateResolver.resolveUpdates(column, oldListValues, updates, errorHandler)
+                : updates;
+    }
+
+    /** Returns how many stored elements {@link #resolveUpdates} decodes. */
+    int countResolvedElements(List<ElementUpdate> updates) {
+        return needsResolution(updates) && ListUpdateResolver.decodesStoredValues(updates, oldListValues.size())
+                ? oldListValues.size()
+                : 0;
+    }
+
+    private boolean needsResolution(List<ElementUpdate> updates) {
         // Resolving takes time in the size of the list, which each append of a large batch must not.
         boolean isSingleInsertion = updates.size() == 1
                 && (updates.getFirst().kind() == ElementUpdate.Kind.ADD
                         || updates.getFirst().kind() == ElementUpdate.Kind.PREPEND);
-        return isList && !isSingleInsertion
-                ? ListUpdateResolver.resolveUpdates(column, oldListValues, updates, errorHandler)
-                : updates;
+        return isList && !isSingleInsertion;
     }
 
     void applyUpdate(ElementUpdate update, WriteOrder order, Stamp valueStamp) {
@@ -259,13 +279,15 @@ final class ElementEditor {
 
     private void loadElement(int index) {
         StoredElements stored = requireNonNull(storedElements);
-        elements.putIfAbsent(stored.getKey(index), new Element(stored.getValue(index), stored.getStamp(index)));
+        if (stored.removeElement(index)) {
+            elements.putIfAbsent(stored.getKey(index), new Element(stored.getValue(index), stored.getStamp(index)));
+        }
     }
 
-    private void loadAllElements() {
+    private void removeMatchingElements(Predicate<Stamp> isRemoved) {
+        elements.values().removeIf(element -> isRemoved.test(element.stamp()));
         if (storedElements != null) {
-            IntStream.range(0, storedElements.getCount()).forEach(this::loadElement);
-            storedElements = null;
+            storedElements.removeMatchingElements(isRemoved);
         }
     }
 

@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,10 +49,13 @@ final class PartitionEditor {
     private final byte @Nullable [] oldHeaderRecord;
     private PartitionHeader header;
     private WriteKind kind = WriteKind.PLAIN;
+    private boolean hasUpsert;
     private int deletedRowCount;
     private long deletedBytes;
+    private long deleteMemoryBytes;
     private long namedRowBytes;
     private long keyBytes;
+    private long insertedViewKeyBytes;
 
     private record UpsertedRow(RowEditor row, WriteOrder order) {}
 
@@ -61,6 +65,7 @@ final class PartitionEditor {
         this.partitionPrefix = partitionPrefix;
         this.leaderTimeMicros = leaderTimeMicros;
         this.oldHeaderRecord = table.getTable().clusteringKey().isEmpty() ? null : buffer.getRecord(getHeaderKey());
+        buffer.getBudget().chargeBytes(MemoryCosts.estimateRecord(partitionPrefix, oldHeaderRecord));
         this.header = PartitionHeader.decode(oldHeaderRecord);
     }
 
@@ -84,6 +89,9 @@ final class PartitionEditor {
             if (rowBytes > row.getOldRow().getValueBytes()) {
                 checkLimit("the size of a row in bytes", rowBytes, MAX_ROW_BYTES);
             }
+            if (buffer.getBudget().hasLimits() && !kind.isBatchPart() && !upsertedRows.isEmpty()) {
+                ElementCountCheck.checkRow(table, row.getOldRow(), row.buildRow());
+            }
             totalBytes += rowBytes;
         }
         if (!upsertedRows.isEmpty()) {
@@ -95,12 +103,17 @@ final class PartitionEditor {
     void deleteRows(KeyRange keys, WriteOrder order) {
         List<byte[]> rowKeys = buffer.listKeys(keys, MAX_DELETED_ROWS_PER_ENTRY - deletedRowCount + 1);
         for (byte[] rowKey : rowKeys) {
-            if (deletedRowCount == MAX_DELETED_ROWS_PER_ENTRY || deletedBytes >= MAX_DELETED_BYTES_PER_ENTRY) {
+            if (deletedRowCount == MAX_DELETED_ROWS_PER_ENTRY
+                    || deletedBytes >= MAX_DELETED_BYTES_PER_ENTRY
+                    || buffer.getBudget().isStepFull(deleteMemoryBytes)) {
                 unfinishedDeletes.add(new PendingDelete.Remainder(keys.withStart(rowKey), order.withoutRefusal()));
+                buffer.getBudget().chargeBytes(MemoryCosts.estimateLoggedKey(rowKey));
                 break;
             }
             deletedRowCount++;
-            deletedBytes += countRowBytes(getRow(rowKey));
+            RowEditor row = getRow(rowKey);
+            deletedBytes += countRowBytes(row);
+            deleteMemoryBytes += MemoryCosts.predictDelete(row, table.getViews());
         }
         WriteOrder rowOrder = unfinishedDeletes.isEmpty() ? order : order.withoutRefusal();
         for (RowEditor row : rows.subMap(keys.start(), keys.end()).values()) {
@@ -145,6 +158,32 @@ final class PartitionEditor {
 
     Collection<RowEditor> getRows() {
         return rows.values();
+    }
+
+    /** Passes each row to {@code consumer} in key order, and releases it, so {@link #getRows} is empty afterwards. */
+    void drainRows(Consumer<RowEditor> consumer) {
+        upsertedRows.clear();
+        while (!rows.isEmpty()) {
+            RowEditor row = rows.pollFirstEntry().getValue();
+            buffer.getBudget().releaseBytes(row.finishCharges());
+            consumer.accept(row);
+        }
+        buffer.getBudget().releaseBytes(MemoryCosts.estimateRecord(partitionPrefix, oldHeaderRecord));
+    }
+
+    /**
+     * Counts the key of a view row that an upsert inserts, which the change log must hold when the row is deleted.
+     *
+     * @throws RequestException if the write is refused
+     */
+    void countInsertedViewKey(byte[] viewKey) {
+        insertedViewKeyBytes += viewKey.length;
+        if (hasUpsert && buffer.getBudget().hasLimits()) {
+            checkLimit(
+                    "the total size in bytes of the view keys that one write adds",
+                    insertedViewKeyBytes,
+                    MAX_KEY_BYTES_PER_ENTRY);
+        }
     }
 
     List<PendingDelete.Remainder> getUnfinishedDeletes() {
@@ -197,6 +236,7 @@ final class PartitionEditor {
             checkUpsertedBytes(namedRowBytes);
         }
         upsertedRows.add(new UpsertedRow(row, order));
+        hasUpsert = true;
         if (!kind.isBatchPart()) {
             row.checkListIndexes(upsert.elementUpdates());
         }

@@ -8,8 +8,11 @@ import io.rangeview.storage.WriteSet;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.LargeCells;
 import io.rangeview.table.row.RowMutation;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
@@ -18,13 +21,22 @@ import org.jspecify.annotations.Nullable;
 
 /** The row writes of one batch of entries, and reads that see them before they reach the store. */
 final class RowBuffer {
+    /** Above the key bytes of any step, so that {@link #listKeys} includes the first key of the next step. */
+    private static final long MAX_LISTED_KEY_BYTES = PartitionEditor.MAX_DELETED_BYTES_PER_ENTRY + (1 << 20);
+
     private final StoreReader store;
+    private final ApplyBudget budget;
     private final NavigableMap<byte[], RowMutation> lastMutations = new TreeMap<>(Arrays::compareUnsigned);
-    private final NavigableMap<byte[], byte[]> largeValues = new TreeMap<>(Arrays::compareUnsigned);
+    private final NavigableMap<byte[], Map<Integer, byte[]>> largeValues = new TreeMap<>(Arrays::compareUnsigned);
     private final WriteSet writes = new WriteSet();
 
-    RowBuffer(StoreReader store) {
+    RowBuffer(StoreReader store, ApplyBudget budget) {
         this.store = store;
+        this.budget = budget;
+    }
+
+    ApplyBudget getBudget() {
+        return budget;
     }
 
     byte @Nullable [] getRecord(byte[] key) {
@@ -34,21 +46,29 @@ final class RowBuffer {
 
     /** Returns the value of a live cell of the record that {@link #getRecord} returns. */
     byte[] loadValue(byte[] rowKey, Cell cell) {
-        byte[] value = largeValues.isEmpty() ? null : largeValues.get(LargeCells.encodeKey(rowKey, cell.columnId()));
+        byte[] value = largeValues.getOrDefault(rowKey, Map.of()).get(cell.columnId());
         return value == null ? LargeCells.loadValue(store, rowKey, cell) : value;
     }
 
     /**
      * Returns the lowest keys in {@code keys} that have a record: {@code maxCount}, unless there are no more. It omits
-     * keys deleted in this batch, because the result must not depend on how a replica divides entries into batches.
+     * keys deleted in this batch, because the result must not depend on how a replica divides entries into batches. The
+     * list also ends with the first key that follows {@link #MAX_LISTED_KEY_BYTES} of others.
      */
     List<byte[]> listKeys(KeyRange keys, int maxCount) {
+        long maxBytes = budget.hasLimits() ? MAX_LISTED_KEY_BYTES : Long.MAX_VALUE;
         NavigableSet<byte[]> candidates = new TreeSet<>(Arrays::compareUnsigned);
         try (StoreIterator iterator = store.openIterator(Family.ROWS, keys.start(), keys.end(), false, false)) {
+            long byteCount = 0;
             while (candidates.size() < maxCount && iterator.next()) {
                 byte[] key = iterator.getKey();
                 if (!lastMutations.containsKey(key)) {
                     candidates.add(key);
+                    if (byteCount >= maxBytes) {
+                        break;
+                    }
+                    byteCount += key.length;
+                    budget.reserveUnchargedBytes(byteCount);
                 }
             }
         }
@@ -58,13 +78,28 @@ final class RowBuffer {
                 candidates.add(mutation.key());
             }
         }
-        return candidates.stream().limit(maxCount).toList();
+        return takeFirstKeys(candidates, maxCount, maxBytes);
+    }
+
+    private static List<byte[]> takeFirstKeys(NavigableSet<byte[]> candidates, int maxCount, long maxBytes) {
+        List<byte[]> keys = new ArrayList<>();
+        long byteCount = 0;
+        for (byte[] key : candidates) {
+            keys.add(key);
+            if (keys.size() == maxCount || byteCount >= maxBytes) {
+                break;
+            }
+            byteCount += key.length;
+        }
+        return keys;
     }
 
     void addMutation(RowMutation mutation) {
         lastMutations.put(mutation.key(), mutation);
         for (RowMutation.LargeValue largeValue : mutation.largeValues()) {
-            largeValues.put(LargeCells.encodeKey(mutation.key(), largeValue.columnId()), largeValue.value());
+            largeValues
+                    .computeIfAbsent(mutation.key(), _ -> new HashMap<>())
+                    .put(largeValue.columnId(), largeValue.value());
         }
         mutation.addTo(writes);
     }

@@ -35,14 +35,26 @@ final class RowCleaner {
 
     void purgeTombstones(List<byte[]> keys) {
         // A scrub reads an old snapshot, so its last key is gone if an earlier sweep has passed it.
-        if (keys.size() >= Command.MAX_PURGED_KEYS && buffer.getRecord(keys.getLast()) != null) {
-            int tableId = RowKeys.getTableId(keys.getLast());
-            if (state.getSchema().findBaseTable(tableId) != null
-                    && !state.getPendingWork().hasSweep(tableId)) {
-                state.setSweep(tableId, state.getKeyspace().getRowKeys(tableId).withStart(keys.getLast()));
+        boolean hasMoreKeys = keys.size() >= Command.MAX_PURGED_KEYS && buffer.getRecord(keys.getLast()) != null;
+        for (byte[] key : keys) {
+            if (buffer.getBudget().hasLimits() && isStepFull()) {
+                startSweep(key);
+            } else {
+                refreshRecord(key);
             }
         }
-        keys.forEach(this::refreshRecord);
+        if (hasMoreKeys) {
+            startSweep(keys.getLast());
+        }
+    }
+
+    /** Sweeps the table of {@code firstKey} from that key on, unless it has a sweep. */
+    private void startSweep(byte[] firstKey) {
+        int tableId = RowKeys.getTableId(firstKey);
+        if (state.getSchema().findBaseTable(tableId) != null
+                && !state.getPendingWork().hasSweep(tableId)) {
+            state.setSweep(tableId, state.getKeyspace().getRowKeys(tableId).withStart(firstKey));
+        }
     }
 
     /** Expires the rows that are due, and returns when the first entry that it left in the index is due. */
@@ -97,7 +109,10 @@ final class RowCleaner {
     }
 
     private boolean isStepFull() {
-        return rowCount >= MAX_ROWS_PER_STEP || byteCount >= MAX_BYTES_PER_STEP;
+        ApplyBudget budget = buffer.getBudget();
+        return rowCount >= MAX_ROWS_PER_STEP
+                || byteCount >= MAX_BYTES_PER_STEP
+                || budget.isStepFull(budget.getUsedBytes());
     }
 
     private void refreshRecord(byte[] key) {

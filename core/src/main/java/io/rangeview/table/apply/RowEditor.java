@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,8 @@ final class RowEditor implements ValueLoader {
     private @Nullable Stamp liveness;
     private @Nullable Stamp deletion;
     private @Nullable BaseRow newRow;
+    private int editedValueCount;
+    private long chargedBytes;
 
     private record LoadedValue(byte[] reference, byte[] value) {}
 
@@ -52,6 +55,7 @@ final class RowEditor implements ValueLoader {
         this.leaderTimeMicros = leaderTimeMicros;
         this.oldRecord = buffer.getRecord(key);
         this.oldRow = BaseRow.decode(oldRecord);
+        chargeBytes(MemoryCosts.estimateOpenRow(key, oldRecord, oldRow));
         this.cells = new ArrayList<>(oldRow.cells());
         this.isStatic = oldRow.isStatic();
         this.liveness = oldRow.liveness();
@@ -106,8 +110,9 @@ final class RowEditor implements ValueLoader {
         if (!upsert.elementUpdates().isEmpty()) {
             groupByColumn(upsert.elementUpdates()).forEach((column, updates) -> {
                 ElementEditor editor = getElementEditor(column);
-                editor.resolveUpdates(updates, _ -> {})
-                        .forEach(update -> editor.applyUpdate(update, order, valueStamp));
+                List<ElementUpdate> resolvedUpdates = resolveUpdates(editor, updates, _ -> {});
+                chargeBytes(MemoryCosts.EDITED_ELEMENT_BYTES * resolvedUpdates.size());
+                resolvedUpdates.forEach(update -> editor.applyUpdate(update, order, valueStamp));
             });
         }
     }
@@ -116,8 +121,8 @@ final class RowEditor implements ValueLoader {
     void checkListIndexes(List<ElementUpdate> updates) {
         if (!updates.isEmpty()) {
             groupByColumn(updates)
-                    .forEach((column, columnUpdates) -> getElementEditor(column)
-                            .resolveUpdates(columnUpdates, error -> {
+                    .forEach((column, columnUpdates) ->
+                            resolveUpdates(getElementEditor(column), columnUpdates, error -> {
                                 throw table.createRefusal(RequestException.Kind.INVALID, error);
                             }));
         }
@@ -144,6 +149,8 @@ final class RowEditor implements ValueLoader {
             return newRow;
         }
         elementEditors.forEach(this::storeElements);
+        elementEditors.clear();
+        editedValueCount = largeValues.size();
         boolean isLive = liveness != null;
         for (int index = cells.size() - 1; index >= 0; index--) {
             Cell cell = cells.get(index);
@@ -160,6 +167,17 @@ final class RowEditor implements ValueLoader {
         return newRow;
     }
 
+    /** Builds the row, and returns all that this editor has charged to the {@link ApplyBudget}. */
+    long finishCharges() {
+        buildRow();
+        return chargedBytes;
+    }
+
+    /** Releases the values that were loaded since {@link #buildRow}. They are not charged, as only view rows need them. */
+    void discardLoadedValues() {
+        largeValues.subList(editedValueCount, largeValues.size()).clear();
+    }
+
     /** Returns the value of a live cell of the old or the new row. */
     @Override
     public byte[] loadValue(Cell cell) {
@@ -171,9 +189,26 @@ final class RowEditor implements ValueLoader {
                 return largeValue.value();
             }
         }
+        if (newRow == null) {
+            chargeBytes(cell.getValueLength());
+        }
         byte[] value = buffer.loadValue(key, cell);
         largeValues.add(new LoadedValue(cell.payload(), value));
         return value;
+    }
+
+    private void chargeBytes(long byteCount) {
+        chargedBytes += byteCount;
+        buffer.getBudget().chargeBytes(byteCount);
+    }
+
+    private List<ElementUpdate> resolveUpdates(
+            ElementEditor editor, List<ElementUpdate> updates, Consumer<String> errorHandler) {
+        long byteCount = MemoryCosts.RESOLVED_ELEMENT_BYTES * editor.countResolvedElements(updates);
+        buffer.getBudget().chargeBytes(byteCount);
+        List<ElementUpdate> resolvedUpdates = editor.resolveUpdates(updates, errorHandler);
+        buffer.getBudget().releaseBytes(byteCount);
+        return resolvedUpdates;
     }
 
     private void expireValues() {
@@ -281,7 +316,9 @@ final class RowEditor implements ValueLoader {
         if (cell != null && cell.elementStamps() != null) {
             try {
                 byte[] value = cell.isTombstone() ? null : loadValue(cell);
-                editor.loadElements(value, ElementStamps.decode(cell.elementStamps()), leaderTimeMicros);
+                ElementStamps stamps = ElementStamps.decode(cell.elementStamps());
+                chargeBytes(MemoryCosts.estimateElements(column, cell, stamps, leaderTimeMicros));
+                editor.loadElements(value, stamps, leaderTimeMicros);
             } catch (InvalidValueException exception) {
                 throw new DriftException("stored column " + column.name() + " is invalid: " + exception.getMessage());
             }
@@ -295,6 +332,7 @@ final class RowEditor implements ValueLoader {
         if (result == null) {
             cells.removeIf(cell -> cell.columnId() == editor.getColumnId());
         } else {
+            chargeBytes(result.value() == null ? 0 : result.value().length);
             putCell(createCell(
                             editor.getColumnId(),
                             result.value(),

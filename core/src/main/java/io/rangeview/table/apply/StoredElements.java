@@ -9,12 +9,15 @@ import io.rangeview.schema.Values;
 import io.rangeview.table.row.DriftException;
 import io.rangeview.table.row.Stamp;
 import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,8 @@ final class StoredElements {
 
     /** Where each element starts, and then where the last ends. */
     private final int[] offsets;
+    /** Removed elements keep their indexes, and are not copied. */
+    private final BitSet removedIndexes = new BitSet();
 
     /** @throws DriftException unless {@code collection} has one element for each of {@code stamps} */
     StoredElements(CollectionType type, byte[] collection, List<@Nullable Stamp> stamps) {
@@ -71,6 +76,34 @@ final class StoredElements {
         return requireNonNull(stamps.get(index));
     }
 
+    /** Returns whether the element at {@code index} was present. */
+    boolean removeElement(int index) {
+        boolean wasPresent = !removedIndexes.get(index);
+        removedIndexes.set(index);
+        return wasPresent;
+    }
+
+    void removeMatchingElements(Predicate<Stamp> isRemoved) {
+        for (int index = removedIndexes.nextClearBit(0);
+                index < getCount();
+                index = removedIndexes.nextClearBit(index + 1)) {
+            if (isRemoved.test(getStamp(index))) {
+                removedIndexes.set(index);
+            }
+        }
+    }
+
+    /** Returns the elements that are not removed, with consecutive indexes. */
+    StoredElements compactElements() {
+        if (removedIndexes.isEmpty()) {
+            return this;
+        }
+        ByteWriter output = new ByteWriter().writeInt(getCount() - removedIndexes.cardinality());
+        List<@Nullable Stamp> outputStamps = new ArrayList<>();
+        copyElements(0, getCount(), output, outputStamps);
+        return new StoredElements(type, output.finishArray(), outputStamps);
+    }
+
     /** Returns the values, each decoded when it is accessed. */
     List<byte[]> listValues() {
         return new ElementList(this::getValue);
@@ -83,8 +116,16 @@ final class StoredElements {
 
     /** Appends the elements from {@code startIndex} to before {@code endIndex}, and their stamps. */
     void copyElements(int startIndex, int endIndex, ByteWriter output, List<@Nullable Stamp> outputStamps) {
-        output.writeRaw(collection, offsets[startIndex], offsets[endIndex] - offsets[startIndex]);
-        outputStamps.addAll(stamps.subList(startIndex, endIndex));
+        int runStart = startIndex;
+        for (int index = startIndex; index <= endIndex; index++) {
+            if (index == endIndex || removedIndexes.get(index)) {
+                if (runStart < index) {
+                    output.writeRaw(collection, offsets[runStart], offsets[index] - offsets[runStart]);
+                    outputStamps.addAll(stamps.subList(runStart, index));
+                }
+                runStart = index + 1;
+            }
+        }
     }
 
     private byte[] readValue(int offset) {

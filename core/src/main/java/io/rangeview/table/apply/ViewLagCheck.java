@@ -23,6 +23,7 @@ final class ViewLagCheck {
                     return "it changes a range of view " + view.getView().getQualifiedName() + " whose replicas lag";
                 }
             }
+            editor.discardLoadedValues();
         }
         return null;
     }

@@ -139,13 +139,17 @@ final class WriteApplier {
             throw RequestException.createStaleSchema(write.tableId());
         }
         byte[] partitionPrefix = RowKeys.encodePartitionPrefix(table.getTable(), write.partitionKey());
+        ApplyBudget budget = buffer.getBudget();
+        budget.limitWrite(table, write, command.kind());
         if (write.conditions() != null) {
+            long startBytes = budget.getUsedBytes();
             ReadResult currentRows = new ConditionEvaluator(
                             buffer, table, partitionPrefix, command.leaderTimeMicros(), state.getEntryFormat())
                     .findFailure(write.conditions());
             if (currentRows != null) {
                 return new WriteOutcome(command.id(), null, currentRows);
             }
+            budget.releaseBytes(budget.getUsedBytes() - startBytes);
         }
         PartitionEditor partition = new PartitionEditor(buffer, table, partitionPrefix, command.leaderTimeMicros());
         partition.applyWrite(write, command.kind());
@@ -160,6 +164,7 @@ final class WriteApplier {
             return null;
         }
         if (command.kind() == WriteKind.BATCH_CHECK) {
+            recorder.checkPartition(partition);
             return new WriteOutcome(command.id(), null);
         }
         if (faults.consumeSkippedWrite()) {

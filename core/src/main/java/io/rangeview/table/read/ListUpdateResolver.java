@@ -43,8 +43,7 @@ public final class ListUpdateResolver {
      */
     public static List<ElementUpdate> resolveUpdates(
             Column column, List<byte[]> storedValues, List<ElementUpdate> updates, Consumer<String> errorHandler) {
-        // Decoding the list for each statement would make a batch of index assignments quadratic.
-        if (updates.size() == 1 && setsStoredElement(updates.getFirst(), storedValues.size())) {
+        if (!decodesStoredValues(updates, storedValues.size())) {
             return updates;
         }
         ListUpdateResolver resolver = new ListUpdateResolver(column, storedValues);
@@ -61,6 +60,11 @@ public final class ListUpdateResolver {
         resolver.emitNewElements(ElementUpdate.Kind.PREPEND, PREPENDED);
         resolver.emitNewElements(ElementUpdate.Kind.ADD, APPENDED);
         return resolver.resolvedUpdates;
+    }
+
+    /** Decoding the list for each statement would make a batch of index assignments quadratic. */
+    public static boolean decodesStoredValues(List<ElementUpdate> updates, int storedCount) {
+        return updates.size() != 1 || !setsStoredElement(updates.getFirst(), storedCount);
     }
 
     private static boolean setsStoredElement(ElementUpdate update, int storedCount) {

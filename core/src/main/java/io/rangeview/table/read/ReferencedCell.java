@@ -5,7 +5,6 @@ import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 import io.rangeview.request.ReadResult;
 import io.rangeview.schema.Values;
-import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.LargeCells;
@@ -28,7 +27,7 @@ public record ReferencedCell(byte[] baseKey, Cell cell) implements Encodable {
 
     /** Returns the value, or null if {@code baseStore} has none or another one. */
     public byte @Nullable [] findValue(StoreReader baseStore) {
-        byte[] value = baseStore.get(Family.LARGE_CELLS, LargeCells.encodeKey(baseKey, cell.columnId()));
+        byte[] value = LargeCells.findStoredValue(baseStore, baseKey, cell.columnId());
         return value != null && LargeCells.isValueOf(cell, value) ? value : null;
     }
 

@@ -67,6 +67,14 @@ public record ElementStamps(
                 (tombstone, output) -> stamps.writeStamp(tombstone.stamp(), output.writeBytes(tombstone.key())));
     }
 
+    /** Returns the size of the {@link #valueStamps} that {@code bytes} encodes. */
+    public static int countValues(byte[] bytes) {
+        ByteReader reader = new ByteReader(bytes);
+        reader.readEnum(ElementLayout.LAYOUTS);
+        new StampTable().readNullableStamp(reader);
+        return reader.readCount();
+    }
+
     public static ElementStamps decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         StampTable stamps = new StampTable();

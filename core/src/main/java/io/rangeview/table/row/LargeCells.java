@@ -8,12 +8,13 @@ import io.rangeview.storage.StoreReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Values that are stored apart from their row, so that an update of another column does not rewrite them.
  *
  * <pre>
- * key in LARGE_CELLS       row key, column id (4 bytes)
+ * key in LARGE_CELLS       see {@link LargeCellKeys}
  * reference in the row     XXH3 of the value (8 bytes), length of the value (4 bytes)
  * base reference           the same and a zero byte, in a view row that does not store the value
  * </pre>
@@ -26,10 +27,16 @@ public final class LargeCells {
     private LargeCells() {}
 
     public static byte[] encodeKey(byte[] rowKey, int columnId) {
-        return new ByteWriter(rowKey.length + Integer.BYTES)
-                .writeRaw(rowKey)
-                .writeInt(columnId)
-                .getArray();
+        return new LargeCellKeys(rowKey).encodeKey(columnId);
+    }
+
+    /** Returns what {@code store} holds for the large cell, unchecked, or null. */
+    public static byte @Nullable [] findStoredValue(StoreReader store, byte[] rowKey, int columnId) {
+        LargeCellKeys keys = new LargeCellKeys(rowKey);
+        byte[] value = store.get(Family.LARGE_CELLS, keys.encodeKey(columnId));
+        return value == null && LargeCellKeys.needsHashedKey(rowKey, columnId)
+                ? store.get(Family.LARGE_CELLS, keys.encodeFullKey(columnId))
+                : value;
     }
 
     static byte[] createReference(byte[] value) {
@@ -57,7 +64,7 @@ public final class LargeCells {
         if (!cell.isLarge()) {
             return cell.payload();
         }
-        byte[] value = store.get(Family.LARGE_CELLS, encodeKey(rowKey, cell.columnId()));
+        byte[] value = findStoredValue(store, rowKey, cell.columnId());
         if (value == null || !isValueOf(cell, value)) {
             throw new DriftException("large cell of column " + cell.columnId() + " in table "
                     + RowKeys.getTableId(rowKey) + " at token " + RowKeys.getToken(rowKey) + " is missing or damaged");

@@ -85,18 +85,24 @@ public record RowMutation(
     }
 
     private void addLargeCellsTo(WriteSet writes) {
+        LargeCellKeys cellKeys = new LargeCellKeys(key);
         for (LargeValue largeValue : largeValues) {
-            writes.put(Family.LARGE_CELLS, LargeCells.encodeKey(key, largeValue.columnId()), largeValue.value());
+            writes.put(Family.LARGE_CELLS, cellKeys.encodeKey(largeValue.columnId()), largeValue.value());
         }
         for (int columnId : removedLargeColumnIds) {
-            writes.delete(Family.LARGE_CELLS, LargeCells.encodeKey(key, columnId));
+            writes.delete(Family.LARGE_CELLS, cellKeys.encodeKey(columnId));
         }
     }
 
+    /** Returns the length of the keys and values that {@link #addTo} writes. */
     public int getByteCount() {
         int byteCount = key.length + (record == null ? 0 : record.length);
         for (int index = 0; index < largeValues.size(); index++) {
-            byteCount += largeValues.get(index).value().length;
+            LargeValue largeValue = largeValues.get(index);
+            byteCount += LargeCellKeys.getKeyLength(key, largeValue.columnId()) + largeValue.value().length;
+        }
+        for (int index = 0; index < removedLargeColumnIds.size(); index++) {
+            byteCount += LargeCellKeys.getKeyLength(key, removedLargeColumnIds.get(index));
         }
         return byteCount;
     }

@@ -1,6 +1,7 @@
 package io.rangeview.view.source;
 
 import io.rangeview.runtime.Clock;
+import io.rangeview.table.apply.AppliedBatch;
 import io.rangeview.view.stream.StreamEvent;
 import io.rangeview.view.stream.StreamTiming;
 import java.util.ArrayDeque;
@@ -18,8 +19,6 @@ import java.util.function.LongConsumer;
  * frames. All ranges share one size limit. Archived deltas are dropped first, and then the oldest of the others.
  */
 final class RecentDeltas {
-    /** A live frame holds the deltas of one batch, and only a catch-up can divide them. */
-    private static final long MAX_BATCH_BYTES = 16 << 20;
 
     private final Clock clock;
     private final long maxBytes;
@@ -49,7 +48,7 @@ final class RecentDeltas {
         void addBatch(DeltaBatch batch, long deltaBytes) {
             long byteCount = deltaBytes
                     + 2L * StreamEvent.OVERHEAD_BYTES * (batch.deltas().size() + 1);
-            if (byteCount > Math.min(maxBytes, MAX_BATCH_BYTES)) {
+            if (byteCount > Math.min(maxBytes, AppliedBatch.MAX_DELTA_BYTES)) {
                 recordRemovalUpTo(batch.end().cursor());
                 return;
             }
