@@ -1,0 +1,54 @@
+package io.rangeview.simulation.cluster;
+
+import static io.rangeview.simulation.cluster.BackupFixtures.getMetadata;
+import static io.rangeview.simulation.cluster.ClusterFixtures.findMetadataLeader;
+import static io.rangeview.simulation.cluster.ClusterFixtures.getNodeId;
+import static io.rangeview.simulation.cluster.ClusterFixtures.listOthers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.cluster.CommandResult;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.testing.ExpectedFailure;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Which nodes the metadata leader removes after faults other than the death of one node. */
+final class NodeRemovalDecisionTest {
+    @Test
+    @ExpectedFailure(message = "[ranges of the removed node]")
+    void removalOfOneNodeOfALostRackMovesItsShare() {
+        ShipmentCluster cluster = new ShipmentCluster(1, 7, 8);
+        long removedId = getNodeId(cluster.getMachine(0));
+        IntStream.of(0, 3, 6).forEach(index -> cluster.getMachine(index).crash());
+        cluster.runFor(Duration.ofSeconds(10));
+
+        CommandResult result = cluster.waitFor(cluster.call(
+                cluster.getMachine(1),
+                node -> node.getMetadataService().submit(new MetadataCommand.RemoveNode(removedId))));
+        cluster.runFor(Duration.ofSeconds(150));
+
+        assertThat(result.isAccepted()).isTrue();
+        assertThat(getMetadata(cluster).ranges())
+                .filteredOn(placement -> placement.isHeldBy(removedId))
+                .as("ranges of the removed node")
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[id of the node behind the broken link]")
+    void nodeThatOnlyTheMetadataLeaderCannotReachKeepsItsDisk() {
+        ShipmentCluster cluster = new ShipmentCluster(1, 5);
+        Machine leader = findMetadataLeader(cluster);
+        Machine unreachable = listOthers(cluster, leader).getLast();
+        long nodeId = getNodeId(unreachable);
+
+        cluster.getCluster().getNetwork().partition(List.of(leader.getAddress()), List.of(unreachable.getAddress()));
+        cluster.runFor(Duration.ofMinutes(2));
+
+        assertThat(getNodeId(unreachable))
+                .as("id of the node behind the broken link")
+                .isEqualTo(nodeId);
+    }
+}
