@@ -74,6 +74,10 @@ final class GroupLog {
         raftLog.append(groupId, entries);
     }
 
+    void requireDurableSyncCount() {
+        raftLog.requireDurableSyncCount();
+    }
+
     void resetTo(LogPosition base) {
         raftLog.resetToSnapshot(groupId, base.index(), base.term());
     }

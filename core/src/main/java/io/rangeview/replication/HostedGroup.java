@@ -279,7 +279,14 @@ final class HostedGroup implements RaftGroup {
     @Nullable
     SyncPoint flush() {
         isScheduled = false;
-        return isOpen ? node.flush() : null;
+        SyncPoint point = isOpen ? node.flush() : null;
+        if (point != null
+                && node.getMembership()
+                        .hasMajority(nodeId -> nodeId == host.runtime().nodeId())) {
+            // This sync alone commits, so no other voter could restore its entries, or show that they were lost.
+            log.requireDurableSyncCount();
+        }
+        return point;
     }
 
     void notifyStateMachine() {

@@ -121,6 +121,7 @@ final class NodeInstance {
 
         NodeEnvironment environment = new NodeEnvironmentFactory(configuration, clusterIdentity, directory, diskMeter)
                 .createEnvironment(identity, origin, runtime.getShards(), internodeServer.getTransports(), storage);
+        storage.requireLogSegment(identity.hasStarted());
         directory.markStarted(identity, configuration.getInternodeAddress());
         CompletableFuture<Node> startedNode = Node.start(environment);
         if (awaitUnlessStopped(startedNode)) {

@@ -3,6 +3,7 @@ package io.rangeview.server;
 import io.rangeview.admin.DiskStatistics;
 import io.rangeview.server.config.MemoryBudget;
 import io.rangeview.server.directory.DataDirectory;
+import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.buffer.RocksStores;
 import io.rangeview.storage.log.RaftLogOptions;
 import io.rangeview.storage.log.SegmentedRaftLog;
@@ -38,6 +39,23 @@ final class NodeStorage implements AutoCloseable {
 
     SegmentedRaftLog awaitLog() {
         return log.join();
+    }
+
+    /**
+     * Creates the first segment of a new node's log, so that a log without segments always means lost data.
+     *
+     * @throws CorruptionException if the log has no segment, although the node {@code hasStarted} before
+     */
+    void requireLogSegment(boolean hasStarted) {
+        if (awaitLog().getSyncCountAtStart() > 0) {
+            return;
+        }
+        if (hasStarted) {
+            throw new CorruptionException("the log has no segment, although this node has run before");
+        }
+        CompletableFuture<Runnable> callback = new CompletableFuture<>();
+        awaitLog().requestSync(callback::complete, () -> {});
+        callback.join().run();
     }
 
     RocksStores awaitStores() {

@@ -44,6 +44,12 @@ public interface RaftLog {
      */
     void requestSync(Executor executor, Runnable callback);
 
+    /**
+     * Makes the next sync also store the sync count outside the segments, before its callbacks run, so that a later start detects
+     * the loss of any earlier change. It costs a second sync.
+     */
+    void requireDurableSyncCount();
+
     /** Returns the bytes of changes that are not durable yet. Callers bound this by refusing new work. */
     long getUnsyncedBytes();
 

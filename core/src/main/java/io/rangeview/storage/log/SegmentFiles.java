@@ -14,8 +14,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The files of a log: {@code N.segment} for consecutive sequences N, and {@code N.spare} for reuse. Only the writer
- * changes them; any thread may call {@link #readRecord} and {@link #getDiskBytes}.
+ * The files of a log: {@code N.segment} for consecutive sequences N, {@code N.spare} for reuse, and a {@link
+ * SyncCountFile}. Only the writer changes them; any thread may call {@link #readRecord} and {@link #getDiskBytes}.
  *
  * <p>Overwriting allocated blocks spares fdatasync a file system journal commit. So trimmed segments are recycled, and a
  * new file grows in steps of zeros. A file is renamed to a segment only after its first frame is durable.
@@ -44,6 +44,7 @@ final class SegmentFiles implements Closeable {
     private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
     private final Deque<Segment> spares = new ArrayDeque<>();
     private final SparePolicy sparePolicy;
+    private final SyncCountFile syncCountFile;
     private final byte[] zeros;
     private long salt;
     private volatile long diskBytes;
@@ -52,6 +53,7 @@ final class SegmentFiles implements Closeable {
         this.directory = directory;
         this.options = options;
         this.random = random;
+        this.syncCountFile = new SyncCountFile(directory);
         this.sparePolicy = new SparePolicy(options.getTargetSegmentCount());
         this.zeros = new byte[Math.min(MAX_GROWTH_STEP_BYTES, options.segmentBytes() / 4)];
     }
@@ -121,6 +123,10 @@ final class SegmentFiles implements Closeable {
         segments.lastEntry().getValue().file.write(offset, seal, seal.length);
     }
 
+    SyncCountFile getSyncCountFile() {
+        return syncCountFile;
+    }
+
     boolean hasSegmentBefore(long sequence) {
         return !segments.isEmpty() && segments.firstKey() < sequence;
     }
@@ -159,6 +165,7 @@ final class SegmentFiles implements Closeable {
 
     @Override
     public void close() throws IOException {
+        syncCountFile.close();
         for (Segment segment : segments.values()) {
             segment.file.close();
         }

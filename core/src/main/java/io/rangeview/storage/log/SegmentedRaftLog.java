@@ -39,12 +39,14 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
     private final LogState state;
     private final LogBuffer buffer;
     private boolean isSyncRequested;
+    private boolean isSyncCountRequired;
     private boolean isWriterActive;
     private boolean isClosed;
 
     // Owned by the writer.
     private @Nullable Frame writtenFrame;
     private long writtenFirstSequence;
+    private boolean isSyncCountDue;
     private @Nullable StorageException failure;
 
     private SegmentedRaftLog(
@@ -56,11 +58,13 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
         this.writerThread = writerThread;
         NavigableMap<Long, LogFile> segments = files.openFiles();
         if (segments.isEmpty()) {
+            files.getSyncCountFile().checkSyncCount(0);
             state = new LogState();
             // Segment 0 counts as full, so the first frame starts segment 1.
             buffer = new LogBuffer(options, state, 0, options.segmentBytes(), 0);
         } else {
             LogRecovery recovery = new LogRecovery(segments);
+            files.getSyncCountFile().checkSyncCount(recovery.getSyncCount());
             state = recovery.getState();
             syncCount.set(recovery.getSyncCount());
             buffer = new LogBuffer(
@@ -181,6 +185,11 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
     }
 
     @Override
+    public synchronized void requireDurableSyncCount() {
+        isSyncCountRequired = true;
+    }
+
+    @Override
     public void requestSync(Executor executor, Runnable callback) {
         boolean isWakeNeeded;
         synchronized (this) {
@@ -249,6 +258,8 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
         Frame frame;
         synchronized (this) {
             isSyncRequested = false;
+            isSyncCountDue = isSyncCountRequired;
+            isSyncCountRequired = false;
             writtenFirstSequence = state.getFirstSequence();
             frame = buffer.takeFrame();
             if (buffer.getOpenFrame().isFirstInSegment()) {
@@ -274,6 +285,9 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
                 files.syncFrame(frame);
                 syncCount.incrementAndGet();
             });
+        }
+        if (isSyncCountDue) {
+            runDiskOperation(() -> files.getSyncCountFile().writeSyncCount(syncCount.get()));
         }
         notifyWaiters(frame);
         runDiskOperation(this::removeTrimmedSegments);
