@@ -22,7 +22,8 @@ One sequence of segment files and one writer thread (`storage.log`; `SegmentForm
 | The simulation runs this code on files in memory | Every simulated crash tests recovery | A separate in-memory log |
 
 Limits. A flipped bit in the last frame looks like a torn write if a power loss also took the unsynced seal. A deleted
-newest segment looks like an older log. Both lower the sync count, which is how peers detect an old disk.
+newest segment looks like an older log. Both lower the sync count, which is how peers detect an old disk. A sole voter
+[stores that count separately](lost-log-tail.md).
 
 ## Measurements
 
