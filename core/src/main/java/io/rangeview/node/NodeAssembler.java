@@ -30,6 +30,7 @@ import io.rangeview.view.subscriber.ViewStorage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,7 @@ final class NodeAssembler implements ViewReplicaControl {
                 this,
                 maintenanceBucket,
                 this::sendPart,
+                new Semaphore(environment.options().maxLargeEntryCount(), true),
                 faults,
                 counters);
     }

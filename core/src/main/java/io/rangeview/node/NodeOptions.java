@@ -11,14 +11,25 @@ import java.time.Duration;
  * @param queueBytes the size limit of each of a shard's queues: requests, proposals, cached log entries, running
  *     apply tasks, view writes and read results
  * @param stagingBytes the size limit of the live view rows that a shard keeps while their ranges are copied from a peer
+ * @param maxLargeEntryCount how many log entries that need much memory the node applies at once
  */
 public record NodeOptions(
         Duration requestTimeout,
         Duration changeLogRetention,
         long changeLogMaxBytes,
         long queueBytes,
-        long stagingBytes) {
+        long stagingBytes,
+        int maxLargeEntryCount) {
     /** The request timeout is below the Java driver's 2 s, so that its users see the server's error. */
     public static final NodeOptions DEFAULT =
             new NodeOptions(Duration.ofMillis(1800), Duration.ofHours(3), 16L << 30, 32L << 20, 32L << 20);
+
+    public NodeOptions(
+            Duration requestTimeout,
+            Duration changeLogRetention,
+            long changeLogMaxBytes,
+            long queueBytes,
+            long stagingBytes) {
+        this(requestTimeout, changeLogRetention, changeLogMaxBytes, queueBytes, stagingBytes, 1);
+    }
 }

@@ -52,6 +52,7 @@ import io.rangeview.view.subscriber.ViewStorage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +93,7 @@ final class Shard {
             ViewReplicaControl viewControl,
             MaintenanceBucket maintenanceBucket,
             PartSender partSender,
+            Semaphore largeEntryPermits,
             FaultInjector faults,
             Counters counters) {}
 
@@ -287,7 +289,8 @@ final class Shard {
                 maintenanceBudget,
                 shared.faults(),
                 shared.counters(),
-                queueBytes);
+                queueBytes,
+                shared.largeEntryPermits());
     }
 
     private ProposerEnvironment createProposerEnvironment(long queueBytes) {

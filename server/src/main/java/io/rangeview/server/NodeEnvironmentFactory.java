@@ -24,6 +24,8 @@ final class NodeEnvironmentFactory {
 
     /** Staged view rows may take a quarter of the heap beyond this size. See journal/peer-copy.md. */
     private static final long SMALL_HEAP_BYTES = 1L << 30;
+    /** A log entry takes up to 100 MiB while it is applied. See journal/apply-memory.md. */
+    private static final long HEAP_BYTES_PER_LARGE_ENTRY = 512L << 20;
 
     private final NodeConfiguration configuration;
     private final ClusterIdentity clusterIdentity;
@@ -86,7 +88,8 @@ final class NodeEnvironmentFactory {
                 configuration.changeLogRetention(),
                 configuration.changeLogMaxBytes(),
                 queueBytes,
-                stagingBytes);
+                stagingBytes,
+                (int) Math.max(1, heapBytes / HEAP_BYTES_PER_LARGE_ENTRY));
     }
 
     private DiskUsage measureDiskUsage(RocksStores stores) {

@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
@@ -48,6 +49,7 @@ final class ApplyScheduler {
     private final ShardRuntime runtime;
     private final Store store;
     private final long maxRunningBytes;
+    private final Semaphore largeEntryPermits;
     private final CoalescedTask dispatcher;
     private final ApplyPacer pacer;
     private final ApplyQueue leaderQueue;
@@ -76,7 +78,8 @@ final class ApplyScheduler {
     /** The batches of a task's first works, the time that each took, and the bytes of their rows and view deltas. */
     private record TaskResult(List<CheckedRead<AppliedBatch>> batches, List<Long> durationsNanos, long byteCount) {}
 
-    ApplyScheduler(ShardRuntime runtime, Store store, long maxRunningBytes) {
+    ApplyScheduler(ShardRuntime runtime, Store store, long maxRunningBytes, Semaphore largeEntryPermits) {
+        this.largeEntryPermits = largeEntryPermits;
         this.maxRunningBytes = maxRunningBytes;
         this.runtime = runtime;
         this.store = store;
@@ -150,21 +153,29 @@ final class ApplyScheduler {
         return works;
     }
 
-    /** Leaves the last works to a later task if entries are slow or rows large: a short entry can move a row of megabytes. */
     private TaskResult applyWork(List<Work> works) {
+        try (LargeEntryPermit permit = new LargeEntryPermit(largeEntryPermits)) {
+            return applyWork(works, permit);
+        }
+    }
+
+    /** Leaves the last works to a later task if entries are slow or rows large: a short entry can move a row of megabytes. */
+    private TaskResult applyWork(List<Work> works, LargeEntryPermit permit) {
         prefetchRows(works);
         WriteSet writes = new WriteSet();
         List<CheckedRead<AppliedBatch>> batches = new ArrayList<>(works.size());
         List<Long> durationsNanos = new ArrayList<>(works.size());
         long deltaBytes = 0;
         long deadlineNanos = runtime.getNowNanos() + MAX_TASK_NANOS;
-        BooleanSupplier isTimeUp = () -> runtime.getNowNanos() - deadlineNanos >= 0;
+        BooleanSupplier isTimeUp = () -> permit.isAcquired() || runtime.getNowNanos() - deadlineNanos >= 0;
         while (batches.isEmpty()
-                || (batches.size() < works.size() && deltaBytes < MAX_TASK_BYTES && !isTimeUp.getAsBoolean())) {
+                || (batches.size() < works.size()
+                        && deltaBytes + writes.getByteCount() < MAX_TASK_BYTES
+                        && !isTimeUp.getAsBoolean())) {
             Work work = works.get(batches.size());
             long startNanos = runtime.getNowNanos();
             CheckedRead<AppliedBatch> batch =
-                    CheckedRead.run(() -> work.replica().applyEntries(work.entries(), writes, isTimeUp));
+                    CheckedRead.run(() -> work.replica().applyEntries(work.entries(), writes, isTimeUp, permit));
             batches.add(batch);
             durationsNanos.add(runtime.getNowNanos() - startNanos);
             deltaBytes += batch.value() == null ? 0 : batch.value().deltaBytes();

@@ -300,8 +300,8 @@ public final class BaseReplica {
     }
 
     /** Applies entries on a worker. At most one batch is between this call and {@link #publishBatch}. */
-    AppliedBatch applyEntries(List<Entry> entries, WriteSet writes, BooleanSupplier isTimeUp) {
-        return new BatchApplier(store, state, environment.faults(), environment.counters())
+    AppliedBatch applyEntries(List<Entry> entries, WriteSet writes, BooleanSupplier isTimeUp, LargeEntryPermit permit) {
+        return new BatchApplier(store, state, environment.faults(), environment.counters(), permit::acquirePermit)
                 .applyEntries(entries, writes, isTimeUp);
     }
 

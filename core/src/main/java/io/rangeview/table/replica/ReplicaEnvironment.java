@@ -8,6 +8,7 @@ import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.transport.Transport;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /**
@@ -15,6 +16,7 @@ import java.util.function.Supplier;
  *
  * @param metadataSupplier returns the metadata that the shard's components have been told of
  * @param queueBytes the size limit of the entries that are being applied, however many ranges share it
+ * @param largeEntryPermits shared by all shards; see {@link LargeEntryPermit}
  */
 public record ReplicaEnvironment(
         ShardRuntime runtime,
@@ -25,7 +27,8 @@ public record ReplicaEnvironment(
         MaintenanceBudget maintenanceBudget,
         FaultInjector faults,
         Counters counters,
-        long queueBytes) {
+        long queueBytes,
+        Semaphore largeEntryPermits) {
     ClusterMetadata getMetadata() {
         return metadataSupplier.get();
     }

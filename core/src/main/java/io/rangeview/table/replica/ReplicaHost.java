@@ -64,7 +64,8 @@ public final class ReplicaHost {
         this.observer = observer;
         this.flusher = new StoreFlusher(environment.runtime(), store);
         this.durabilityTracker = new DurabilityTracker(store, flusher, this::listReplicas);
-        this.applyScheduler = new ApplyScheduler(environment.runtime(), store, environment.queueBytes());
+        this.applyScheduler = new ApplyScheduler(
+                environment.runtime(), store, environment.queueBytes(), environment.largeEntryPermits());
         this.proposalPrefetcher = new ProposalPrefetcher(environment.runtime(), store);
         this.snapshotSender = new SnapshotSender(environment, this::findReplica);
         this.snapshotTransfers = new TransferEndpoint(
