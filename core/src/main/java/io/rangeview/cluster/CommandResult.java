@@ -8,6 +8,8 @@ package io.rangeview.cluster;
  */
 public record CommandResult(boolean isAccepted, String message, long jobId) {
     public static final CommandResult ACCEPTED = new CommandResult(true, "", 0);
+    public static final CommandResult SUPERSEDED = createRefusal(
+            "Another attempt of the statement, with the same or a later timestamp, may have been applied; this one was not");
 
     public static CommandResult createRefusal(String message) {
         return new CommandResult(false, message, 0);

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** A change of the {@link ClusterMetadata}. Commands are stored as JSON, so record and component names are a format. */
 public sealed interface MetadataCommand
         permits InternalCommand,
+                MetadataCommand.RunStatement,
                 MetadataCommand.UpdateSchema,
                 MetadataCommand.RemoveNode,
                 MetadataCommand.OverrideRange,
@@ -26,6 +27,12 @@ public sealed interface MetadataCommand
                 MetadataCommand.DropRole,
                 MetadataCommand.GrantPermission,
                 MetadataCommand.RevokePermission {
+    /**
+     * Applies {@code command}, if any, and records {@code attempt} unless that is refused. The result is {@link
+     * CommandResult#SUPERSEDED} if another attempt of the statement was recorded first.
+     */
+    record RunStatement(StatementAttempt attempt, @Nullable MetadataCommand command) implements MetadataCommand {}
+
     /**
      * Replaces the schema if its version is {@code expectedVersion}. Starts a {@code BUILD} for each new view, and
      * returns the id of the last.

@@ -6,6 +6,7 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataService;
+import io.rangeview.cluster.StatementAttempt;
 import io.rangeview.metrics.Counters;
 import io.rangeview.request.ConditionResult;
 import io.rangeview.request.EncodedWrite;
@@ -218,7 +219,17 @@ public final class ClusterDatabase implements Database {
 
     @Override
     public CompletableFuture<Boolean> changeSchema(UnaryOperator<Schema> change) {
-        return schemaChanger.changeSchema(change);
+        return changeSchema(change, null);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> changeSchema(UnaryOperator<Schema> change, @Nullable StatementAttempt attempt) {
+        return schemaChanger.changeSchema(change, attempt);
+    }
+
+    @Override
+    public CompletableFuture<CommandResult> submitStatement(MetadataCommand.RunStatement statement) {
+        return submitRoleCommand(statement);
     }
 
     @Override

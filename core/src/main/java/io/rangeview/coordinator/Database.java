@@ -3,6 +3,7 @@ package io.rangeview.coordinator;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.StatementAttempt;
 import io.rangeview.request.ConditionResult;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster as the query layer sees it from one node. Thread-safe and non-blocking.
@@ -79,6 +81,11 @@ public interface Database {
      */
     CompletableFuture<Boolean> changeSchema(UnaryOperator<Schema> change);
 
+    /** As {@link #changeSchema(UnaryOperator)}, but it times out if another attempt of the statement came first. */
+    default CompletableFuture<Boolean> changeSchema(UnaryOperator<Schema> change, @Nullable StatementAttempt attempt) {
+        return changeSchema(change);
+    }
+
     /** Completes once every range has applied this node's schema, and so refuses the plans that it outdates. */
     default CompletableFuture<Void> awaitSchemaInAllRanges() {
         return CompletableFuture.completedFuture(null);
@@ -86,4 +93,11 @@ public interface Database {
 
     /** Commits a command that changes roles. If it is accepted, {@link #getMetadata} shows it on completion. */
     CompletableFuture<CommandResult> submitRoleCommand(MetadataCommand command);
+
+    /** As {@link #submitRoleCommand}, for a command that must apply in at most one attempt of its statement. */
+    default CompletableFuture<CommandResult> submitStatement(MetadataCommand.RunStatement statement) {
+        return statement.command() == null
+                ? CompletableFuture.completedFuture(CommandResult.ACCEPTED)
+                : submitRoleCommand(statement.command());
+    }
 }

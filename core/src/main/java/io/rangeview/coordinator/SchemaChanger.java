@@ -1,14 +1,18 @@
 package io.rangeview.coordinator;
 
+import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataService;
+import io.rangeview.cluster.StatementAttempt;
 import io.rangeview.request.RequestException;
 import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Commits schema changes through the metadata group, by compare-and-set on the schema version. */
 final class SchemaChanger {
@@ -23,8 +27,8 @@ final class SchemaChanger {
         this.barrier = barrier;
     }
 
-    CompletableFuture<Boolean> changeSchema(UnaryOperator<Schema> change) {
-        return attemptChange(change, 1);
+    CompletableFuture<Boolean> changeSchema(UnaryOperator<Schema> change, @Nullable StatementAttempt statement) {
+        return attemptChange(change, statement, 1);
     }
 
     /** Replaces the metadata service's {@link TimeoutException} with a {@link RequestException} of {@code kind}. */
@@ -36,7 +40,8 @@ final class SchemaChanger {
                         : failure));
     }
 
-    private CompletableFuture<Boolean> attemptChange(UnaryOperator<Schema> change, int attempt) {
+    private CompletableFuture<Boolean> attemptChange(
+            UnaryOperator<Schema> change, @Nullable StatementAttempt statement, int attempt) {
         return translateTimeout(metadataService.readLatest(), RequestException.Kind.UNAVAILABLE)
                 .thenCompose(metadata -> {
                     Schema oldSchema = metadata.schema();
@@ -45,13 +50,25 @@ final class SchemaChanger {
                         return CompletableFuture.completedFuture(false);
                     }
                     MetadataCommand command = new MetadataCommand.UpdateSchema(oldSchema.version(), newSchema);
+                    if (statement != null) {
+                        command = new MetadataCommand.RunStatement(statement, command);
+                    }
                     return translateTimeout(metadataService.submit(command), RequestException.Kind.TIMEOUT)
                             .thenCompose(result -> {
                                 if (result.isAccepted()) {
                                     return awaitRanges(oldSchema, newSchema).thenApply(_ -> true);
                                 }
+                                // After a concurrent change, the statement may have nothing left to do.
+                                if (result.equals(CommandResult.SUPERSEDED)
+                                        && metadataService
+                                                        .getMetadata()
+                                                        .schema()
+                                                        .version()
+                                                == oldSchema.version()) {
+                                    throw new RequestException(RequestException.Kind.TIMEOUT, result.message());
+                                }
                                 return attempt < MAX_ATTEMPTS
-                                        ? attemptChange(change, attempt + 1)
+                                        ? attemptChange(change, statement, attempt + 1)
                                         : CompletableFuture.failedFuture(new RequestException(
                                                 RequestException.Kind.OVERLOADED, result.message()));
                             });
@@ -61,12 +78,19 @@ final class SchemaChanger {
     /**
      * Until its log has the new schema, a range would still serve requests that were planned with a dropped, truncated
      * or altered table. Options are no part of a plan, so {@code max_staleness} can be raised while a range has no
-     * majority.
+     * majority. A new table waits for the drop of its name, which may have timed out.
      */
     private CompletableFuture<Void> awaitRanges(Schema oldSchema, Schema newSchema) {
-        return oldSchema.tables().stream().anyMatch(table -> newSchema.isPlanStale(table.id(), oldSchema.version()))
-                ? awaitSchema(newSchema.version())
-                : CompletableFuture.completedFuture(null);
+        if (oldSchema.tables().stream().anyMatch(table -> newSchema.isPlanStale(table.id(), oldSchema.version()))) {
+            return awaitSchema(newSchema.version());
+        }
+        long dropVersion = 0;
+        for (Table table : newSchema.listNamedTables()) {
+            if (oldSchema.findTable(table.keyspace(), table.name()) == null) {
+                dropVersion = Math.max(dropVersion, newSchema.getDropVersion(table));
+            }
+        }
+        return dropVersion > 0 ? awaitSchema(dropVersion) : CompletableFuture.completedFuture(null);
     }
 
     /** Completes once every range has committed {@code schemaVersion}. */

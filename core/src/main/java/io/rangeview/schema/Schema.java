@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class Schema {
     public static final Schema EMPTY = new Schema(0, List.of(), List.of(), 1);
 
+    private static final int NAME_BUCKET_COUNT = 1024;
+
     private final long version;
     private final List<Keyspace> keyspaces;
     private final List<Table> tables;
@@ -28,6 +32,8 @@ public final class Schema {
     private final Map<Integer, Long> planVersions;
     /** The version that created each user type, by its qualified name. A type of release 0.1.0 has no entry. */
     private final Map<String, Long> typeVersions;
+    /** The version that last dropped a table or view, by a hash bucket of its name, which bounds the size. */
+    private final Map<Integer, Long> dropVersions;
 
     private final transient List<Table> views;
     private final transient Map<String, Keyspace> keyspacesByName = new HashMap<>();
@@ -37,10 +43,10 @@ public final class Schema {
 
     /** Creates a schema whose tables were never altered. */
     public Schema(long version, List<Keyspace> keyspaces, List<Table> tables, int nextTableId) {
-        this(version, keyspaces, tables, nextTableId, Map.of(), Map.of());
+        this(version, keyspaces, tables, nextTableId, Map.of(), Map.of(), Map.of());
     }
 
-    /** {@code planVersions} and {@code typeVersions} are null in the JSON of release 0.1.0. */
+    /** {@code planVersions} and {@code typeVersions} are null in the JSON of release 0.1.0, and {@code dropVersions} also in that of 0.2.0. */
     @JsonCreator
     private Schema(
             @JsonProperty("version") long version,
@@ -48,13 +54,15 @@ public final class Schema {
             @JsonProperty("tables") List<Table> tables,
             @JsonProperty("next_table_id") int nextTableId,
             @JsonProperty("plan_versions") @Nullable Map<Integer, Long> planVersions,
-            @JsonProperty("type_versions") @Nullable Map<String, Long> typeVersions) {
+            @JsonProperty("type_versions") @Nullable Map<String, Long> typeVersions,
+            @JsonProperty("drop_versions") @Nullable Map<Integer, Long> dropVersions) {
         this.version = version;
         this.keyspaces = List.copyOf(keyspaces);
         this.tables = List.copyOf(tables);
         this.nextTableId = nextTableId;
         this.planVersions = planVersions == null ? Map.of() : Map.copyOf(planVersions);
         this.typeVersions = typeVersions == null ? Map.of() : Map.copyOf(typeVersions);
+        this.dropVersions = dropVersions == null ? Map.of() : Map.copyOf(dropVersions);
         this.views = tables.stream().filter(Table::isView).toList();
         for (Keyspace keyspace : keyspaces) {
             keyspacesByName.put(keyspace.name(), keyspace);
@@ -112,6 +120,11 @@ public final class Schema {
     /** Returns a number that tells {@code type} from every dropped type of its name, and that no alteration changes. */
     public long getCreationVersion(UserType type) {
         return typeVersions.getOrDefault(type.getQualifiedName(), 0L);
+    }
+
+    /** Returns a version that is not below that of the last drop of {@code table}'s name. It is 0 only if there was none. */
+    public long getDropVersion(Table table) {
+        return dropVersions.getOrDefault(getNameBucket(table), 0L);
     }
 
     public List<Table> getViews() {
@@ -179,13 +192,20 @@ public final class Schema {
                 newTables,
                 newNextTableId,
                 newPlanVersions,
-                computeTypeVersions(newKeyspaces));
+                computeTypeVersions(newKeyspaces),
+                computeDropVersions(newTables));
     }
 
     /** Returns the same content with a higher version and a higher next table id. */
     public Schema withGaps(long versionGap, int tableIdGap) {
         return new Schema(
-                version + versionGap, keyspaces, tables, nextTableId + tableIdGap, planVersions, typeVersions);
+                version + versionGap,
+                keyspaces,
+                tables,
+                nextTableId + tableIdGap,
+                planVersions,
+                typeVersions,
+                dropVersions);
     }
 
     @Override
@@ -195,6 +215,7 @@ public final class Schema {
                 && nextTableId == schema.nextTableId
                 && planVersions.equals(schema.planVersions)
                 && typeVersions.equals(schema.typeVersions)
+                && dropVersions.equals(schema.dropVersions)
                 && keyspaces.equals(schema.keyspaces)
                 && tables.equals(schema.tables);
     }
@@ -219,6 +240,24 @@ public final class Schema {
             }
         }
         return newTypeVersions;
+    }
+
+    private Map<Integer, Long> computeDropVersions(List<Table> newTables) {
+        Set<String> newNames = newTables.stream()
+                .filter(table -> !StagedTables.isStaged(table))
+                .map(Table::getQualifiedName)
+                .collect(Collectors.toSet());
+        Map<Integer, Long> newDropVersions = new HashMap<>(dropVersions);
+        for (Table table : listNamedTables()) {
+            if (!newNames.contains(table.getQualifiedName())) {
+                newDropVersions.put(getNameBucket(table), version + 1);
+            }
+        }
+        return newDropVersions;
+    }
+
+    private static int getNameBucket(Table table) {
+        return Math.floorMod(table.getQualifiedName().hashCode(), NAME_BUCKET_COUNT);
     }
 
     private void indexTable(Table table) {

@@ -1,6 +1,7 @@
 package io.rangeview.query;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.StatementAttempt;
 import io.rangeview.coordinator.Database;
 import io.rangeview.query.api.BatchRequest;
 import io.rangeview.query.api.ClientState;
@@ -63,6 +64,7 @@ public final class QueryProcessor {
     private final Planner planner;
     private final Authorizer authorizer;
     private final AuditLog auditLog;
+    private final StatementRecorder recorder;
     private final StatementCache cache = new StatementCache();
 
     /** With {@code isLoginRequired}, every statement is checked against the client's role. */
@@ -91,6 +93,7 @@ public final class QueryProcessor {
         this.generator = new ValueGenerator(database::findClusterTimeMicros, random);
         this.planner = new Planner(virtualTables, new PasswordHasher(ForkJoinPool.commonPool(), random));
         this.authorizer = new Authorizer(isLoginRequired, planner.getVirtualKeyspaces());
+        this.recorder = new StatementRecorder(database, random);
         this.auditLog = new AuditLog("cql", clock);
     }
 
@@ -165,23 +168,33 @@ public final class QueryProcessor {
         boolean isRead = syntax instanceof Statement.Select
                 || syntax instanceof Statement.Describe
                 || syntax instanceof RoleStatement.ListRoles;
-        CompletableFuture<QueryResult> result =
-                runWithRefresh(() -> executeOnce(statement, preparedId, options, client), isRead, 0);
-        if (!isRead && (syntax instanceof SchemaStatement || syntax instanceof RoleStatement)) {
-            return result.whenComplete((_, failure) ->
-                    auditLog.logStatement(client, statement.getParsedStatement().formatForLog(), failure));
+        if (isRead || !(syntax instanceof SchemaStatement || syntax instanceof RoleStatement)) {
+            return runWithRefresh(() -> executeOnce(statement, preparedId, options, client, null), isRead, 0);
         }
-        return result;
+        StatementAttempt attempt = recorder.createAttempt(statement.getParsedStatement(), options, client);
+        CompletableFuture<QueryResult> result =
+                runWithRefresh(() -> executeOnce(statement, preparedId, options, client, attempt), false, 0);
+        if (attempt != null) {
+            result = recorder.recordOutcome(attempt, result)
+                    .exceptionallyCompose(failure ->
+                            CompletableFuture.failedFuture(translateFailure(Failures.getCause(failure), false)));
+        }
+        return result.whenComplete((_, failure) ->
+                auditLog.logStatement(client, statement.getParsedStatement().formatForLog(), failure));
     }
 
     private CompletableFuture<QueryResult> executeOnce(
-            CachedStatement statement, byte @Nullable [] preparedId, QueryOptions options, ClientState client) {
+            CachedStatement statement,
+            byte @Nullable [] preparedId,
+            QueryOptions options,
+            ClientState client,
+            @Nullable StatementAttempt attempt) {
         ClusterMetadata metadata = database.getMetadata();
         authorizer.checkAccess(statement.getParsedStatement().statement(), client, metadata);
         Plan plan = statement.getPlan(metadata.schema(), planner, preparedId);
         return runWithBudget(budget -> {
             Scope scope = Scope.bindValues(plan.getVariables(), options, generator, budget);
-            return plan.executeStatement(createExecution(metadata, scope, options, client));
+            return plan.executeStatement(createExecution(metadata, scope, options, client, attempt));
         });
     }
 
@@ -191,12 +204,25 @@ public final class QueryProcessor {
         return runWithBudget(budget -> BatchPlan.executeBatch(
                 batch.isLogged(),
                 new BatchBinder(cache, planner, authorizer, generator).bindWrites(batch, client, metadata, budget),
-                createExecution(metadata, new Scope(generator, budget), options, client)));
+                createExecution(metadata, new Scope(generator, budget), options, client, null)));
     }
 
-    private Execution createExecution(ClusterMetadata metadata, Scope scope, QueryOptions options, ClientState client) {
+    private Execution createExecution(
+            ClusterMetadata metadata,
+            Scope scope,
+            QueryOptions options,
+            ClientState client,
+            @Nullable StatementAttempt attempt) {
         return new Execution(
-                database, clock, metadata.schema().version(), scope, options, client, resultMemory, functionExecutor);
+                database,
+                clock,
+                metadata.schema().version(),
+                scope,
+                options,
+                client,
+                resultMemory,
+                functionExecutor,
+                attempt);
     }
 
     /** The values that functions build count as a result until the request ends. */

@@ -2,6 +2,7 @@ package io.rangeview.cluster.metadata;
 
 import io.rangeview.cluster.InternalCommand;
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.StatementAttempt;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
@@ -16,7 +17,8 @@ import java.util.List;
  * The sender learns the outcome from its own copy of the state: the session holds its {@code batchId}, or another batch
  * (of an earlier process, or one that timed out) took that sequence and this one can be sent again with the next.
  *
- * <p>Encoding: {@code [nodeId:8][sequence:varint][batchId:8]}, then a list of {@code [record name][JSON]}.
+ * <p>Encoding: {@code [nodeId:8][sequence:varint][batchId:8]}, then a list of {@code [record name][JSON]}. A {@code
+ * RunStatement} has the JSON of its attempt, and then {@code [hasCommand:1][command]}.
  */
 record CommandBatch(long nodeId, long sequence, long batchId, List<MetadataCommand> commands) implements Encodable {
     static CommandBatch readFrom(ByteReader reader) {
@@ -27,14 +29,28 @@ record CommandBatch(long nodeId, long sequence, long batchId, List<MetadataComma
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeLong(nodeId).writeVarLong(sequence).writeLong(batchId);
-        writer.writeList(
-                commands,
-                (command, output) ->
-                        output.writeString(command.getClass().getSimpleName()).writeBytes(Json.encode(command)));
+        writer.writeList(commands, CommandBatch::writeCommand);
+    }
+
+    private static void writeCommand(MetadataCommand command, ByteWriter writer) {
+        writer.writeString(command.getClass().getSimpleName());
+        if (command instanceof MetadataCommand.RunStatement statement) {
+            writer.writeBytes(Json.encode(statement.attempt())).writeBoolean(statement.command() != null);
+            if (statement.command() != null) {
+                writeCommand(statement.command(), writer);
+            }
+        } else {
+            writer.writeBytes(Json.encode(command));
+        }
     }
 
     private static MetadataCommand readCommand(ByteReader reader) {
         String name = reader.readString();
+        if (name.equals(MetadataCommand.RunStatement.class.getSimpleName())) {
+            return new MetadataCommand.RunStatement(
+                    Json.decode(reader.readBytes(), StatementAttempt.class),
+                    reader.readBoolean() ? readCommand(reader) : null);
+        }
         for (Class<?> sealedType : List.of(MetadataCommand.class, InternalCommand.class)) {
             for (Class<?> type : sealedType.getPermittedSubclasses()) {
                 if (type.getSimpleName().equals(name)) {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state while one entry is applied. The list fields hold immutable lists that transitions replace, so successive
@@ -30,6 +31,10 @@ final class MetadataDraft {
     long nextJobId;
     int nextMemberNumber;
     long lastBackgroundRepairMillis;
+
+    @Nullable
+    StatementHistory statementHistory;
+
     boolean isChanged;
 
     private final ClusterMetadata original;
@@ -50,6 +55,7 @@ final class MetadataDraft {
         nextJobId = state.nextJobId();
         nextMemberNumber = state.nextMemberNumber();
         lastBackgroundRepairMillis = state.lastBackgroundRepairMillis();
+        statementHistory = state.statementHistory();
     }
 
     static <T> List<T> append(List<T> elements, T element) {
@@ -95,6 +101,7 @@ final class MetadataDraft {
                 sessions,
                 nextJobId,
                 nextMemberNumber,
-                lastBackgroundRepairMillis);
+                lastBackgroundRepairMillis,
+                statementHistory);
     }
 }

@@ -65,7 +65,8 @@ public final class MetadataRecovery {
                 Map.of(),
                 state.nextJobId(),
                 state.nextMemberNumber(),
-                state.lastBackgroundRepairMillis());
+                state.lastBackgroundRepairMillis(),
+                state.statementHistory());
         file.write(new MetadataSnapshot(
                         snapshot.epoch() + 1, new AppliedPosition(old.index(), old.term(), membership), recovered)
                 .toBytes());
@@ -80,7 +81,8 @@ public final class MetadataRecovery {
                 state.sessions(),
                 state.nextJobId(),
                 state.nextMemberNumber(),
-                state.lastBackgroundRepairMillis());
+                state.lastBackgroundRepairMillis(),
+                state.statementHistory());
         file.write(new MetadataSnapshot(snapshot.epoch(), snapshot.position(), cloned).toBytes());
     }
 

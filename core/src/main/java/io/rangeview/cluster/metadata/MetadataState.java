@@ -28,6 +28,7 @@ import io.rangeview.cluster.MetadataCommand.ReportDriftedReplica;
 import io.rangeview.cluster.MetadataCommand.ReportJobProgress;
 import io.rangeview.cluster.MetadataCommand.ReportSegmentDrift;
 import io.rangeview.cluster.MetadataCommand.RevokePermission;
+import io.rangeview.cluster.MetadataCommand.RunStatement;
 import io.rangeview.cluster.MetadataCommand.SetJobState;
 import io.rangeview.cluster.MetadataCommand.StartJob;
 import io.rangeview.cluster.MetadataCommand.UpdateSchema;
@@ -39,25 +40,29 @@ import io.rangeview.cluster.role.Role;
 import io.rangeview.schema.Schema;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The whole immutable state of the metadata group: what it publishes and what only its commands need.
  *
  * @param sessions by node id
  * @param lastBackgroundRepairMillis Unix time of the last background repair's start, or of the first range map
+ * @param statementHistory null until a statement is recorded
  */
 record MetadataState(
         ClusterMetadata metadata,
         Map<Long, Session> sessions,
         long nextJobId,
         int nextMemberNumber,
-        long lastBackgroundRepairMillis) {
+        long lastBackgroundRepairMillis,
+        @Nullable StatementHistory statementHistory) {
     static MetadataState createFounding(ClusterIdentity identity, NodeInfo founder, List<Role> roles) {
         List<Member> members = List.of(new Member(founder, 1, MemberState.ACTIVE));
         ClusterMetadata metadata = new ClusterMetadata(
                 1, identity, members, List.of(), Schema.EMPTY, List.of(), roles, List.of(), JobTotals.ZERO);
-        return new MetadataState(metadata, Map.of(), 1, 2, 0);
+        return new MetadataState(metadata, Map.of(), 1, 2, 0, null);
     }
 
     /** Returns this state with another range map and the same version. */
@@ -72,7 +77,8 @@ record MetadataState(
                 metadata.roles(),
                 metadata.removedNodes(),
                 metadata.unreportedDrift());
-        return new MetadataState(newMetadata, sessions, nextJobId, nextMemberNumber, lastBackgroundRepairMillis);
+        return new MetadataState(
+                newMetadata, sessions, nextJobId, nextMemberNumber, lastBackgroundRepairMillis, statementHistory);
     }
 
     Session getSession(long nodeId) {
@@ -94,8 +100,10 @@ record MetadataState(
         MetadataDraft draft = new MetadataDraft(this, entry);
         Map<Integer, CommandResult> results = new TreeMap<>();
         for (int index = 0; index < batch.commands().size(); index++) {
-            CommandResult result = applyCommand(draft, batch.commands().get(index));
-            draft.isChanged |= result.isAccepted();
+            MetadataCommand command = batch.commands().get(index);
+            CommandResult result = applyCommand(draft, command);
+            draft.isChanged |=
+                    result.isAccepted() && !(command instanceof RunStatement statement && statement.command() == null);
             if (!result.equals(CommandResult.ACCEPTED)) {
                 results.put(index, result);
             }
@@ -112,6 +120,7 @@ record MetadataState(
         JobTransitions jobs = new JobTransitions(draft);
         RoleTransitions roles = new RoleTransitions(draft);
         return switch (command) {
+            case RunStatement statement -> runStatement(draft, statement);
             case JoinNode join -> nodes.joinNode(join.info());
             case RemoveNode remove -> nodes.removeNode(remove.nodeId());
             case MarkNodeDown mark -> nodes.markNodeDown(mark.nodeId());
@@ -138,5 +147,18 @@ record MetadataState(
             case GrantPermission grant -> roles.grantPermission(grant);
             case RevokePermission revoke -> roles.revokePermission(revoke);
         };
+    }
+
+    private static CommandResult runStatement(MetadataDraft draft, RunStatement statement) {
+        StatementHistory history = Objects.requireNonNullElse(draft.statementHistory, StatementHistory.EMPTY);
+        if (history.isSuperseded(statement.attempt(), draft.timeMillis)) {
+            return CommandResult.SUPERSEDED;
+        }
+        CommandResult result =
+                statement.command() == null ? CommandResult.ACCEPTED : applyCommand(draft, statement.command());
+        if (result.isAccepted()) {
+            draft.statementHistory = history.withAttempt(statement.attempt());
+        }
+        return result;
     }
 }

@@ -26,6 +26,7 @@ import io.rangeview.query.plan.Execution;
 import io.rangeview.query.plan.Plan;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
 import io.rangeview.schema.UserType;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +43,7 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
         long nowMillis = TimeUnit.MICROSECONDS.toMillis(execution.clock().getWallClockMicros());
         return execution
                 .database()
-                .changeSchema(schema -> checkLimits(applyTo(schema, nowMillis)))
+                .changeSchema(schema -> checkLimits(applyTo(schema, nowMillis)), execution.attempt())
                 .thenCompose(isChanged -> isChanged
                         ? CompletableFuture.completedFuture(describeChange(nodeCount))
                         : awaitEarlierAttempt(execution).thenApply(_ -> QueryResult.Empty.INSTANCE));
@@ -53,8 +54,17 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
         return switch (statement) {
             case AlterTable _, AlterType _, DropTable _, DropKeyspace _ ->
                 execution.database().awaitSchemaInAllRanges();
+            case CreateTable _, CreateView _
+            when wasNameDropped(execution.database().getMetadata().schema()) ->
+                execution.database().awaitSchemaInAllRanges();
             default -> CompletableFuture.completedFuture(null);
         };
+    }
+
+    private boolean wasNameDropped(Schema schema) {
+        Table table = schema.findTable(
+                statement.keyspace(), ((TableStatement) statement).table().name());
+        return table != null && schema.getDropVersion(table) > 0;
     }
 
     /** Returns the next version of {@code schema}, or {@code schema} itself if the statement changes nothing. */

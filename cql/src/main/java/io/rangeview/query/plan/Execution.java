@@ -1,11 +1,13 @@
 package io.rangeview.query.plan;
 
+import io.rangeview.cluster.StatementAttempt;
 import io.rangeview.coordinator.Database;
 import io.rangeview.query.api.ClientState;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.term.Scope;
 import io.rangeview.runtime.Clock;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The inputs of one execution of a {@link Plan}.
@@ -13,6 +15,7 @@ import java.util.concurrent.Executor;
  * @param schemaVersion the version that the plan was made for
  * @param scope the validated values of the plan's variables
  * @param functionExecutor evaluates selectors that have functions
+ * @param attempt null unless this is a schema or role statement with a driver timestamp
  */
 public record Execution(
         Database database,
@@ -22,4 +25,5 @@ public record Execution(
         QueryOptions options,
         ClientState client,
         ResultMemory resultMemory,
-        Executor functionExecutor) {}
+        Executor functionExecutor,
+        @Nullable StatementAttempt attempt) {}

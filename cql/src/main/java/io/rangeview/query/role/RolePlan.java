@@ -1,11 +1,11 @@
 package io.rangeview.query.role;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.role.Grant;
 import io.rangeview.cluster.role.PasswordHash;
 import io.rangeview.cluster.role.Role;
-import io.rangeview.coordinator.Database;
 import io.rangeview.query.api.ColumnSpecification;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryResult;
@@ -27,13 +27,12 @@ public record RolePlan(RoleStatement statement, PasswordHasher hasher) implement
 
     @Override
     public CompletableFuture<QueryResult> executeStatement(Execution execution) {
-        Database database = execution.database();
         return switch (statement) {
-            case RoleStatement.CreateRole create -> createRole(database, create);
+            case RoleStatement.CreateRole create -> createRole(execution, create);
             case RoleStatement.AlterRole alter ->
                 hashPassword(alter.options())
                         .thenCompose(hash -> submitCommand(
-                                database,
+                                execution,
                                 new MetadataCommand.AlterRole(
                                         alter.roleName(),
                                         hash.orElse(null),
@@ -42,21 +41,21 @@ public record RolePlan(RoleStatement statement, PasswordHasher hasher) implement
                                 metadata -> alter.isConditional() && metadata.findRole(alter.roleName()) == null));
             case RoleStatement.DropRole drop ->
                 submitCommand(
-                        database,
+                        execution,
                         new MetadataCommand.DropRole(drop.roleName()),
                         metadata -> drop.isConditional() && metadata.findRole(drop.roleName()) == null);
-            case RoleStatement.ChangeGrants change -> changeGrants(database, change);
+            case RoleStatement.ChangeGrants change -> changeGrants(execution, change);
             case RoleStatement.ListRoles _ ->
-                database.refreshMetadata().thenApply(metadata -> RoleListing.buildResult(metadata.roles()));
+                execution.database().refreshMetadata().thenApply(metadata -> RoleListing.buildResult(metadata.roles()));
         };
     }
 
-    private CompletableFuture<QueryResult> createRole(Database database, RoleStatement.CreateRole create) {
+    private CompletableFuture<QueryResult> createRole(Execution execution, RoleStatement.CreateRole create) {
         RoleStatement.Options options = create.options();
         Role defaultRole = new Role(create.roleName(), null, List.of(), true);
         return hashPassword(options)
                 .thenCompose(hash -> submitCommand(
-                        database,
+                        execution,
                         new MetadataCommand.CreateRole(
                                 defaultRole.withOptions(hash.orElse(null), options.canLogin(), options.isSuperuser())),
                         metadata -> create.isConditional() && metadata.findRole(create.roleName()) != null));
@@ -68,10 +67,10 @@ public record RolePlan(RoleStatement statement, PasswordHasher hasher) implement
                 : hasher.hashPassword(options.password()).thenApply(Optional::of);
     }
 
-    private static CompletableFuture<QueryResult> changeGrants(Database database, RoleStatement.ChangeGrants change) {
+    private static CompletableFuture<QueryResult> changeGrants(Execution execution, RoleStatement.ChangeGrants change) {
         String keyspace = change.grants().getFirst().keyspace();
         if (keyspace != null && !change.isRevocation()) {
-            SchemaLookup.checkKeyspaceExists(database.getMetadata().schema(), keyspace);
+            SchemaLookup.checkKeyspaceExists(execution.database().getMetadata().schema(), keyspace);
         }
         CompletableFuture<QueryResult> result = CompletableFuture.completedFuture(QueryResult.Empty.INSTANCE);
         // ADMIN comes first, so that the refusal to revoke it from the last administrator precedes any change.
@@ -79,21 +78,28 @@ public record RolePlan(RoleStatement statement, PasswordHasher hasher) implement
             MetadataCommand command = change.isRevocation()
                     ? new MetadataCommand.RevokePermission(change.roleName(), grant)
                     : new MetadataCommand.GrantPermission(change.roleName(), grant);
-            result = result.thenCompose(_ -> submitCommand(database, command, _ -> false));
+            result = result.thenCompose(_ -> submitCommand(execution, command, _ -> false));
         }
         return result;
     }
 
     /** Submits {@code command}. Its refusal is an error unless the latest metadata satisfies {@code isRefusalExpected}. */
     private static CompletableFuture<QueryResult> submitCommand(
-            Database database, MetadataCommand command, Predicate<ClusterMetadata> isRefusalExpected) {
-        return database.submitRoleCommand(command).thenCompose(result -> {
+            Execution execution, MetadataCommand command, Predicate<ClusterMetadata> isRefusalExpected) {
+        CompletableFuture<CommandResult> submission = execution.attempt() == null
+                ? execution.database().submitRoleCommand(command)
+                : execution.database().submitStatement(new MetadataCommand.RunStatement(execution.attempt(), command));
+        return submission.thenCompose(result -> {
             if (result.isAccepted()) {
                 return CompletableFuture.completedFuture(QueryResult.Empty.INSTANCE);
             }
-            return database.refreshMetadata().thenApply(metadata -> {
+            return execution.database().refreshMetadata().thenApply(metadata -> {
                 if (!isRefusalExpected.test(metadata)) {
-                    throw QueryException.createInvalid(result.message());
+                    throw new QueryException(
+                            result.equals(CommandResult.SUPERSEDED)
+                                    ? QueryException.Kind.WRITE_TIMEOUT
+                                    : QueryException.Kind.INVALID,
+                            result.message());
                 }
                 return QueryResult.Empty.INSTANCE;
             });

@@ -1,0 +1,56 @@
+package io.rangeview.query;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.StatementAttempt;
+import io.rangeview.coordinator.Database;
+import io.rangeview.query.api.ClientState;
+import io.rangeview.query.api.QueryException;
+import io.rangeview.query.api.QueryOptions;
+import io.rangeview.query.api.QueryResult;
+import io.rangeview.query.parse.ParsedStatement;
+import io.rangeview.query.plan.Failures;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Records schema and role statements in the metadata, so that only one of their attempts takes effect. Thread-safe. */
+record StatementRecorder(Database database, RandomGenerator random) {
+    /** Returns null without a driver timestamp, because nothing then tells a resend from a new statement. */
+    @Nullable
+    StatementAttempt createAttempt(ParsedStatement statement, QueryOptions options, ClientState client) {
+        if (options.timestampMicros() == QueryOptions.NO_TIMESTAMP) {
+            return null;
+        }
+        long textHash = Hashing.komihash5_0().hashCharsToLong(statement.formatForLog());
+        return new StatementAttempt(random.nextLong(), client.writerId(), textHash, options.timestampMicros());
+    }
+
+    /**
+     * Returns {@code outcome} once {@code attempt} is recorded. One that changed nothing must be recorded too, or its twin
+     * could take effect later. An error becomes a timeout if the twin came first, because that may have caused it.
+     */
+    CompletableFuture<QueryResult> recordOutcome(StatementAttempt attempt, CompletableFuture<QueryResult> outcome) {
+        return outcome.handle((_, failure) -> failure == null || isRefusal(failure))
+                .thenCompose(isFinal -> {
+                    if (!isFinal) {
+                        return outcome;
+                    }
+                    return database.submitStatement(new MetadataCommand.RunStatement(attempt, null))
+                            .thenCompose(result -> {
+                                if (!result.isAccepted() && outcome.isCompletedExceptionally()) {
+                                    throw new QueryException(QueryException.Kind.WRITE_TIMEOUT, result.message());
+                                }
+                                return outcome;
+                            });
+                });
+    }
+
+    /** Returns whether another attempt could succeed on other metadata. */
+    private static boolean isRefusal(Throwable failure) {
+        return Failures.getCause(failure) instanceof QueryException exception
+                && (exception.getKind() == QueryException.Kind.INVALID
+                        || exception.getKind() == QueryException.Kind.CONFIGURATION
+                        || exception.getKind() == QueryException.Kind.ALREADY_EXISTS);
+    }
+}

@@ -1,0 +1,32 @@
+# A resent `TRUNCATE` ran twice
+
+Found by an independent model tester (drivers). The Python driver sent a `TRUNCATE` to a paused node, and then to another
+one. When the first node resumed, it truncated the table again, with the 100 rows that had been inserted since.
+
+## Cause
+
+Only writes had a resend check. Schema and role statements ran whenever they were read, also from a socket that the client
+had closed.
+
+## Fix
+
+The metadata keeps the last 256 statements that had a driver timestamp (`StatementHistory`), and refuses the commands of a
+second attempt with the same text and timestamp. It also refuses an attempt that is over 2 s late if the same client has
+repeated the statement, as the manual tells it to after a timeout. The answer is `WriteTimeout`.
+
+Claiming the statement first and executing it afterwards was rejected, because a node can pause between the two. The check is
+part of the command. An attempt that changes nothing or fails is recorded too: otherwise the twin of a `DROP TABLE IF EXISTS`
+would drop the table that was created next. The text is hashed without its password, because the hash is stored.
+
+A lower timestamp alone is no reason to refuse. Two threads of one client may run the same statement, and a clock that was
+ahead may have been corrected. A statement that got no answer can still apply after a different client has repeated it, like
+any request of unknown outcome.
+
+## Test
+
+`StatementHistoryTest` and `ResentStatementIT`.
+
+## Cost
+
+Each schema or role statement commits a second, small metadata entry. The metadata grows by up to 60 KB. A resend of a
+statement that was applied now gets `WriteTimeout`.
