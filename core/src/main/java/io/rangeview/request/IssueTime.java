@@ -13,6 +13,11 @@ public record IssueTime(long latestMicros, int uncertaintyMicros) {
     /** Possibly after every stored write. */
     public static final IssueTime UNKNOWN = new IssueTime(Long.MAX_VALUE, 0);
 
+    /** Returns whether the timestamp was older than the other requests of its connection explain, as that of a resend is. */
+    public boolean isDelayed() {
+        return uncertaintyMicros == 0 && !equals(EARLIEST);
+    }
+
     /**
      * Returns whether the write was issued before another one of its writer could have been acknowledged.
      *

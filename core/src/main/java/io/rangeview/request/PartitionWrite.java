@@ -41,17 +41,10 @@ public record PartitionWrite(
         this(tableId, schemaVersion, partitionKey, operations, timestamp, isRefusable, null, 0);
     }
 
-    /** Returns a conditional write. It takes the leader's time, whatever the timestamp of this one. */
+    /** Returns a conditional write. It stores the leader's time, and its timestamp only orders it within its writer. */
     public PartitionWrite withConditions(Conditions newConditions) {
         return new PartitionWrite(
-                tableId,
-                schemaVersion,
-                partitionKey,
-                operations,
-                WriteTimestamp.NONE,
-                isRefusable,
-                newConditions,
-                resendHash);
+                tableId, schemaVersion, partitionKey, operations, timestamp, isRefusable, newConditions, resendHash);
     }
 
     public PartitionWrite withResendHash(long hash) {

@@ -25,6 +25,11 @@ public final class ResendHash {
                 | Math.max(1, contentHash & CONTENT_MASK);
     }
 
+    /** Returns what all attempts of a write share, also if they leave their client through different addresses. */
+    public static long removeHost(long hash) {
+        return hash & ((1L << (TIME_BITS + CONTENT_BITS)) - 1);
+    }
+
     public static int getHost(long hash) {
         return (int) (hash >>> (TIME_BITS + CONTENT_BITS));
     }

@@ -22,7 +22,10 @@ final class ClientClock {
     /** Below the smallest step of ntpd, which is 128 ms. */
     private static final long MAX_SEQUENTIAL_DELAY_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
 
-    /** The uncertainty of a new connection that pipelines. It halves with each sample. */
+    /**
+     * The uncertainty of a new connection that pipelines. It halves with each sample. A writer that may have several clocks
+     * gets none, because their offset would pass for latency, and a later write would lose.
+     */
     private static final int MAX_UNCERTAINTY_MICROS = 64_000;
 
     /** Covers the error of the cluster time, and is less than a commit and the two hops to and from a client. */
@@ -33,6 +36,7 @@ final class ClientClock {
     private long nextSampleMicros = Long.MIN_VALUE;
     private int uncertaintyMicros = 2 * MAX_UNCERTAINTY_MICROS;
     private int unansweredCount;
+    private boolean hasSingleClock;
 
     private static final class Window {
         long minOffsetMicros = Long.MAX_VALUE;
@@ -40,6 +44,11 @@ final class ClientClock {
         long startMicros;
         int sampleCount;
         boolean hasPipelined;
+    }
+
+    /** Notes that the connection's writer is one driver instance, and not an address that several clocks may share. */
+    void assumeSingleClock() {
+        hasSingleClock = true;
     }
 
     /** Records a request that arrived at {@code monotonicMicros} of this node. */
@@ -67,7 +76,9 @@ final class ClientClock {
         if (hasFallen || delayMicros < 0 || delayMicros > maxDelayMicros) {
             return new IssueTime(clusterMicros, 0);
         }
-        return new IssueTime(clusterMicros - delayMicros, hasPipelined ? uncertaintyMicros : MIN_UNCERTAINTY_MICROS);
+        return new IssueTime(
+                clusterMicros - delayMicros,
+                hasPipelined && hasSingleClock ? uncertaintyMicros : MIN_UNCERTAINTY_MICROS);
     }
 
     private void countSample(long monotonicMicros) {

@@ -216,6 +216,7 @@ final class ClientSession {
         String clientId = options.get("CLIENT_ID");
         if (clientId != null) {
             client = createClient(clientId, client.address());
+            requests.assumeSingleClock();
         }
         if (options.getOrDefault("DRIVER_NAME", "").contains("Python Driver")) {
             requests.expectResends();

@@ -30,6 +30,10 @@ final class RequestTracker {
         doesDriverResend = true;
     }
 
+    void assumeSingleClock() {
+        clientClock.assumeSingleClock();
+    }
+
     /** Records the arrival of {@code request}, and returns {@code client} with its origin. */
     ClientState startRequest(Message request, ClientState client) {
         long timestampMicros = getTimestampMicros(request);
@@ -43,7 +47,7 @@ final class RequestTracker {
         IssueTime issueTime = clusterMicros.isPresent()
                 ? clientClock.estimateIssueTime(timestampMicros, monotonicMicros, clusterMicros.getAsLong())
                 : IssueTime.UNKNOWN;
-        return client.withOrigin(new RequestOrigin(issueTime, doesDriverResend ? hashRequest(request, client) : 0));
+        return client.withOrigin(new RequestOrigin(issueTime, doesDriverResend ? hashRequest(request) : 0));
     }
 
     void finishRequest(Message request) {
@@ -62,9 +66,9 @@ final class RequestTracker {
     }
 
     /** Hashes what the client sent, not what it evaluates to, which differs between attempts that call {@code now()}. */
-    private static long hashRequest(Message request, ClientState client) {
+    private static long hashRequest(Message request) {
         HashStream64 hash = Hashing.komihash5_0().hashStream();
-        hash.putLong(client.writerId()).putLong(getTimestampMicros(request));
+        hash.putLong(getTimestampMicros(request));
         if (request instanceof StatementRequest statement) {
             addStatement(
                     Objects.requireNonNullElse(statement.text, statement.preparedId), statement.options.values(), hash);

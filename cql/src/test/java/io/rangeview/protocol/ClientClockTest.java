@@ -28,7 +28,16 @@ class ClientClockTest {
     }
 
     @Test
+    void allowsNoUnmeasuredLatencyForAWriterThatMayHaveSeveralClocks() {
+        sendRequest(0);
+        long otherLogMicros = nowMicros - 2_000;
+
+        assertThat(sendRequest(0).isConcurrentWith(otherLogMicros, 15_000)).isFalse();
+    }
+
+    @Test
     void assumesADelayUpToTheToleranceForAClientThatPipelines() {
+        clock.assumeSingleClock();
         assertThat(sendRequest(0)).isEqualTo(new IssueTime(nowMicros, 500));
         assertThat(sendRequest(SECOND)).isEqualTo(new IssueTime(nowMicros - SECOND, 32_000));
         assertThat(sendRequest(4 * SECOND)).isEqualTo(new IssueTime(nowMicros, 0));

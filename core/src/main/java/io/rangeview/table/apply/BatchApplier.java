@@ -112,7 +112,8 @@ public final class BatchApplier {
         if (outcome != null) {
             outcomes.add(outcome);
         }
-        EntryChanges changes = EntryChanges.create(entry.index(), state.getChain(), outcome, rowChanges);
+        EntryChanges changes =
+                writeApplier.finishEntry(EntryChanges.create(entry.index(), state.getChain(), outcome, rowChanges));
         state.addEntry(entry, changes);
         if (nextExpirySeconds != 0) {
             state.setNextExpirySeconds(nextExpirySeconds);

@@ -132,7 +132,7 @@ final class ElementEditor {
             removeMatchingElements(order::overrides);
             return;
         }
-        if (order.beats(deletion)) {
+        if (order.beatsColumnDeletion(deletion)) {
             long micros = Math.max(Long.MIN_VALUE + 1, tombstone.micros()) - 1;
             deletion = new Stamp(micros, tombstone.origin(), tombstone.expiresAtSeconds(), true);
         }
@@ -248,7 +248,7 @@ final class ElementEditor {
         Element stored = elements.get(key);
         boolean overridesElement =
                 stored == null || order.overridesCell(stored.stamp(), stored::value, value, valueStamp);
-        if (order.beats(deletion) && overridesElement) {
+        if (order.beatsColumnDeletion(deletion) && overridesElement) {
             elements.put(key, new Element(value, value == null ? order.createTombstoneStamp() : valueStamp));
         }
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * For each host, the latest write that {@link RecentHashes} has evicted. Only a write that is not later can be the resend
@@ -29,6 +30,11 @@ final class EvictedHashes implements Encodable {
 
     boolean mayContainHash(long hash) {
         return isCovered(hash, currentHashesByHost) || isCovered(hash, previousHashesByHost);
+    }
+
+    boolean mayContainHashOfAnyHost(long hash) {
+        return Stream.concat(currentHashesByHost.values().stream(), previousHashesByHost.values().stream())
+                .anyMatch(evictedHash -> isNotLater(hash, evictedHash));
     }
 
     /** Starts a generation if one is due, and returns whether it did. */
@@ -62,6 +68,10 @@ final class EvictedHashes implements Encodable {
 
     private static boolean isCovered(long hash, Map<Integer, Long> hashesByHost) {
         Long evictedHash = hashesByHost.get(ResendHash.getHost(hash));
-        return evictedHash != null && ResendHash.computeAgeMillis(hash, evictedHash) <= GENERATION_MILLIS;
+        return evictedHash != null && isNotLater(hash, evictedHash);
+    }
+
+    private static boolean isNotLater(long hash, long evictedHash) {
+        return ResendHash.computeAgeMillis(hash, evictedHash) <= GENERATION_MILLIS;
     }
 }

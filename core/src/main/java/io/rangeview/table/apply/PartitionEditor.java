@@ -74,9 +74,8 @@ final class PartitionEditor {
      *
      * @throws RequestException if the write is refused
      */
-    void applyWrite(PartitionWrite write, WriteKind writeKind) {
+    void applyWrite(PartitionWrite write, WriteKind writeKind, WriteOrder order) {
         kind = writeKind;
-        WriteOrder order = WriteOrder.ofWrite(write, leaderTimeMicros, writeKind.isBatchPart());
         for (RowOperation operation : write.operations()) {
             // As in Cassandra, a conditional batch can replace a partition or range: its other writes survive the
             // delete.
@@ -115,7 +114,7 @@ final class PartitionEditor {
             deletedBytes += countRowBytes(row);
             deleteMemoryBytes += MemoryCosts.predictDelete(row, table.getViews());
         }
-        WriteOrder rowOrder = unfinishedDeletes.isEmpty() ? order : order.withoutRefusal();
+        WriteOrder rowOrder = order.isFormat3() && !unfinishedDeletes.isEmpty() ? order.withoutRefusal() : order;
         for (RowEditor row : rows.subMap(keys.start(), keys.end()).values()) {
             row.applyRangeDelete(rowOrder);
         }

@@ -3,10 +3,12 @@ package io.rangeview.table.apply;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
+import io.rangeview.request.RequestException;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.changelog.WriteId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The range deletes of one write whose tombstones are written and whose rows are not all removed yet. The leader proposes
@@ -23,9 +25,46 @@ record PendingDelete(WriteId id, List<Remainder> remainders) implements Encodabl
             order.writeTo(writer);
         }
 
+        /** Repeats the step's deletion, which changes nothing, with an order that can be refused. */
+        private boolean hasKeptCell(PartitionEditor partition) {
+            if (order.isFormat3() || order.refusals() == WriteOrder.Refusals.SUPPRESSED) {
+                return !order.isFormat3();
+            }
+            WriteOrder refusableOrder = order.withRefusals(WriteOrder.Refusals.SAME_WRITER);
+            try {
+                partition.getRows().stream()
+                        .filter(row -> keys.contains(row.getKey()))
+                        .forEach(row -> row.applyRangeDelete(refusableOrder));
+                return false;
+            } catch (RequestException _) {
+                return true;
+            }
+        }
+
         static Remainder readFrom(ByteReader reader) {
             return new Remainder(KeyRange.readFrom(reader), WriteOrder.readFrom(reader));
         }
+    }
+
+    /**
+     * Deletes the next rows. The delete can no longer be refused, so it keeps a cell that would refuse it.
+     *
+     * @return null, or the failure that its client gets because this or an earlier step has kept such a cell
+     */
+    @Nullable
+    RequestException applyStep(PartitionEditor partition) {
+        remainders.forEach(remainder -> partition.deleteRows(remainder.keys(), remainder.order()));
+        if (id.isBatchPart() || remainders.stream().noneMatch(remainder -> remainder.hasKeptCell(partition))) {
+            return null;
+        }
+        partition
+                .getUnfinishedDeletes()
+                .replaceAll(remainder -> new Remainder(
+                        remainder.keys(), remainder.order().withRefusals(WriteOrder.Refusals.SUPPRESSED)));
+        return new RequestException(
+                RequestException.Kind.TIMEOUT,
+                "The delete was applied in part: it has kept values that may have been written after it, because its"
+                        + " client has used a higher timestamp in the same partition. Retry to delete them too");
     }
 
     byte[] getPartitionPrefix() {

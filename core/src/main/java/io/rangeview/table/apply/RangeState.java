@@ -34,9 +34,13 @@ import org.jspecify.annotations.Nullable;
 public final class RangeState {
     static final int CHECKPOINT_INTERVAL_ENTRIES = 2048;
 
+    /** Precedes the {@link RecentWrites} of a checkpoint, which are absent while there are none. */
+    private static final long RECENT_WRITES_MARKER = 0x5245_4345_4E54_0004L;
+
     private final RangeKeyspace keyspace;
     private final TableDigests tableDigests = new TableDigests();
     private final LargeColumns largeColumns = new LargeColumns();
+    private final RecentWrites recentWrites = new RecentWrites();
     private SessionTable sessions = new SessionTable();
     private PendingWork pendingWork = new PendingWork();
     private SchemaCache schemaCache = new SchemaCache();
@@ -98,6 +102,9 @@ public final class RangeState {
         state.largeColumns.readColumns(reader);
         state.sessions = SessionTable.readFrom(reader, formatVersion);
         state.pendingWork = PendingWork.readFrom(reader);
+        if (reader.getRemaining() > Long.BYTES && reader.readLong() == RECENT_WRITES_MARKER) {
+            state.recentWrites.readWrites(reader);
+        }
         if (reader.hasRemaining()) {
             throw new DecodingException(
                     reader.getRemaining() + " bytes follow the checkpoint of range " + keyspace.range());
@@ -114,6 +121,9 @@ public final class RangeState {
         largeColumns.writeTo(writer);
         sessions.writeTo(writer);
         pendingWork.writeTo(writer);
+        if (!recentWrites.isEmpty()) {
+            recentWrites.writeTo(writer.writeLong(RECENT_WRITES_MARKER));
+        }
         return writer.toByteArray();
     }
 
@@ -220,6 +230,10 @@ public final class RangeState {
         return sessions;
     }
 
+    RecentWrites getRecentWrites() {
+        return recentWrites;
+    }
+
     void advanceResendTime() {
         needsCheckpoint |= sessions.getAppliedHashes().advanceTime(leaderTimeMicros);
     }
@@ -294,6 +308,12 @@ public final class RangeState {
         chain = changes.chain();
         if (changes.outcome() != null) {
             sessions.addOutcome(changes.outcome());
+            if (changes.blocksResends()) {
+                sessions.getAppliedHashes().addHash(changes.outcome().id().resendHash());
+            }
+        }
+        if (changes.recentWrite() != null) {
+            recentWrites.addWrite(changes.recentWrite());
         }
         for (RowChange change : changes.rowChanges()) {
             int tableId = RowKeys.getTableId(change.rowKey());

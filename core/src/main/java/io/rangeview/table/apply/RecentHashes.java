@@ -26,18 +26,28 @@ final class RecentHashes implements Encodable {
     private static final int FORMAT_2_MARKER = MAX_HASH_COUNT + 1;
 
     private final LongArrayQueue queue = new LongArrayQueue(0L);
+
+    /** The elements of {@link #queue} without their hosts. */
     private final LongHashSet hashes = new LongHashSet();
 
     /** Null in format 1. */
     private @Nullable EvictedHashes evictedHashes;
 
-    /** Returns false only if no write with {@code hash} was applied recently. */
-    boolean mayContainHash(long hash) {
-        return hashes.contains(hash) || (evictedHashes != null && evictedHashes.mayContainHash(hash));
+    /**
+     * Returns false only if no write with {@code hash} was applied recently.
+     *
+     * @param isDelayed whether the write is late enough to be the resend of one that was evicted for another host
+     */
+    boolean mayContainHash(long hash, boolean isDelayed) {
+        return hashes.contains(ResendHash.removeHost(hash))
+                || (evictedHashes != null
+                        && (isDelayed
+                                ? evictedHashes.mayContainHashOfAnyHost(hash)
+                                : evictedHashes.mayContainHash(hash)));
     }
 
     void addHash(long hash) {
-        if (hashes.add(hash)) {
+        if (hashes.add(ResendHash.removeHost(hash))) {
             if (queue.size() == MAX_HASH_COUNT) {
                 evictOldestHash();
             }
@@ -81,7 +91,7 @@ final class RecentHashes implements Encodable {
 
     private void evictOldestHash() {
         long hash = queue.pollLong();
-        hashes.remove(hash);
+        hashes.remove(ResendHash.removeHost(hash));
         if (evictedHashes != null) {
             evictedHashes.addHash(hash);
         }

@@ -22,7 +22,21 @@ record ResendCheck(RangeState state) {
         if (!timestamp.isFormat1()) {
             state.advanceResendTime();
         }
-        return isBeingApplied(id) || state.getSessions().getAppliedHashes().mayContainHash(id.resendHash());
+        boolean isDelayed = isFormat4() && timestamp.issueTime().isDelayed();
+        return isBeingApplied(id) || state.getSessions().getAppliedHashes().mayContainHash(id.resendHash(), isDelayed);
+    }
+
+    /**
+     * Returns whether a client takes {@code outcome} for the final "not applied" of its request, so that an earlier attempt
+     * that arrives later must not be applied. The coordinator of a write to several partitions makes a claim instead.
+     */
+    boolean blocksResends(Command.Write command, WriteOutcome outcome) {
+        RequestException failure = outcome.failure();
+        boolean isFinal = failure == null
+                ? outcome.currentRows() != null
+                : failure.getKind() == RequestException.Kind.INVALID
+                        && command.write().isRefusable();
+        return isFinal && command.id().resendHash() != 0 && isFormat4();
     }
 
     /** Returns the outcome of a possible resend that is not applied. Release 0.1.0 acknowledged a finished one. */
@@ -51,6 +65,10 @@ record ResendCheck(RangeState state) {
         }
     }
 
+    private boolean isFormat4() {
+        return state.getEntryFormat().isAtLeast(EntryFormat.FORMAT_4);
+    }
+
     private boolean isBeingApplied(WriteId id) {
         return state.getPendingWork().hasResendHash(id.resendHash());
     }
@@ -65,7 +83,7 @@ record ResendCheck(RangeState state) {
         return row.expiry() == null ? null : row.expiry().toBytes();
     }
 
-    private static RequestException createTimeout() {
+    static RequestException createTimeout() {
         return new RequestException(
                 RequestException.Kind.TIMEOUT,
                 "This attempt of the write was not applied, because an earlier one with the same timestamp may have been");

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A part of a logged batch is retried for as long as it takes, so batch sessions are never evicted. There is one for
  * each range that has sent a part here.
  *
- * <p>A driver's resend has another session, so it is recognized by its hash. Only applied writes count: one that changed
- * nothing can be evaluated again.
+ * <p>A driver's resend has another session, so it is recognized by its hash. {@link #addOutcome} adds that of an applied
+ * write, and {@link ResendCheck#blocksResends} selects the others.
  */
 final class SessionTable implements Encodable {
     private static final int MAX_SESSION_COUNT = 4096;

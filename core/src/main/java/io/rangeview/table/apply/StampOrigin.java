@@ -42,7 +42,7 @@ final class StampOrigin {
         return ((origin - unixSeconds * TICKS_PER_SECOND) & TIME_MASK) < TICKS_PER_SECOND;
     }
 
-    private static long toWriterBits(long writerId) {
+    static long toWriterBits(long writerId) {
         return writerId == 0 ? 0 : Math.max(1, writerId & ((1L << WRITER_BITS) - 1));
     }
 }

@@ -8,6 +8,8 @@ import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.FaultInjector;
+import io.rangeview.table.changelog.EntryChanges;
+import io.rangeview.table.changelog.RecentWrite;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.internal.BatchLog;
@@ -27,6 +29,11 @@ final class WriteApplier {
     private final Counters counters;
     private final ResendCheck resends;
     private final List<WriteOutcome> unrecordedOutcomes;
+
+    /** With {@link #blocksResends}, what the current entry adds to its {@link EntryChanges}. */
+    private @Nullable RecentWrite recentWrite;
+
+    private boolean blocksResends;
 
     /** Creates an applier that adds to {@code unrecordedOutcomes} the answers that the session table must not get. */
     WriteApplier(
@@ -48,6 +55,20 @@ final class WriteApplier {
     /** Returns the write's outcome if this entry finished it. */
     @Nullable
     WriteOutcome applyWrite(Command.Write command) {
+        WriteOutcome outcome = decideWrite(command);
+        blocksResends = outcome != null && resends.blocksResends(command, outcome);
+        return outcome;
+    }
+
+    /** Completes the {@code changes} of the current entry. Call this after every entry. */
+    EntryChanges finishEntry(EntryChanges changes) {
+        EntryChanges allChanges = changes.withWriteOrder(recentWrite, blocksResends);
+        recentWrite = null;
+        blocksResends = false;
+        return allChanges;
+    }
+
+    private @Nullable WriteOutcome decideWrite(Command.Write command) {
         if (isRetry(command.id())) {
             return null;
         }
@@ -59,6 +80,7 @@ final class WriteApplier {
         try {
             return editPartition(command, isPossibleResend);
         } catch (RequestException refusal) {
+            recentWrite = null;
             if (isPossibleResend && refusal.getKind() != RequestException.Kind.STALE_SCHEMA) {
                 return resends.createOutcome(command.id(), timestamp);
             }
@@ -80,8 +102,8 @@ final class WriteApplier {
             return new WriteOutcome(pending.id(), null);
         }
         PartitionEditor partition = new PartitionEditor(buffer, table, partitionPrefix, state.getLeaderTimeMicros());
-        pending.remainders().forEach(remainder -> partition.deleteRows(remainder.keys(), remainder.order()));
-        return finishStep(pending.id(), partition);
+        RequestException failure = pending.applyStep(partition);
+        return finishStep(pending.id(), partition) == null ? null : new WriteOutcome(pending.id(), failure);
     }
 
     /** Stores a batch. From here on, every part will be applied. */
@@ -141,18 +163,24 @@ final class WriteApplier {
         byte[] partitionPrefix = RowKeys.encodePartitionPrefix(table.getTable(), write.partitionKey());
         ApplyBudget budget = buffer.getBudget();
         budget.limitWrite(table, write, command.kind());
+        OvertakeCheck overtakes = new OvertakeCheck(state, table, partitionPrefix, command);
         if (write.conditions() != null) {
             long startBytes = budget.getUsedBytes();
             ReadResult currentRows = new ConditionEvaluator(
                             buffer, table, partitionPrefix, command.leaderTimeMicros(), state.getEntryFormat())
                     .findFailure(write.conditions());
             if (currentRows != null) {
+                recentWrite = overtakes.recordFailedConditions();
                 return new WriteOutcome(command.id(), null, currentRows);
             }
             budget.releaseBytes(budget.getUsedBytes() - startBytes);
         }
+        if (overtakes.isSuperseded()) {
+            recentWrite = overtakes.recordSupersededWrite();
+            return new WriteOutcome(command.id(), null);
+        }
         PartitionEditor partition = new PartitionEditor(buffer, table, partitionPrefix, command.leaderTimeMicros());
-        partition.applyWrite(write, command.kind());
+        partition.applyWrite(write, command.kind(), overtakes.createOrder());
         if (!isLoggedPart) {
             ViewKeyCheck.checkWrite(table, write);
             checkOwnDeletes(table, partition, command.kind());
@@ -167,6 +195,7 @@ final class WriteApplier {
             recorder.checkPartition(partition);
             return new WriteOutcome(command.id(), null);
         }
+        recentWrite = overtakes.recordEdit(partition);
         if (faults.consumeSkippedWrite()) {
             counters.increment(Counters.Counter.SKIPPED_WRITES);
             return new WriteOutcome(command.id(), null);

@@ -26,11 +26,23 @@ import org.jspecify.annotations.Nullable;
  *   <li>with an old driver timestamp from another writer, the whole write is refused.
  * </ul>
  *
- * <p>Where its {@link Refusals} forbid a refusal, it wins instead. Among the operations of one write only timestamps
- * count, as in Cassandra.
+ * <p>An overtaken write belongs before everything since its {@link Overtake}. So another writer's stamp from that time
+ * refuses it, whatever its timestamp, and it may not lose only some cells if a condition has read them since.
+ *
+ * <p>Where its {@link Refusals} forbid a refusal, it loses instead, unless only the age of its timestamp would refuse it.
+ * Among the operations of one write only timestamps count, as in Cassandra.
+ *
+ * @param overtake null for an entry of {@link EntryFormat#FORMAT_3}, which wins wherever it cannot be refused
  */
-record WriteOrder(WriteTimestamp timestamp, long leaderTimeMicros, Refusals refusals) implements Encodable {
+record WriteOrder(
+        WriteTimestamp timestamp,
+        long leaderTimeMicros,
+        Refusals refusals,
+        @Nullable Overtake overtake) implements Encodable {
     private static final Refusals[] ALL_REFUSALS = Refusals.values();
+
+    /** Precedes an {@link Overtake}, and is no ordinal of {@link Refusals}. */
+    private static final int OVERTAKE_MARKER = 0xFF;
 
     /** Whose higher timestamps can refuse the write. The ordinals are stored. */
     enum Refusals {
@@ -38,14 +50,23 @@ record WriteOrder(WriteTimestamp timestamp, long leaderTimeMicros, Refusals refu
         NONE,
         ANY_WRITER,
         /** For a statement on several partitions. */
-        SAME_WRITER
+        SAME_WRITER,
+        /** As {@link #NONE}, for a delete that has kept a cell which would have refused it. */
+        SUPPRESSED
     }
 
     /** @param isLoggedPart whether {@code write} belongs to a batch that was checked and logged */
-    static WriteOrder ofWrite(PartitionWrite write, long leaderTimeMicros, boolean isLoggedPart) {
+    static WriteOrder ofWrite(
+            PartitionWrite write, long leaderTimeMicros, boolean isLoggedPart, @Nullable Overtake overtake) {
         Refusals refusals = write.isRefusable() ? Refusals.ANY_WRITER : Refusals.SAME_WRITER;
         boolean isFinal = isLoggedPart || (write.timestamp().isFormat1() && !write.isRefusable());
-        return new WriteOrder(write.timestamp(), leaderTimeMicros, isFinal ? Refusals.NONE : refusals);
+        boolean takesLeaderTime =
+                write.conditions() != null && write.timestamp().source() != WriteTimestamp.Source.NONE;
+        return new WriteOrder(
+                takesLeaderTime ? WriteTimestamp.NONE : write.timestamp(),
+                leaderTimeMicros,
+                isFinal ? Refusals.NONE : refusals,
+                overtake);
     }
 
     /** Returns the stamp of a value that expires after {@code ttlSeconds}, or never if that is 0. */
@@ -58,16 +79,24 @@ record WriteOrder(WriteTimestamp timestamp, long leaderTimeMicros, Refusals refu
     }
 
     WriteOrder toPreviousMicrosecond() {
-        return new WriteOrder(timestamp.withMicros(getMicros() - 1), leaderTimeMicros, refusals);
+        return new WriteOrder(timestamp.withMicros(getMicros() - 1), leaderTimeMicros, refusals, overtake);
     }
 
     /** Returns the order of one of the write's statements that has {@code USING TIMESTAMP}. */
     WriteOrder toExplicit(long micros) {
-        return new WriteOrder(timestamp.toExplicit(micros), leaderTimeMicros, Refusals.NONE);
+        return new WriteOrder(timestamp.toExplicit(micros), leaderTimeMicros, Refusals.NONE, overtake);
     }
 
     WriteOrder withoutRefusal() {
-        return new WriteOrder(timestamp, leaderTimeMicros, Refusals.NONE);
+        return isRefusable() ? withRefusals(Refusals.NONE) : this;
+    }
+
+    WriteOrder withRefusals(Refusals newRefusals) {
+        return new WriteOrder(timestamp, leaderTimeMicros, newRefusals, overtake);
+    }
+
+    boolean isFormat3() {
+        return overtake == null;
     }
 
     /**
@@ -76,7 +105,14 @@ record WriteOrder(WriteTimestamp timestamp, long leaderTimeMicros, Refusals refu
      * @throws RequestException if the write must be refused
      */
     boolean overrides(@Nullable Stamp stored) {
-        if (stored == null || stored.micros() <= getMicros() || stored.isExpired(leaderTimeMicros)) {
+        if (stored == null || stored.isExpired(leaderTimeMicros)) {
+            return true;
+        }
+        if (isOfOtherWriterSinceOvertake(stored)) {
+            refuseOvertakenWrite("another client or a conditional write has changed them");
+            return false;
+        }
+        if (stored.micros() <= getMicros()) {
             return true;
         }
         if (stored.isOfCurrentWrite()) {
@@ -97,6 +133,26 @@ record WriteOrder(WriteTimestamp timestamp, long leaderTimeMicros, Refusals refu
     /** As {@link #overrides}, but false for a tie that log order does not settle. A value must beat a tombstone. */
     boolean beats(@Nullable Stamp stored) {
         return overrides(stored) && !(stored != null && isTieDecidedByContent(stored));
+    }
+
+    /**
+     * As {@link #beats}, for the deletion of a multi-cell column. A replacement stores that one microsecond below its
+     * timestamp, which may be the timestamp of its writer's previous write.
+     */
+    boolean beatsColumnDeletion(@Nullable Stamp deletion) {
+        if (deletion != null
+                && overtake != null
+                && overtake.hasHigherTimestamp()
+                && timestamp.source() == WriteTimestamp.Source.DRIVER
+                && deletion.micros() == getMicros()
+                && isOfSameWriter(deletion)) {
+            return beats(new Stamp(
+                    deletion.micros() + 1,
+                    deletion.origin(),
+                    deletion.expiresAtSeconds(),
+                    deletion.isOfCurrentWrite()));
+        }
+        return beats(deletion);
     }
 
     /**
@@ -143,11 +199,46 @@ record WriteOrder(WriteTimestamp timestamp, long leaderTimeMicros, Refusals refu
     @Override
     public void writeTo(ByteWriter writer) {
         timestamp.writeTo(writer);
-        writer.writeLong(leaderTimeMicros).writeEnum(refusals);
+        writer.writeLong(leaderTimeMicros);
+        if (overtake != null) {
+            overtake.writeTo(writer.writeByte(OVERTAKE_MARKER));
+        }
+        writer.writeEnum(refusals);
     }
 
     static WriteOrder readFrom(ByteReader reader) {
-        return new WriteOrder(WriteTimestamp.readFrom(reader), reader.readLong(), reader.readEnum(ALL_REFUSALS));
+        WriteTimestamp timestamp = WriteTimestamp.readFrom(reader);
+        long leaderTimeMicros = reader.readLong();
+        byte[] markerOrRefusals = reader.readRaw(1);
+        Overtake overtake = markerOrRefusals[0] == (byte) OVERTAKE_MARKER ? Overtake.readFrom(reader) : null;
+        Refusals refusals = (overtake == null ? new ByteReader(markerOrRefusals) : reader).readEnum(ALL_REFUSALS);
+        return new WriteOrder(timestamp, leaderTimeMicros, refusals, overtake);
+    }
+
+    private boolean isRefusable() {
+        return refusals == Refusals.ANY_WRITER || refusals == Refusals.SAME_WRITER;
+    }
+
+    private boolean isOfOtherWriterSinceOvertake(Stamp stored) {
+        if (overtake == null
+                || timestamp.source() != WriteTimestamp.Source.DRIVER
+                || stored.isOfCurrentWrite()
+                || isOfSameWriter(stored)) {
+            return false;
+        }
+        // The timestamp of a conditional write is its proposal time, and that of its deletions a microsecond less.
+        long logMicros = stored.origin() == StampOrigin.NONE
+                ? stored.micros() + 1
+                : StampOrigin.getLogMicros(stored.origin(), leaderTimeMicros);
+        // A time in the future is an explicit timestamp, or an origin of release 0.1.0.
+        return logMicros >= overtake.micros() && logMicros <= leaderTimeMicros + ClusterClock.TOLERANCE_MICROS;
+    }
+
+    private void refuseOvertakenWrite(String conflict) {
+        if (isRefusable()) {
+            throw createRefusal(" is not above that of a write of the same client that reached its cells first, and "
+                    + conflict + " since. Retry to replace the stored values");
+        }
     }
 
     private boolean isOfSameWriter(Stamp stored) {
@@ -160,15 +251,18 @@ record WriteOrder(WriteTimestamp timestamp, long leaderTimeMicros, Refusals refu
         long logMicros = StampOrigin.getLogMicros(stored.origin(), leaderTimeMicros);
         if (timestamp.isFormat1()
                 || timestamp.issueTime().isConcurrentWith(logMicros, stored.micros() - timestamp.micros())) {
+            if (overtake != null && overtake.hasLaterCondition()) {
+                refuseOvertakenWrite("a condition has read them");
+            }
             return false;
         }
-        if (refusals != Refusals.NONE) {
+        if (isRefusable()) {
             throw createRefusal(" is below timestamp " + stored.micros()
                     + ", which the same client or address may have had acknowledged in the same row before. The"
                     + " client's clock went back, the hosts behind its address have different clocks, or the write"
                     + " was delayed. Retry to replace that value, or state the order with USING TIMESTAMP");
         }
-        return true;
+        return isFormat3();
     }
 
     private boolean overridesOtherWriter(Stamp stored) {
@@ -182,6 +276,9 @@ record WriteOrder(WriteTimestamp timestamp, long leaderTimeMicros, Refusals refu
     }
 
     private RequestException createRefusal(String predicate) {
+        if (overtake != null && overtake.mayBeDuplicate()) {
+            return ResendCheck.createTimeout();
+        }
         return new RequestException(
                 RequestException.Kind.INVALID,
                 "The write was not applied: its timestamp " + timestamp.micros() + predicate);

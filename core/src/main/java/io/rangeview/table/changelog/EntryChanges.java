@@ -13,9 +13,20 @@ import org.jspecify.annotations.Nullable;
  * @param chain the delta chain after the entry: a running hash of every digest delta of the range, and of the rows
  *     that failed conditions have returned
  * @param outcome the write that the entry finished, if any
+ * @param recentWrite what the range retains of the entry's write, if anything
+ * @param blocksResends whether no other attempt of the write may be applied, although this one was not
  */
-public record EntryChanges(long chain, @Nullable WriteOutcome outcome, List<RowChange> rowChanges)
+public record EntryChanges(
+        long chain,
+        @Nullable WriteOutcome outcome,
+        List<RowChange> rowChanges,
+        @Nullable RecentWrite recentWrite,
+        boolean blocksResends)
         implements Encodable {
+    private static final int OUTCOME_FLAG = 1;
+    private static final int RECENT_WRITE_FLAG = 2;
+    private static final int BLOCKS_RESENDS_FLAG = 4;
+
     public static EntryChanges create(
             long index, long previousChain, @Nullable WriteOutcome outcome, List<RowChange> rowChanges) {
         long chain = previousChain;
@@ -29,22 +40,36 @@ public record EntryChanges(long chain, @Nullable WriteOutcome outcome, List<RowC
             chain = Hashes.combine(
                     chain + index, Hashes.hashBytes(outcome.currentRows().rows()));
         }
-        return new EntryChanges(chain, outcome == null ? null : outcome.toRetained(), rowChanges);
+        return new EntryChanges(chain, outcome == null ? null : outcome.toRetained(), rowChanges, null, false);
+    }
+
+    public EntryChanges withWriteOrder(@Nullable RecentWrite newRecentWrite, boolean nowBlocksResends) {
+        return new EntryChanges(chain, outcome, rowChanges, newRecentWrite, nowBlocksResends);
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeLong(chain).writeBoolean(outcome != null);
+        writer.writeLong(chain)
+                .writeByte((outcome == null ? 0 : OUTCOME_FLAG)
+                        | (recentWrite == null ? 0 : RECENT_WRITE_FLAG)
+                        | (blocksResends ? BLOCKS_RESENDS_FLAG : 0));
         if (outcome != null) {
             outcome.writeTo(writer);
         }
         writer.writeList(rowChanges, RowChange::writeTo);
+        if (recentWrite != null) {
+            recentWrite.writeTo(writer);
+        }
     }
 
     static EntryChanges readFrom(ByteReader reader, int formatVersion) {
+        long chain = reader.readLong();
+        int flags = reader.readByte();
         return new EntryChanges(
-                reader.readLong(),
-                reader.readBoolean() ? WriteOutcome.readFrom(reader, formatVersion) : null,
-                reader.readList(input -> RowChange.readFrom(input, formatVersion)));
+                chain,
+                (flags & OUTCOME_FLAG) != 0 ? WriteOutcome.readFrom(reader, formatVersion) : null,
+                reader.readList(input -> RowChange.readFrom(input, formatVersion)),
+                (flags & RECENT_WRITE_FLAG) != 0 ? RecentWrite.readFrom(reader) : null,
+                (flags & BLOCKS_RESENDS_FLAG) != 0);
     }
 }

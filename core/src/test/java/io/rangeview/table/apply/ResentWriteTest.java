@@ -4,6 +4,8 @@ import static io.rangeview.table.apply.TestRange.DEPOT;
 import static io.rangeview.table.apply.TestRange.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.request.Condition;
+import io.rangeview.request.Conditions;
 import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
@@ -12,11 +14,14 @@ import io.rangeview.request.ResendHash;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.Values;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResentWriteTest {
     private static final long HOST = 7;
@@ -26,6 +31,8 @@ class ResentWriteTest {
     private long sequence;
     private long nowMicros = TestRange.NOW_MICROS;
     private boolean isFormat1;
+    private IssueTime issueTime = IssueTime.EARLIEST;
+    private Conditions conditions;
 
     @Test
     void acknowledgesAResendOnlyIfItChangesNoValue() {
@@ -76,6 +83,45 @@ class ResentWriteTest {
     }
 
     @Test
+    void doesNotApplyAnAttemptAfterAnotherOneHasFailedItsCondition() {
+        conditions = new Conditions(List.of(new Condition.RowExists(List.of(Values.encodeInt(1)), false)), List.of());
+        range.write(WriteTimestamp.NONE, update(1, DEPOT, "owner"));
+        assertThat(sendWrite(HASH, update(1, DEPOT, "claim")).getFirst().currentRows())
+                .isNotNull();
+        range.write(WriteTimestamp.NONE, TestRange.deleteRow(1));
+        restartReplica();
+
+        assertThat(findFailureKind(HASH, update(1, DEPOT, "claim"))).isEqualTo(RequestException.Kind.TIMEOUT);
+        assertThat(range.readValue(1, DEPOT)).isNull();
+    }
+
+    @Test
+    void doesNotApplyAnAttemptAfterAnotherOneWasInvalid() {
+        issueTime = IssueTime.UNKNOWN;
+        range.write(WriteTimestamp.ofDriver(TestRange.NOW_MICROS, HOST + 1), update(1, DEPOT, "higher"));
+        nowMicros += TimeUnit.SECONDS.toMicros(3);
+        assertThat(findFailureKind(HASH, update(1, DEPOT, "late"))).isEqualTo(RequestException.Kind.INVALID);
+        range.write(WriteTimestamp.ofDriver(TestRange.NOW_MICROS - 2, HOST + 2), update(1, DEPOT, "lower"));
+
+        assertThat(findFailureKind(HASH, update(1, DEPOT, "late"))).isEqualTo(RequestException.Kind.TIMEOUT);
+        assertThat(range.readValue(1, DEPOT)).isEqualTo("lower");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recognizesAResendFromAnotherAddress(boolean isEvicted) {
+        sendWrite(ResendHash.createHash(HOST + 1, TestRange.NOW_MICROS, -1), update(2, DEPOT, "first"));
+        for (int content = 1; isEvicted && content <= RecentHashes.MAX_HASH_COUNT; content++) {
+            sendWrite(ResendHash.createHash(HOST + 2, nowMicros, content), update(2, DEPOT, "other"));
+        }
+        issueTime = isEvicted ? new IssueTime(nowMicros, 0) : IssueTime.EARLIEST;
+
+        // As with a clustering key from now(), the attempts write different rows.
+        assertThat(findFailureKind(HASH, update(1, DEPOT, "first"))).isEqualTo(RequestException.Kind.TIMEOUT);
+        assertThat(range.readValue(1, DEPOT)).isNull();
+    }
+
+    @Test
     void replaysAResendOfFormat1AsItsReleaseDid() {
         isFormat1 = true;
         sendWrite(HASH, update(1, DEPOT, "first"));
@@ -105,13 +151,15 @@ class ResentWriteTest {
     /** Each attempt has another id, as it has through another coordinator. */
     private List<WriteOutcome> sendWrite(long resendHash, RowOperation operation) {
         sequence++;
-        var timestamp = new WriteTimestamp(
-                WriteTimestamp.Source.DRIVER, TestRange.NOW_MICROS - 1, HOST, IssueTime.EARLIEST, isFormat1);
+        var timestamp =
+                new WriteTimestamp(WriteTimestamp.Source.DRIVER, TestRange.NOW_MICROS - 1, HOST, issueTime, isFormat1);
         var write = new PartitionWrite(
                 TestRange.TABLE_ID, TestRange.PLANNED_VERSION, TestRange.ROUTE, List.of(operation), timestamp, true);
         return range.apply(Command.encodeWrite(
                 nowMicros,
                 new WriteId(2, sequence, sequence, resendHash),
-                EncodedWrite.create(WriteKind.PLAIN, write)));
+                conditions == null
+                        ? EncodedWrite.create(WriteKind.PLAIN, write)
+                        : EncodedWrite.create(WriteKind.CONDITIONAL, write.withConditions(conditions))));
     }
 }

@@ -62,7 +62,7 @@ class WriteOrderTest {
     }
 
     @Test
-    void fallenTimestampRefusesAStatementOnSeveralPartitionsButNotALoggedPart() {
+    void fallenTimestampRefusesAStatementOnSeveralPartitionsAndMakesALoggedPartLose() {
         ExtendedRange extended = new ExtendedRange();
         extended.write(WriteKind.PLAIN, extended.createWrite(AHEAD, update(1, DEPOT, "acknowledged")));
         WriteTimestamp fallen = AHEAD.withMicros(NOW_MICROS).withIssueTime(IssueTime.UNKNOWN);
@@ -71,7 +71,7 @@ class WriteOrderTest {
 
         assertThat(extended.write(WriteKind.BATCH_CHECK, part).failure()).hasMessageContaining("clock went back");
         assertThat(extended.write(WriteKind.BATCH_PART, part).failure()).isNull();
-        assertThat(extended.range.readValue(1, DEPOT)).isEqualTo("later");
+        assertThat(extended.range.readValue(1, DEPOT)).isEqualTo("acknowledged");
     }
 
     @Test

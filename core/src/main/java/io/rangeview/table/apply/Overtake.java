@@ -1,0 +1,29 @@
+package io.rangeview.table.apply;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Encodable;
+
+/**
+ * States that the log already has writes of an incoming write's writer, to the same cells, whose timestamps are not lower.
+ *
+ * @param micros a lower bound of the proposal time of the first of them
+ * @param hasHigherTimestamp whether one of them has a higher timestamp
+ * @param mayBeDuplicate whether one of them may have the same timestamp, and so be another attempt of the incoming write
+ * @param hasLaterCondition whether a condition may have read the incoming write's cells since {@code micros}
+ */
+record Overtake(long micros, boolean hasHigherTimestamp, boolean mayBeDuplicate, boolean hasLaterCondition)
+        implements Encodable {
+    /** Of a write that was not overtaken. */
+    static final Overtake NONE = new Overtake(Long.MAX_VALUE, false, false, false);
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeLong(micros).writeBoolean(hasHigherTimestamp).writeBoolean(mayBeDuplicate);
+        writer.writeBoolean(hasLaterCondition);
+    }
+
+    static Overtake readFrom(ByteReader reader) {
+        return new Overtake(reader.readLong(), reader.readBoolean(), reader.readBoolean(), reader.readBoolean());
+    }
+}

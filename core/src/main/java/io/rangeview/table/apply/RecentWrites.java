@@ -1,0 +1,122 @@
+package io.rangeview.table.apply;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Encodable;
+import io.rangeview.table.changelog.RecentWrite;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** A range's latest writes, in log order. It is replicated state: only log entries add and evict writes. */
+final class RecentWrites implements Encodable {
+    static final int MAX_ROW_COUNT = 2048;
+
+    /** So many rows are retained whatever their age. */
+    private static final int MIN_ROW_COUNT = 128;
+
+    private static final long MAX_AGE_MICROS = TimeUnit.SECONDS.toMicros(30);
+
+    private final ArrayDeque<Slot> slots = new ArrayDeque<>();
+    private final Long2ObjectHashMap<ArrayDeque<Slot>> slotsByWriter = new Long2ObjectHashMap<>();
+    private final EvictedWrites evictedWrites = new EvictedWrites();
+    private int rowCount;
+    private int nextSequence;
+
+    /**
+     * @param sequence counts the writes, and may overflow
+     * @param maxTimestampMicros an upper bound for this and all earlier writes of its writer, at which a search ends
+     */
+    private record Slot(RecentWrite write, int sequence, long maxTimestampMicros) {}
+
+    boolean isEmpty() {
+        return slots.isEmpty();
+    }
+
+    EvictedWrites getEvictedWrites() {
+        return evictedWrites;
+    }
+
+    void addWrite(RecentWrite write) {
+        addSlot(write);
+        while (rowCount > MAX_ROW_COUNT || (rowCount > MIN_ROW_COUNT && isOldestExpired(write.proposalMicros()))) {
+            evictOldestWrite();
+        }
+    }
+
+    /** Returns the writes to the partition of {@code late} from the first that overtakes it, or none. */
+    List<RecentWrite> listWritesSinceOvertake(RecentWrite late) {
+        ArrayDeque<Slot> ownSlots = late.writerId() == 0 ? null : slotsByWriter.get(late.writerId());
+        if (ownSlots == null) {
+            return List.of();
+        }
+        int slotCount = 0;
+        for (Slot slot : ownSlots.reversed()) {
+            if (slot.maxTimestampMicros() < late.timestampMicros()) {
+                break;
+            }
+            if (slot.write().overtakes(late)) {
+                slotCount = nextSequence - slot.sequence();
+            }
+        }
+        return slotCount == 0 ? List.of() : listLastWrites(late.partitionHash(), slotCount);
+    }
+
+    List<RecentWrite> listWrites(long partitionHash) {
+        return listLastWrites(partitionHash, slots.size());
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        evictedWrites.writeTo(writer);
+        writer.writeVarLong(slots.size());
+        slots.forEach(slot -> slot.write().writeTo(writer));
+    }
+
+    void readWrites(ByteReader reader) {
+        evictedWrites.readBounds(reader);
+        reader.readList(RecentWrite::readFrom).forEach(this::addSlot);
+    }
+
+    private List<RecentWrite> listLastWrites(long partitionHash, int slotCount) {
+        List<RecentWrite> writes = new ArrayList<>();
+        for (Slot slot : slots.reversed()) {
+            if (nextSequence - slot.sequence() > slotCount) {
+                break;
+            }
+            if (slot.write().partitionHash() == partitionHash) {
+                writes.add(slot.write());
+            }
+        }
+        return writes.reversed();
+    }
+
+    private void addSlot(RecentWrite write) {
+        ArrayDeque<Slot> ownSlots = slotsByWriter.computeIfAbsent(write.writerId(), _ -> new ArrayDeque<>(1));
+        long earlierMicros =
+                ownSlots.isEmpty() ? Long.MIN_VALUE : ownSlots.getLast().maxTimestampMicros();
+        Slot slot = new Slot(write, nextSequence++, Math.max(earlierMicros, write.timestampMicros()));
+        ownSlots.addLast(slot);
+        slots.addLast(slot);
+        rowCount += write.rows().size();
+    }
+
+    private boolean isOldestExpired(long nowMicros) {
+        return nowMicros - slots.getFirst().write().proposalMicros() > MAX_AGE_MICROS;
+    }
+
+    private void evictOldestWrite() {
+        RecentWrite write = slots.removeFirst().write();
+        ArrayDeque<Slot> ownSlots = requireNonNull(slotsByWriter.get(write.writerId()));
+        ownSlots.removeFirst();
+        if (ownSlots.isEmpty()) {
+            slotsByWriter.remove(write.writerId());
+        }
+        rowCount -= write.rows().size();
+        evictedWrites.addWrite(write, slots.getLast().write().proposalMicros());
+    }
+}

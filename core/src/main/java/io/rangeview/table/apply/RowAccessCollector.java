@@ -1,0 +1,160 @@
+package io.rangeview.table.apply;
+
+import static io.rangeview.table.changelog.RowAccess.ALL_CELLS;
+import static io.rangeview.table.changelog.RowAccess.ANY_ELEMENT;
+import static io.rangeview.table.changelog.RowAccess.ANY_ROW;
+import static io.rangeview.table.changelog.RowAccess.CREATION_BIT;
+import static io.rangeview.table.changelog.RowAccess.OTHER_COLUMNS_BIT;
+import static io.rangeview.table.changelog.RowAccess.REMOVAL_BIT;
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.request.Condition;
+import io.rangeview.request.Conditions;
+import io.rangeview.request.ElementUpdate;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.CollectionType;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.table.changelog.RowAccess;
+import io.rangeview.table.row.Hashes;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Derives the {@link RowAccess}es of one write from its operations and conditions. */
+final class RowAccessCollector {
+    /** Further rows share one access to {@link RowAccess#ANY_ROW}. */
+    private static final int MAX_ROW_COUNT = 128;
+
+    /** The row hash of the static cells, and of the only row of a table without clustering columns. */
+    private static final long EMPTY_CLUSTERING_HASH = 1;
+
+    private final BaseTable table;
+    private final List<RowAccess> rows = new ArrayList<>(1);
+
+    private RowAccessCollector(BaseTable table) {
+        this.table = table;
+    }
+
+    /** Returns the accesses of {@code write}, given that its conditions hold. */
+    static List<RowAccess> collectWrite(BaseTable table, PartitionWrite write) {
+        RowAccessCollector collector = new RowAccessCollector(table);
+        boolean isExplicit = write.timestamp().source() == WriteTimestamp.Source.EXPLICIT;
+        write.operations().forEach(operation -> collector.addAccess(collector.createAccess(operation, isExplicit)));
+        if (write.conditions() != null) {
+            write.conditions().conditions().forEach(collector::addMetCondition);
+        }
+        return List.copyOf(collector.rows);
+    }
+
+    /** Returns the accesses of a write whose {@code conditions} failed, and so returned their rows. */
+    static List<RowAccess> collectFailure(BaseTable table, Conditions conditions) {
+        RowAccessCollector collector = new RowAccessCollector(table);
+        collector.addRead(EMPTY_CLUSTERING_HASH, -1);
+        for (Condition condition : conditions.conditions()) {
+            boolean returnsFirstRow = table.isStaticClustering(condition.clustering());
+            collector.addRead(returnsFirstRow ? ANY_ROW : collector.hashRow(condition.clustering()), -1);
+        }
+        return List.copyOf(collector.rows);
+    }
+
+    private RowAccess createAccess(RowOperation operation, boolean isExplicit) {
+        RowAccess access = switch (operation) {
+            case RowOperation.Upsert upsert -> createUpsertAccess(upsert);
+            case RowOperation.DeleteRow(List<byte[]> clustering) -> {
+                long rowHash = table.isStaticClustering(clustering) ? ANY_ROW : hashRow(clustering);
+                yield new RowAccess(rowHash, ALL_CELLS | REMOVAL_BIT, ALL_CELLS, 0, 0);
+            }
+            case RowOperation.DeleteRange _ -> new RowAccess(ANY_ROW, ALL_CELLS | REMOVAL_BIT, 0, ANY_ELEMENT, 0);
+            case RowOperation.Timestamped timestamped -> createAccess(timestamped.operation(), true);
+        };
+        return isExplicit
+                ? new RowAccess(
+                        access.rowHash(), access.writtenMask() | RowAccess.EXPLICIT_TIMESTAMP_BIT, 0, ANY_ELEMENT, 0)
+                : access;
+    }
+
+    private RowAccess createUpsertAccess(RowOperation.Upsert upsert) {
+        boolean setsLiveness = upsert.isInsert() && !table.isStaticClustering(upsert.clustering());
+        long assignedMask = setsLiveness ? RowAccess.LIVENESS_BIT : 0;
+        boolean mayDeleteValue = !upsert.elementUpdates().isEmpty();
+        for (RowOperation.Assignment assignment : upsert.assignments()) {
+            Column column = table.findColumn(assignment.columnId());
+            assignedMask |= RowAccess.getColumnBit(assignment.columnId());
+            mayDeleteValue |= assignment.value() == null
+                    || (column != null && column.type().isMultiCell());
+        }
+        boolean mayRemoveRow = upsert.ttlSeconds() != 0 || (mayDeleteValue && !setsLiveness);
+        long writtenMask = assignedMask | CREATION_BIT | (mayRemoveRow ? REMOVAL_BIT : 0);
+        long elementMask = (assignedMask & OTHER_COLUMNS_BIT) == 0 ? 0 : ANY_ELEMENT;
+        for (ElementUpdate update : upsert.elementUpdates()) {
+            writtenMask |= RowAccess.getColumnBit(update.columnId());
+            elementMask |= computeElementMask(update);
+        }
+        return new RowAccess(
+                hashRow(upsert.clustering()), writtenMask, assignedMask & ~OTHER_COLUMNS_BIT, elementMask, 0);
+    }
+
+    private long computeElementMask(ElementUpdate update) {
+        Column column = table.findColumn(update.columnId());
+        CollectionType type = column != null && column.type() instanceof CollectionType collection ? collection : null;
+        if (type != null && type.kind() == CollectionType.Kind.LIST) {
+            boolean isInsertion =
+                    update.kind() == ElementUpdate.Kind.ADD || update.kind() == ElementUpdate.Kind.PREPEND;
+            return isInsertion ? 0 : ANY_ELEMENT;
+        }
+        if (update.key() != null) {
+            return getElementBit(update.key());
+        }
+        if (type == null) {
+            return ANY_ELEMENT;
+        }
+        boolean hasValues = type.kind() == CollectionType.Kind.MAP && update.kind() == ElementUpdate.Kind.ADD;
+        CollectionType valueType = hasValues ? type : CollectionType.ofSet(type.getKeyType());
+        List<byte[]> elements = valueType.decodeElements(requireNonNull(update.value()));
+        long elementMask = 0;
+        for (int index = 0; index < elements.size(); index += hasValues ? 2 : 1) {
+            elementMask |= getElementBit(elements.get(index));
+        }
+        return elementMask;
+    }
+
+    private static long getElementBit(byte[] key) {
+        return 1L << Math.floorMod(Hashes.hashBytes(key), Long.SIZE);
+    }
+
+    private void addMetCondition(Condition condition) {
+        long rowHash = hashRow(condition.clustering());
+        switch (condition) {
+            case Condition.RowExists exists -> addRead(rowHash, exists.isExpected() ? REMOVAL_BIT : CREATION_BIT);
+            case Condition.ColumnMatches matches -> {
+                Column column = table.findColumn(matches.columnId());
+                boolean isStatic = column != null && column.isStatic();
+                addRead(isStatic ? EMPTY_CLUSTERING_HASH : rowHash, RowAccess.getColumnBit(matches.columnId()));
+            }
+        }
+    }
+
+    private void addRead(long rowHash, long readMask) {
+        addAccess(new RowAccess(rowHash, 0, 0, 0, readMask));
+    }
+
+    private void addAccess(RowAccess exactAccess) {
+        RowAccess access = rows.size() < MAX_ROW_COUNT ? exactAccess : exactAccess.toAnyRow();
+        for (int index = rows.size() - 1; index >= 0; index--) {
+            if (rows.get(index).rowHash() == access.rowHash()) {
+                rows.set(index, rows.get(index).addAccess(access));
+                return;
+            }
+        }
+        rows.add(access);
+    }
+
+    /** Hashes the encoded key, in which equal values have equal bytes. The result is not {@link RowAccess#ANY_ROW}. */
+    private long hashRow(List<byte[]> clustering) {
+        return clustering.isEmpty()
+                ? EMPTY_CLUSTERING_HASH
+                : Hashes.hashBytes(RowKeys.encodeRowKey(table.getTable(), new byte[0], clustering)) | 1;
+    }
+}

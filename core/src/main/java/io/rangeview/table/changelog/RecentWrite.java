@@ -1,0 +1,107 @@
+package io.rangeview.table.changelog;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Encodable;
+import java.util.List;
+import java.util.function.BiPredicate;
+
+/**
+ * What a range retains of one write in order to position later ones. A stamp cannot do that, because the next write of its
+ * cell replaces it.
+ *
+ * @param writerId 0 without a driver timestamp
+ * @param timestampMicros the driver timestamp, or 0
+ * @param valueHash tells another attempt of the write from another write with its timestamp
+ * @param proposalMicros the leader's time at which the write took effect
+ * @param isComplete whether it won every cell that it names
+ */
+public record RecentWrite(
+        long writerId,
+        long timestampMicros,
+        long partitionHash,
+        int valueHash,
+        long proposalMicros,
+        boolean isComplete,
+        List<RowAccess> rows)
+        implements Encodable {
+    public RecentWrite withEffect(long newProposalMicros, boolean isNowComplete, List<RowAccess> newRows) {
+        return new RecentWrite(
+                writerId, timestampMicros, partitionHash, valueHash, newProposalMicros, isNowComplete, newRows);
+    }
+
+    public boolean hasWriterOf(RecentWrite other) {
+        return writerId != 0 && writerId == other.writerId;
+    }
+
+    /** Returns whether this may be a later write of the writer of {@code late} to one of its cells, or its duplicate. */
+    public boolean overtakes(RecentWrite late) {
+        boolean mayBeDuplicate = timestampMicros == late.timestampMicros && valueHash == late.valueHash;
+        return hasWriterOf(late) && (timestampMicros > late.timestampMicros || mayBeDuplicate) && mayConflictWith(late);
+    }
+
+    /** Returns false only if neither write replaces a value of the other. */
+    public boolean mayConflictWith(RecentWrite other) {
+        return hasRowPair(other, RowAccess::mayConflictWith);
+    }
+
+    /** Returns true only if one write replaces a value of the other. */
+    public boolean conflictsWith(RecentWrite other) {
+        return hasRowPair(other, RowAccess::overwritesAnyCellOf)
+                || other.hasRowPair(this, RowAccess::overwritesAnyCellOf);
+    }
+
+    /** Returns true only if {@code other} would have left no trace, had it been applied just before this write. */
+    public boolean covers(RecentWrite other) {
+        return isComplete
+                && partitionHash == other.partitionHash
+                && !mayBeInvalidatedBy(other)
+                && other.rows.stream()
+                        .allMatch(otherRow -> rows.stream().anyMatch(row -> row.overwritesAllCellsOf(otherRow)));
+    }
+
+    /** Returns whether {@code other} could have changed the result of this write's conditions, had it preceded them. */
+    public boolean mayBeInvalidatedBy(RecentWrite other) {
+        return hasRowPair(other, RowAccess::mayBeInvalidatedBy);
+    }
+
+    /** Returns whether the result of this write's conditions could differ without {@code other}. */
+    public boolean mayDependOn(RecentWrite other) {
+        return hasRowPair(other, RowAccess::mayDependOn);
+    }
+
+    public boolean hasConditions() {
+        return rows.stream().anyMatch(row -> row.readMask() != 0);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeVarLong(writerId)
+                .writeVarLong(timestampMicros)
+                .writeLong(partitionHash)
+                .writeInt(valueHash);
+        writer.writeLong(proposalMicros).writeBoolean(isComplete).writeList(rows, RowAccess::writeTo);
+    }
+
+    public static RecentWrite readFrom(ByteReader reader) {
+        return new RecentWrite(
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readLong(),
+                reader.readInt(),
+                reader.readLong(),
+                reader.readBoolean(),
+                List.copyOf(reader.readList(RowAccess::readFrom)));
+    }
+
+    private boolean hasRowPair(RecentWrite other, BiPredicate<RowAccess, RowAccess> predicate) {
+        for (int index = 0; partitionHash == other.partitionHash && index < rows.size(); index++) {
+            for (RowAccess otherRow : other.rows) {
+                if (predicate.test(rows.get(index), otherRow)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,119 @@
+package io.rangeview.table.changelog;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Encodable;
+
+/**
+ * The cells of one row that a write changes and that its conditions read. The masks have one bit for each column, and
+ * the bits below.
+ *
+ * @param rowHash a hash of the row's key, or {@link #ANY_ROW}
+ * @param writtenMask a superset of what the write changes
+ * @param overwrittenMask a subset of the cells that it replaces whole; with {@link #ANY_ROW}, in every row
+ * @param elementMask one bit, chosen by its hash, for each element key that it names; none for a list insertion
+ * @param readMask a superset of what decided the result of its conditions
+ */
+public record RowAccess(long rowHash, long writtenMask, long overwrittenMask, long elementMask, long readMask)
+        implements Encodable {
+    public static final long ANY_ROW = 0;
+    public static final long ANY_ELEMENT = -1;
+
+    /** The row may start to exist. */
+    public static final long CREATION_BIT = 1;
+
+    /** The row may cease to exist. */
+    public static final long REMOVAL_BIT = 1 << 1;
+
+    /** An operation has {@code USING TIMESTAMP}. No write overwrites this bit. */
+    public static final long EXPLICIT_TIMESTAMP_BIT = 1 << 2;
+
+    public static final long LIVENESS_BIT = 1 << 3;
+
+    /** Stands for all columns whose ids are too high for a bit. Only a deletion overwrites it. */
+    public static final long OTHER_COLUMNS_BIT = 1 << 4;
+
+    public static final long ALL_CELLS = -LIVENESS_BIT;
+
+    private static final long EXISTENCE_BITS = CREATION_BIT | REMOVAL_BIT;
+    private static final int FIRST_COLUMN_BIT_INDEX = 5;
+
+    public static long getColumnBit(int columnId) {
+        return columnId < Long.SIZE - FIRST_COLUMN_BIT_INDEX
+                ? 1L << (FIRST_COLUMN_BIT_INDEX + columnId)
+                : OTHER_COLUMNS_BIT;
+    }
+
+    /** Returns the union with {@code other}, which has the same row hash. */
+    public RowAccess addAccess(RowAccess other) {
+        return new RowAccess(
+                rowHash,
+                writtenMask | other.writtenMask,
+                overwrittenMask | other.overwrittenMask,
+                elementMask | other.elementMask,
+                readMask | other.readMask);
+    }
+
+    public RowAccess toAnyRow() {
+        return rowHash == ANY_ROW ? this : new RowAccess(ANY_ROW, writtenMask, 0, ANY_ELEMENT, readMask);
+    }
+
+    public RowAccess withoutExistenceChange() {
+        return new RowAccess(rowHash, writtenMask & ~EXISTENCE_BITS, overwrittenMask, elementMask, readMask);
+    }
+
+    public RowAccess withoutWrites() {
+        return new RowAccess(rowHash, 0, 0, 0, readMask);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeVarLong(rowHash).writeVarLong(writtenMask).writeVarLong(writtenMask ^ overwrittenMask);
+        writer.writeVarLong(elementMask).writeVarLong(readMask);
+    }
+
+    static RowAccess readFrom(ByteReader reader) {
+        long rowHash = reader.readVarLong();
+        long writtenMask = reader.readVarLong();
+        return new RowAccess(
+                rowHash, writtenMask, writtenMask ^ reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+    }
+
+    boolean mayConflictWith(RowAccess other) {
+        long commonCells = writtenMask & other.writtenMask & ALL_CELLS;
+        return commonCells != 0
+                && mayShareRowWith(other)
+                && ((commonCells & (overwrittenMask | other.overwrittenMask)) != 0
+                        || (elementMask & other.elementMask) != 0
+                        || elementMask == ANY_ELEMENT
+                        || other.elementMask == ANY_ELEMENT);
+    }
+
+    boolean overwritesAnyCellOf(RowAccess other) {
+        return includesRowOf(other) && (overwrittenMask & other.writtenMask) != 0;
+    }
+
+    boolean overwritesAllCellsOf(RowAccess other) {
+        return other.writtenMask == 0
+                || (includesRowOf(other) && (other.writtenMask & ~EXISTENCE_BITS & ~overwrittenMask) == 0);
+    }
+
+    /** Returns whether {@code other} could have changed the result of the conditions, had it preceded them. */
+    boolean mayBeInvalidatedBy(RowAccess other) {
+        return (readMask & other.writtenMask) != 0 && mayShareRowWith(other);
+    }
+
+    /** Returns whether the result of the conditions could differ without {@code other}, which preceded them. */
+    boolean mayDependOn(RowAccess other) {
+        long dependencyMask = (readMask & EXISTENCE_BITS) == 0 ? readMask : readMask | EXISTENCE_BITS;
+        return (dependencyMask & other.writtenMask) != 0 && mayShareRowWith(other);
+    }
+
+    private boolean includesRowOf(RowAccess other) {
+        return rowHash == other.rowHash || rowHash == ANY_ROW;
+    }
+
+    private boolean mayShareRowWith(RowAccess other) {
+        return includesRowOf(other) || other.rowHash == ANY_ROW;
+    }
+}

@@ -1,0 +1,256 @@
+package io.rangeview.table.apply;
+
+import static io.rangeview.table.apply.ExtendedRange.LABELS;
+import static io.rangeview.table.apply.ExtendedRange.assign;
+import static io.rangeview.table.apply.ExtendedRange.createWrite;
+import static io.rangeview.table.apply.ExtendedRange.encodeTexts;
+import static io.rangeview.table.apply.ExtendedRange.insert;
+import static io.rangeview.table.apply.TestRange.DEPOT;
+import static io.rangeview.table.apply.TestRange.NOTE;
+import static io.rangeview.table.apply.TestRange.NOW_MICROS;
+import static io.rangeview.table.apply.TestRange.deleteRow;
+import static io.rangeview.table.apply.TestRange.deleteStops;
+import static io.rangeview.table.apply.TestRange.update;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.request.Condition;
+import io.rangeview.request.Conditions;
+import io.rangeview.request.IssueTime;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RequestException.Kind;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteKind;
+import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.Operator;
+import io.rangeview.schema.Values;
+import io.rangeview.table.changelog.WriteOutcome;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writes that reach the log after a later write of their own client. The replica restarts after every entry. */
+class OvertakenWriteTest {
+    private static final long WRITER = 11;
+    private static final long OTHER_WRITER = 22;
+    private static final int LARGE_ROW_COUNT = PartitionEditor.MAX_DELETED_ROWS_PER_ENTRY + 10;
+    private static final List<byte[]> ROW = List.of(Values.encodeInt(1));
+    private static final Condition EXISTS = new Condition.RowExists(ROW, true);
+    private static final Condition NOT_EXISTS = new Condition.RowExists(ROW, false);
+
+    private final ExtendedRange range = new ExtendedRange();
+    private EntryFormat format = EntryFormat.CURRENT;
+
+    @ParameterizedTest
+    @EnumSource
+    void lateLargeDeleteIsRefusedInItsFirstStepSinceFormat4(EntryFormat entryFormat) {
+        format = entryFormat;
+        write(createPipelined(2), updateRows(LARGE_ROW_COUNT));
+
+        Kind failure = write(createDelayed(1), deleteStops(0, LARGE_ROW_COUNT));
+
+        assertThat(failure).isEqualTo(format == EntryFormat.FORMAT_3 ? null : Kind.INVALID);
+        assertThat(range.readRows(DEPOT)).hasSize(format == EntryFormat.FORMAT_3 ? 0 : LARGE_ROW_COUNT);
+    }
+
+    @Test
+    void laterStepOfALateDeleteKeepsLaterWritesAndTimesOut() {
+        write(createPipelined(0), updateRows(LARGE_ROW_COUNT));
+        write(createPipelined(2), update(LARGE_ROW_COUNT - 2, DEPOT, "own"));
+        write(createOfOtherWriter(), update(LARGE_ROW_COUNT - 1, DEPOT, "other"));
+
+        assertThat(write(createDelayed(1), deleteStops(0, LARGE_ROW_COUNT))).isEqualTo(Kind.TIMEOUT);
+        assertThat(range.readRows(DEPOT)).containsExactly("own", "other");
+    }
+
+    @Test
+    void largeDeleteThatWasPipelinedBeforeAWriteSucceedsAndKeepsIt() {
+        write(createPipelined(0), updateRows(LARGE_ROW_COUNT));
+        write(createPipelined(2), update(0, DEPOT, "first"), update(LARGE_ROW_COUNT - 1, DEPOT, "last"));
+
+        assertThat(write(createPipelined(1), deleteStops(0, LARGE_ROW_COUNT))).isNull();
+        assertThat(range.readRows(DEPOT)).containsExactly("first", "last");
+    }
+
+    @Test
+    void lateDeleteKeepsTheLaterTombstoneOfItsWriter() {
+        write(createPipelined(3), deleteStops(0, 5));
+        write(createDelayed(1), deleteStops(0, 9));
+
+        assertThat(write(createPipelined(2), insert(1))).isNull();
+        assertThat(range.readRows(DEPOT)).isEmpty();
+    }
+
+    @Test
+    void collectionReplacementBeatsThePreviousMicrosecondOfItsWriter() {
+        write(createPipelined(2), assign(1, LABELS, encodeTexts("fragile")));
+
+        assertThat(write(createPipelined(1), insert(1), assign(1, LABELS, encodeTexts("cold"))))
+                .isNull();
+        assertThat(range.readRows(LABELS)).containsExactly("[fragile]");
+    }
+
+    @Test
+    void coveredWriteHasNoEffectAfterAnotherWriterReplacedTheStamp() {
+        write(createPipelined(2), deleteRow(1));
+        write(createOfOtherWriter(), deleteRow(1));
+
+        assertThat(write(createPipelined(1), update(1, DEPOT, "north"))).isNull();
+        assertThat(range.readRows(DEPOT)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lateAttemptDoesNotUndoAnotherWriter(boolean isEvicted) {
+        write(createPipelined(2), update(1, DEPOT, "north"));
+        write(createOfOtherWriter(), update(1, DEPOT, "south"));
+        for (int count = 0; isEvicted && count < RecentWrites.MAX_ROW_COUNT; count++) {
+            range.write(deleteRow(2));
+        }
+
+        assertThat(write(createDelayed(1), update(1, DEPOT, "north"))).isEqualTo(Kind.INVALID);
+        assertThat(write(createDelayed(2), update(1, DEPOT, "north"))).isEqualTo(Kind.TIMEOUT);
+        assertThat(write(createDelayed(1), update(1, NOTE, "unrelated"))).isNull();
+        assertThat(range.readRows(DEPOT, NOTE)).containsExactly("south unrelated");
+    }
+
+    @Test
+    void overtakenWriteReplacesWhatAnotherWriterStoredBeforeTheOvertake() {
+        write(createOfOtherWriter(), update(1, NOTE, "old"));
+        write(createPipelined(2), update(1, DEPOT, "south"));
+
+        assertThat(write(createPipelined(1), update(1, DEPOT, "north"), update(1, NOTE, "new")))
+                .isNull();
+        assertThat(range.readRows(DEPOT, NOTE)).containsExactly("south new");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PLAIN", "BATCH_PART"})
+    void conditionalWriteBeatsAnEarlierWriteOfItsWriter(WriteKind kind) {
+        write(createPipelined(0), insert(1));
+        assertThat(isApplied(createPipelined(2), EXISTS, update(1, DEPOT, "south")))
+                .isTrue();
+
+        assertThat(apply(kind, createWrite(createPipelined(1), update(1, DEPOT, "north")))
+                        .failure())
+                .isNull();
+        assertThat(range.readRows(DEPOT)).containsExactly("south");
+    }
+
+    @Test
+    void earlierWriteThatWouldHaveFailedTheConditionIsRefused() {
+        write(createPipelined(0), insert(1));
+        assertThat(isApplied(createPipelined(2), createNullCondition(DEPOT), update(1, DEPOT, "south")))
+                .isTrue();
+
+        assertThat(write(createPipelined(1), update(1, DEPOT, "north"))).isEqualTo(Kind.INVALID);
+        assertThat(range.readRows(DEPOT)).containsExactly("south");
+    }
+
+    @Test
+    void writeIsNotMergedAroundAConditionThatReadItsCells() {
+        write(createPipelined(2), update(1, DEPOT, "south"));
+        assertThat(isApplied(createOfOtherWriter(), createNullCondition(NOTE), insert(1)))
+                .isTrue();
+
+        assertThat(write(createPipelined(1), update(1, DEPOT, "north"), update(1, NOTE, "loaded")))
+                .isEqualTo(Kind.INVALID);
+        assertThat(range.readRows(DEPOT, NOTE)).containsExactly("south null");
+    }
+
+    @Test
+    void overtakenConditionalWriteLosesOrIsRefused() {
+        write(createPipelined(0), insert(1));
+        write(createPipelined(3), update(1, DEPOT, "south"));
+
+        assertThat(isApplied(createPipelined(1), EXISTS, update(1, DEPOT, "north")))
+                .isTrue();
+        assertThat(writeIf(createPipelined(2), EXISTS, deleteRow(1)).failure().getKind())
+                .isEqualTo(Kind.INVALID);
+        assertThat(range.readRows(DEPOT)).containsExactly("south");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void conditionalInsertFollowsALaterDeleteOnlyIfThatMadeItsConditionTrue(boolean hadRow) {
+        write(createPipelined(0), hadRow ? insert(1) : deleteRow(1));
+        write(createPipelined(2), deleteRow(1));
+
+        assertThat(isApplied(createPipelined(1), NOT_EXISTS, insert(1))).isTrue();
+        assertThat(range.readRows(DEPOT)).hasSize(hadRow ? 1 : 0);
+    }
+
+    @Test
+    void conditionalWriteFromASlowerClockAtTheSameAddressWins() {
+        write(createPipelined(2), update(1, DEPOT, "north"));
+
+        assertThat(isApplied(createDelayed(1), EXISTS, update(1, DEPOT, "south")))
+                .isTrue();
+        assertThat(range.readRows(DEPOT)).containsExactly("south");
+    }
+
+    /** Returns a timestamp of {@link #WRITER} that was issued before any write was proposed. */
+    private static WriteTimestamp createPipelined(int sequence) {
+        return WriteTimestamp.ofDriver(NOW_MICROS + sequence, WRITER);
+    }
+
+    /** Returns a timestamp of {@link #WRITER} that may have been issued after any write was acknowledged. */
+    private static WriteTimestamp createDelayed(int sequence) {
+        return createPipelined(sequence).withIssueTime(IssueTime.UNKNOWN);
+    }
+
+    private WriteTimestamp createOfOtherWriter() {
+        return WriteTimestamp.ofDriver(range.getNowMicros() + 100, OTHER_WRITER);
+    }
+
+    private static Condition createNullCondition(int columnId) {
+        return new Condition.ColumnMatches(ROW, columnId, null, Operator.EQUAL, Arrays.asList(new byte[1][]));
+    }
+
+    private static RowOperation[] updateRows(int rowCount) {
+        return IntStream.range(0, rowCount)
+                .mapToObj(stop -> update(stop, DEPOT, "old"))
+                .toArray(RowOperation[]::new);
+    }
+
+    /** Returns the kind of the write's failure, or null. */
+    private Kind write(WriteTimestamp timestamp, RowOperation... operations) {
+        WriteOutcome outcome = apply(WriteKind.PLAIN, createWrite(timestamp, operations));
+        return outcome.failure() == null ? null : outcome.failure().getKind();
+    }
+
+    private boolean isApplied(WriteTimestamp timestamp, Condition condition, RowOperation operation) {
+        WriteOutcome outcome = writeIf(timestamp, condition, operation);
+        return outcome.failure() == null && outcome.currentRows() == null;
+    }
+
+    private WriteOutcome writeIf(WriteTimestamp timestamp, Condition condition, RowOperation operation) {
+        Conditions conditions = new Conditions(List.of(condition), List.of());
+        return apply(WriteKind.CONDITIONAL, createWrite(timestamp, operation).withConditions(conditions));
+    }
+
+    private WriteOutcome apply(WriteKind kind, PartitionWrite write) {
+        range.advanceTime(Duration.ofMillis(1));
+        List<WriteOutcome> outcomes = applyAndRestart(range.encodeWrite(range.createWriteId(), kind, write));
+        while (range.getPendingWork().hasDeletes()) {
+            outcomes = applyAndRestart(Command.encodeContinueDelete(range.getNowMicros()));
+        }
+        return outcomes.getFirst();
+    }
+
+    private List<WriteOutcome> applyAndRestart(byte[] command) {
+        command[0] = (byte) format.encodeTag(EntryFormat.decodeTag(command[0]));
+        List<WriteOutcome> outcomes = range.range.apply(command);
+        byte[] checkpoint = range.range.state.encodeCheckpoint();
+        RangeState replayedState = RangeState.load(range.range.baseStore, TestRange.KEYSPACE);
+        assertThat(replayedState.encodeCheckpoint()).isEqualTo(checkpoint);
+        range.range.state = range.range.getAppliedIndex() % 2 == 0
+                ? replayedState
+                : RangeState.decode(TestRange.KEYSPACE, checkpoint, replayedState.encodeSchema());
+        return outcomes;
+    }
+}
