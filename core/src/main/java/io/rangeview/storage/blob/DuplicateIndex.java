@@ -1,8 +1,7 @@
 package io.rangeview.storage.blob;
 
+import io.rangeview.codec.Sha256;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -106,15 +105,9 @@ final class DuplicateIndex {
     }
 
     private static long[] computeDigest(byte[] value) {
-        try {
-            long[] digest = new long[DIGEST_LONGS];
-            ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(value))
-                    .asLongBuffer()
-                    .get(digest);
-            return digest;
-        } catch (NoSuchAlgorithmException exception) {
-            throw new IllegalStateException("the JDK has no SHA-256", exception);
-        }
+        long[] digest = new long[DIGEST_LONGS];
+        ByteBuffer.wrap(Sha256.computeDigest(value)).asLongBuffer().get(digest);
+        return digest;
     }
 
     private static long packInts(int high, int low) {

@@ -276,7 +276,9 @@ final class RowEditor implements ValueLoader {
         if (value == null) {
             return Cell.ofTombstone(columnId, stamp);
         }
-        Cell cell = Cell.ofValue(columnId, value, stamp);
+        Cell cell = buffer.getBudget().getEntryFormat().isAtLeast(EntryFormat.FORMAT_4)
+                ? Cell.ofValue(columnId, value, stamp)
+                : Cell.ofFormat3Value(columnId, value, stamp);
         if (cell.isLarge()) {
             largeValues.add(new LoadedValue(cell.payload(), value));
         }

@@ -28,7 +28,7 @@ public record ReferencedCell(byte[] baseKey, Cell cell) implements Encodable {
     /** Returns the value, or null if {@code baseStore} has none or another one. */
     public byte @Nullable [] findValue(StoreReader baseStore) {
         byte[] value = LargeCells.findStoredValue(baseStore, baseKey, cell.columnId());
-        return value != null && LargeCells.isValueOf(cell, value) ? value : null;
+        return value != null && LargeCells.isReferencedValue(cell, value) ? value : null;
     }
 
     @Override

@@ -40,6 +40,13 @@ public record Cell(int columnId, Kind kind, byte[] payload, Stamp stamp, byte @N
                 : new Cell(columnId, Kind.LARGE, LargeCells.createReference(value), stamp);
     }
 
+    /** As {@link #ofValue}, with the short reference that entries up to format 3 write. */
+    public static Cell ofFormat3Value(int columnId, byte[] value, Stamp stamp) {
+        return value.length < LargeCells.MIN_VALUE_BYTES
+                ? ofValue(columnId, value, stamp)
+                : new Cell(columnId, Kind.LARGE, LargeCells.createShortReference(value), stamp);
+    }
+
     public static Cell ofTombstone(int columnId, Stamp stamp) {
         return new Cell(columnId, Kind.TOMBSTONE, NO_PAYLOAD, stamp);
     }
@@ -58,14 +65,13 @@ public record Cell(int columnId, Kind kind, byte[] payload, Stamp stamp, byte @N
 
     /** Returns the reference to this large cell of a base row. */
     public Cell toBaseReference() {
-        return new Cell(
-                columnId, Kind.BASE_REFERENCE, Arrays.copyOf(payload, LargeCells.BASE_REFERENCE_BYTES), Stamp.NONE);
+        return new Cell(columnId, Kind.BASE_REFERENCE, Arrays.copyOf(payload, payload.length + 1), Stamp.NONE);
     }
 
     /** Returns the large cell that this base reference stands for, or this cell if it is of another kind. */
     public Cell toBaseCell() {
         return isBaseReference()
-                ? new Cell(columnId, Kind.LARGE, Arrays.copyOf(payload, LargeCells.REFERENCE_BYTES), Stamp.NONE)
+                ? new Cell(columnId, Kind.LARGE, Arrays.copyOf(payload, payload.length - 1), Stamp.NONE)
                 : this;
     }
 

@@ -115,7 +115,7 @@ public record CellSection(boolean isStatic, @Nullable RowExpiry expiry, List<Cel
         if ((cellHeader & 1) == 0) {
             return Cell.Kind.INLINE;
         }
-        return getPayloadLength(cellHeader) == LargeCells.BASE_REFERENCE_BYTES
+        return LargeCells.isReferenceLength(getPayloadLength(cellHeader) - 1)
                 ? Cell.Kind.BASE_REFERENCE
                 : Cell.Kind.LARGE;
     }
@@ -145,9 +145,10 @@ public record CellSection(boolean isStatic, @Nullable RowExpiry expiry, List<Cel
     static Cell readCell(ByteReader reader, @Nullable Stamp stamp) {
         int columnId = reader.readVarInt();
         int cellHeader = reader.readVarInt();
-        if (getKind(cellHeader) == Cell.Kind.LARGE && getPayloadLength(cellHeader) != LargeCells.REFERENCE_BYTES) {
-            throw new DecodingException("the reference of large cell " + columnId + " must have "
-                    + LargeCells.REFERENCE_BYTES + " bytes, got " + getPayloadLength(cellHeader));
+        if (getKind(cellHeader) == Cell.Kind.LARGE && !LargeCells.isReferenceLength(getPayloadLength(cellHeader))) {
+            throw new DecodingException(
+                    "the reference of large cell " + columnId + " must have " + LargeCells.SHORT_REFERENCE_BYTES
+                            + " or " + LargeCells.REFERENCE_BYTES + " bytes, got " + getPayloadLength(cellHeader));
         }
         byte[] payload = reader.readRaw(getPayloadLength(cellHeader));
         return stamp == null ? Cell.ofKey(columnId, payload) : new Cell(columnId, getKind(cellHeader), payload, stamp);

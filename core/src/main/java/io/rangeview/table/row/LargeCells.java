@@ -2,6 +2,7 @@ package io.rangeview.table.row;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Sha256;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreReader;
@@ -15,14 +16,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * key in LARGE_CELLS       see {@link LargeCellKeys}
- * reference in the row     XXH3 of the value (8 bytes), length of the value (4 bytes)
+ * reference in the row     XXH3 of the value (8 bytes), length of the value (4), the start of its SHA-256 (20)
  * base reference           the same and a zero byte, in a view row that does not store the value
  * </pre>
+ *
+ * Reads check the XXH3, which detects damage. Because of the SHA-256, equal references stand for equal values even if a
+ * client chose them to collide. Entries up to format 3 write a short reference, without it.
  */
 public final class LargeCells {
     static final int MIN_VALUE_BYTES = 1024;
-    static final int REFERENCE_BYTES = Long.BYTES + Integer.BYTES;
-    static final int BASE_REFERENCE_BYTES = REFERENCE_BYTES + 1;
+    static final int SHORT_REFERENCE_BYTES = Long.BYTES + Integer.BYTES;
+    static final int REFERENCE_BYTES = 32;
 
     private LargeCells() {}
 
@@ -39,8 +43,19 @@ public final class LargeCells {
                 : value;
     }
 
+    static boolean isReferenceLength(int length) {
+        return length == REFERENCE_BYTES || length == SHORT_REFERENCE_BYTES;
+    }
+
     static byte[] createReference(byte[] value) {
         return new ByteWriter(REFERENCE_BYTES)
+                .writeRaw(createShortReference(value))
+                .writeRaw(Sha256.computeDigest(value), 0, REFERENCE_BYTES - SHORT_REFERENCE_BYTES)
+                .getArray();
+    }
+
+    static byte[] createShortReference(byte[] value) {
+        return new ByteWriter(SHORT_REFERENCE_BYTES)
                 .writeLong(Hashes.hashBytes(value))
                 .writeInt(value.length)
                 .getArray();
@@ -50,9 +65,17 @@ public final class LargeCells {
         return new ByteReader(reference, Long.BYTES, Integer.BYTES).readInt();
     }
 
-    /** Returns whether {@code value} is the one that the large {@code cell} refers to. */
+    /** Returns whether {@code value}, which was stored with the large {@code cell}, is intact. */
     public static boolean isValueOf(Cell cell, byte[] value) {
-        return Arrays.equals(cell.payload(), createReference(value));
+        return Arrays.equals(
+                cell.payload(), 0, SHORT_REFERENCE_BYTES, createShortReference(value), 0, SHORT_REFERENCE_BYTES);
+    }
+
+    /** Returns whether {@code value}, which may belong to another version of the row, is the one that {@code cell} refers to. */
+    public static boolean isReferencedValue(Cell cell, byte[] value) {
+        return cell.payload().length == SHORT_REFERENCE_BYTES
+                ? isValueOf(cell, value)
+                : Arrays.equals(cell.payload(), createReference(value));
     }
 
     /**
