@@ -2,7 +2,9 @@ package io.rangeview.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.datastax.oss.driver.api.core.CqlSession;
 import io.rangeview.cli.fixture.CommandResult;
+import io.rangeview.cli.fixture.Launcher;
 import io.rangeview.cli.fixture.ProcessCluster;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -10,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -21,12 +24,12 @@ class StoredDataIT {
     private static final Path LOCK_FILE = Path.of("/tmp/rangeview-stored-data.lock");
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-1", "format-2"})
+    @ValueSource(strings = {"format-1", "format-2", "format-3"})
     void servesAllRecordedDataAndAcceptsNewWrites(String fixtureName) throws Exception {
         Path archive = RESOURCE_DIRECTORY.resolve(fixtureName + ".tar.gz");
         try (var lockChannel = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 var _ = lockChannel.lock();
-                var cluster = ProcessCluster.startFromArchive("stored-data", archive)) {
+                var cluster = ProcessCluster.startFromArchive("stored-data", archive, true)) {
             assertThat(cluster.createClient().getStatus().nodes()).hasSize(3);
             assertRecordedAnswers(cluster);
             runAsAdmin(cluster, "repair", "--dry-run").assertSuccess();
@@ -43,6 +46,60 @@ class StoredDataIT {
                 assertThat(node.getDataDirectory().resolve("set-aside-1")).doesNotExist();
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = "format-3")
+    void restoresTheRecordedBackup(String fixtureName) throws Exception {
+        String archive = RESOURCE_DIRECTORY.resolve(fixtureName + ".tar.gz").toString();
+        try (var cluster = ProcessCluster.startCluster("stored-backup", 1, 2, ProcessCluster.REQUIRE_CREDENTIALS)) {
+            String directory = cluster.getDirectory().toString();
+            Launcher.runProcess(new ProcessBuilder("tar", "-xzf", archive, "-C", directory, "backup", "answers.txt"))
+                    .assertSuccess();
+
+            runAsAdmin(
+                            cluster,
+                            "restore",
+                            "--from",
+                            cluster.getDirectory().resolve("backup").toAbsolutePath())
+                    .assertSuccess();
+
+            assertRecordedAnswers(cluster);
+            assertRecordedRole(cluster);
+            assertNewWrites(cluster);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = "format-3")
+    void finishesAnInterruptedDeleteAndInterruptedBatches(String fixtureName) throws Exception {
+        Path archive = RESOURCE_DIRECTORY.resolve(fixtureName + "-interrupted.tar.gz");
+        try (var lockChannel = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                var _ = lockChannel.lock();
+                var cluster = ProcessCluster.startFromArchive("interrupted-writes", archive, false);
+                var session = cluster.openSession()) {
+            cluster.waitUntil(
+                    "only route 2 has a row",
+                    () -> session.execute("SELECT id FROM k.by_depot").all().size() == 1);
+            assertThat(session.execute("SELECT route FROM k.parcels")
+                            .map(row -> row.getInt(0))
+                            .all())
+                    .containsExactly(2);
+
+            cluster.waitUntil(
+                    "all partitions have the same batches",
+                    () -> Set.copyOf(listBatchIds(session)).size() == 1);
+            assertThat(listBatchIds(session))
+                    .hasSize(8)
+                    .allSatisfy(ids -> assertThat(ids).contains(0, 1).doesNotHaveDuplicates());
+            cluster.assertNoDrift();
+        }
+    }
+
+    private static List<List<Integer>> listBatchIds(CqlSession session) {
+        return session.execute("SELECT batch_ids FROM k.batches")
+                .map(row -> row.getList(0, Integer.class).stream().sorted().toList())
+                .all();
     }
 
     private static void assertRecordedAnswers(ProcessCluster cluster) throws Exception {

@@ -1,0 +1,43 @@
+package io.rangeview.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.servererrors.WriteTimeoutException;
+import io.rangeview.cli.fixture.ProcessCluster;
+import org.junit.jupiter.api.Test;
+
+/** A resend has the text and the timestamp of its first attempt. */
+class ResentStatementIT {
+    @Test
+    void appliesOnlyTheFirstAttemptOfASchemaOrRoleStatement() throws Exception {
+        try (var cluster = ProcessCluster.startCluster("resent-statement", 1, 2);
+                var session = cluster.openSession()) {
+            session.execute(
+                    "CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}");
+            session.execute("CREATE ROLE reader");
+            var drop = executeFirstAttempt(session, "DROP TABLE IF EXISTS k.t");
+            var create = executeFirstAttempt(session, "CREATE TABLE k.t (id int PRIMARY KEY)");
+            var truncate = executeFirstAttempt(session, "TRUNCATE k.t");
+            var grant = executeFirstAttempt(session, "GRANT ALL ON KEYSPACE k TO reader");
+            session.execute("INSERT INTO k.t (id) VALUES (1)");
+            session.execute("REVOKE ALL ON KEYSPACE k FROM reader");
+
+            for (var statement : new SimpleStatement[] {truncate, create, drop, grant}) {
+                assertThatThrownBy(() -> session.execute(statement), statement.getQuery())
+                        .isInstanceOf(WriteTimeoutException.class);
+            }
+
+            assertThat(session.execute("SELECT id FROM k.t").all()).hasSize(1);
+        }
+    }
+
+    private static SimpleStatement executeFirstAttempt(CqlSession session, String text) {
+        var statement = SimpleStatement.newInstance(text)
+                .setQueryTimestamp(session.getContext().getTimestampGenerator().next());
+        session.execute(statement);
+        return statement;
+    }
+}
