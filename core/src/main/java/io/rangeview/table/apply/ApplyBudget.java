@@ -28,6 +28,7 @@ final class ApplyBudget {
     private @Nullable BaseTable limitedTable;
     private long limitBytes;
     private long usedBytes;
+    private long writeBytes;
 
     /** {@code permitAcquirer} blocks until the entry may exceed {@link #LARGE_ENTRY_BYTES}. It is called repeatedly. */
     ApplyBudget(Runnable permitAcquirer) {
@@ -38,6 +39,7 @@ final class ApplyBudget {
         format = entryFormat;
         limitedTable = null;
         usedBytes = 0;
+        writeBytes = 0;
     }
 
     EntryFormat getEntryFormat() {
@@ -60,7 +62,14 @@ final class ApplyBudget {
                                 instanceof RowOperation.Upsert));
         limitedTable = hasLimits() && !isExempt ? table : null;
         limitBytes = kind.isBatchPart() ? MAX_LOGGED_PART_BYTES : MAX_WRITE_BYTES;
-        chargeBytes(MemoryCosts.estimateWrite(table, write));
+        writeBytes = MemoryCosts.estimateWrite(table, write);
+        chargeBytes(writeBytes);
+    }
+
+    /** Releases the charge for the write's values, because the rows that hold them are charged as they are recorded. */
+    void releaseWriteBytes() {
+        releaseBytes(writeBytes);
+        writeBytes = 0;
     }
 
     /** @throws RequestException if the write that {@link #limitWrite} got exceeds its limit */

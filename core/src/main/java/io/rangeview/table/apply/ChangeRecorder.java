@@ -84,6 +84,7 @@ final class ChangeRecorder {
             RowMutation mutation = new RowMutation(partition.getHeaderKey(), headerRecord, List.of(), List.of());
             changes.add(prepareChange(mutation, createRowChange(mutation, oldHeaderRecord, List.of()), 0, 0));
         }
+        buffer.getBudget().releaseWriteBytes();
         partition.drainRows(row -> prepareRow(row, partition, changes));
         return changes;
     }

@@ -35,11 +35,11 @@ final class MemoryCosts {
     private static final long CELL_EXPIRY_BYTES = 72;
     private static final long ASSIGNMENT_BYTES = 80;
     private static final long ELEMENT_EDITOR_BYTES = 256;
-    private static final long SEGMENT_CHANGE_BYTES = 96;
+    private static final long SEGMENT_CHANGE_BYTES = 88;
     /** A value is in the write set and in the store's buffer. */
     private static final long STORED_COPY_COUNT = 2;
-    /** A key of the change log is also in the growing encoding of its record. */
-    private static final long LOGGED_COPY_COUNT = 4;
+    /** A key of the change log is also in its decoded record. */
+    private static final long LOGGED_COPY_COUNT = 3;
 
     private MemoryCosts() {}
 
@@ -107,7 +107,7 @@ final class MemoryCosts {
         long byteCount = ROW_BYTES
                 + STORED_COPY_COUNT * mutation.getByteCount()
                 + CELL_BYTES * mutation.removedLargeColumnIds().size()
-                + (LOGGED_COPY_COUNT - STORED_COPY_COUNT) * mutation.key().length;
+                + STORED_COPY_COUNT * mutation.key().length;
         for (SegmentChange change : segmentChanges) {
             byte[] removedKey = change.removedKey();
             byteCount += SEGMENT_CHANGE_BYTES + (removedKey == null ? 0 : LOGGED_COPY_COUNT * removedKey.length);
@@ -117,7 +117,7 @@ final class MemoryCosts {
 
     /** Covers {@code rowKey} in a change of the expiry index, or in the checkpoint of an unfinished delete. */
     static long estimateLoggedKey(byte[] rowKey) {
-        return ROW_BYTES + LOGGED_COPY_COUNT * rowKey.length;
+        return ROW_BYTES + 2 * STORED_COPY_COUNT * rowKey.length;
     }
 
     /** Predicts the charges of deleting {@code row}, before its collections are loaded and its view keys derived. */

@@ -28,6 +28,9 @@ public record ChangeLogRecord(
         implements Encodable {
     private static final int FORMAT_VERSION = 2;
 
+    private static final int ESTIMATED_ENTRY_BYTES = 96;
+    private static final int ESTIMATED_CHANGE_BYTES = 24;
+
     public long getLastIndex() {
         return firstIndex + entries.size() - 1;
     }
@@ -50,6 +53,28 @@ public record ChangeLogRecord(
         writer.writeByte(0).writeByte(FORMAT_VERSION);
         writer.writeVarLong(firstIndex).writeLong(previousChain).writeVarLong(lastTerm);
         writer.writeLong(leaderTimeMicros).writeVarLong(byteOffset).writeList(entries, EntryChanges::writeTo);
+    }
+
+    /** Sizes the buffer in advance, because doubling it would take twice the memory for a record of megabytes. */
+    @Override
+    public byte[] toBytes() {
+        ByteWriter writer = new ByteWriter(estimateSize());
+        writeTo(writer);
+        return writer.finishArray();
+    }
+
+    private int estimateSize() {
+        int byteCount = ESTIMATED_ENTRY_BYTES * (entries.size() + 1);
+        for (EntryChanges entry : entries) {
+            for (RowChange rowChange : entry.rowChanges()) {
+                byteCount += ESTIMATED_CHANGE_BYTES + rowChange.rowKey().length;
+                for (SegmentChange change : rowChange.segmentChanges()) {
+                    byteCount +=
+                            ESTIMATED_CHANGE_BYTES + (change.removedKey() == null ? 0 : change.removedKey().length);
+                }
+            }
+        }
+        return byteCount;
     }
 
     public static ChangeLogRecord decode(byte[] bytes) {
