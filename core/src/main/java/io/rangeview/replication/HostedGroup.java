@@ -108,6 +108,16 @@ final class HostedGroup implements RaftGroup {
     }
 
     @Override
+    public void reportSnapshotWait(List<Long> voterIds) {
+        quorumWait.reportSnapshotWait(voterIds);
+    }
+
+    @Override
+    public boolean isConfirmationWaived(long nodeId) {
+        return quorumWait.isConfirmationWaived(nodeId);
+    }
+
+    @Override
     public long propose(byte[] command) {
         if (command.length > RaftHost.MAX_COMMAND_BYTES) {
             throw new IllegalArgumentException(

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param groupId a range, or a negative number for the metadata group
  * @param suspendedNodeIds the voters that the log has taken out of majorities
- * @param waitCause null unless the replica has been without a leader for 2 s for one of these causes
+ * @param waitCause null unless the replica has been without a leader for 2 s for one of these causes, or refuses a snapshot
  * @param awaitedNodeIds the unreachable voters that the wait is for
  */
 public record QuorumStatus(
@@ -17,13 +17,15 @@ public record QuorumStatus(
         List<Long> suspendedNodeIds,
         @Nullable WaitCause waitCause,
         List<Long> awaitedNodeIds) {
-    /** Why a group elects no leader. */
+    /** Why a group elects no leader, or restores no replica. */
     public enum WaitCause {
         /** Fewer than a majority of the voters are reachable. */
         NO_MAJORITY,
         /** A majority is reachable, but only an unreachable voter can show that none of its disks is an old copy. */
         UNREACHABLE_VOTER,
         /** This replica is the only voter in its log, which may be an old copy from before the group had others. */
-        SOLE_VOTER
+        SOLE_VOTER,
+        /** A replica needs a snapshot, and only an unreachable voter can show that its source has missed no update. */
+        UNCONFIRMED_SOURCE
     }
 }

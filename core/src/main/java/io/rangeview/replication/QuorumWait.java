@@ -18,6 +18,9 @@ final class QuorumWait {
     /** Longer than an election, so that a wait is not reported during one. */
     private static final int REPORT_DELAY_TICKS = 40;
 
+    /** Longer than the interval between two refusals of a snapshot. */
+    private static final int SNAPSHOT_WAIT_TICKS = 200;
+
     private final int groupId;
     private final boolean isFirstOpen;
     private final Transport transport;
@@ -26,6 +29,11 @@ final class QuorumWait {
     /** The voters that an operator has excused. Each stays until it is reachable or the log has excluded it. */
     private final LongHashSet excusedNodeIds = new LongHashSet();
 
+    /** The voters that were unreachable at an operator's confirmation. Each stays until it is reachable. */
+    private final LongHashSet waivedNodeIds = new LongHashSet();
+
+    private List<Long> snapshotVoterIds = List.of();
+    private int remainingSnapshotWaitTicks;
     private long leaderlessTicks;
 
     QuorumWait(int groupId, boolean isFirstOpen, Transport transport, Supplier<DiskEvidence> evidence) {
@@ -40,7 +48,17 @@ final class QuorumWait {
         return (excusedNodeIds.contains(nodeId) || evidence.get().isDiskLost(nodeId)) && !transport.isReachable(nodeId);
     }
 
+    boolean isConfirmationWaived(long nodeId) {
+        return waivedNodeIds.contains(nodeId);
+    }
+
+    void reportSnapshotWait(List<Long> voterIds) {
+        snapshotVoterIds = voterIds;
+        remainingSnapshotWaitTicks = SNAPSHOT_WAIT_TICKS;
+    }
+
     void handleConnection(long nodeId) {
+        waivedNodeIds.remove(nodeId);
         excusedNodeIds.remove(nodeId);
     }
 
@@ -52,6 +70,7 @@ final class QuorumWait {
 
     void handleTick(RaftNode node) {
         leaderlessTicks = node.getLeaderId() == ShardRuntime.NO_NODE ? leaderlessTicks + 1 : 0;
+        remainingSnapshotWaitTicks = Math.max(0, remainingSnapshotWaitTicks - 1);
         verifySoleVoter(node);
         if (!excusedNodeIds.isEmpty() && node.isMembershipCommitted()) {
             excusedNodeIds.removeAll(node.getMembership().excludedVoters());
@@ -64,6 +83,7 @@ final class QuorumWait {
             node.markVerified();
         } else if (node.getMembership().hasMajority(transport::isReachable)) {
             excusedNodeIds.addAll(listAwaitedVoters(node.getMembership()));
+            waivedNodeIds.addAll(listUnreachableVoters(node.getMembership()));
         }
     }
 
@@ -72,16 +92,26 @@ final class QuorumWait {
     QuorumStatus findStatus(RaftNode node) {
         Membership membership = node.getMembership();
         WaitCause cause = leaderlessTicks >= REPORT_DELAY_TICKS ? findWaitCause(node) : null;
+        if (cause == null && isSnapshotWaiting()) {
+            cause = WaitCause.UNCONFIRMED_SOURCE;
+        }
         if (cause == null && node.isVerified() && membership.suspendedVoters().isEmpty()) {
             return null;
         }
         List<Long> awaitedNodeIds = switch (cause) {
             case NO_MAJORITY -> listUnreachableVoters(membership);
             case UNREACHABLE_VOTER -> listAwaitedVoters(membership);
+            case UNCONFIRMED_SOURCE -> snapshotVoterIds;
             case SOLE_VOTER -> List.of();
             case null -> List.of();
         };
         return new QuorumStatus(groupId, node.isVerified(), membership.suspendedVoters(), cause, awaitedNodeIds);
+    }
+
+    private boolean isSnapshotWaiting() {
+        return remainingSnapshotWaitTicks > 0
+                && snapshotVoterIds.stream()
+                        .noneMatch(nodeId -> transport.isReachable(nodeId) || isConfirmationWaived(nodeId));
     }
 
     private @Nullable WaitCause findWaitCause(RaftNode node) {

@@ -26,6 +26,12 @@ public interface RaftGroup {
     /** Returns whether this replica counts in majorities. After a start it does not, until its disk proves current. */
     boolean isVerified();
 
+    /** Shows in the status, for some seconds, that this replica sends no snapshot until one of {@code voterIds} confirms it. */
+    void reportSnapshotWait(List<Long> voterIds);
+
+    /** Returns whether the voter has been unreachable since an operator confirmed the other disks. */
+    boolean isConfirmationWaived(long nodeId);
+
     /**
      * Appends {@code command} in the current term. It is committed if the committed entry at the returned index has
      * that term.

@@ -32,6 +32,14 @@ final class FakeLeader implements RaftGroup, LocalReplica {
     }
 
     @Override
+    public void reportSnapshotWait(List<Long> voterIds) {}
+
+    @Override
+    public boolean isConfirmationWaived(long nodeId) {
+        return false;
+    }
+
+    @Override
     public boolean isVerified() {
         return true;
     }

@@ -316,7 +316,7 @@ public final class BaseReplica {
         pendingWork = state.getPendingWork().getSummary();
         getRaftGroup().setAppliedIndex(position.index());
         observer.handleBatch(this, batch);
-        proposer.handleOutcomes(batch.outcomes());
+        proposer.handleBatch(batch);
         appliedWaiters.releaseUpTo(position.index());
         if (!batch.deltas().isEmpty()) {
             verifier.announceChain();

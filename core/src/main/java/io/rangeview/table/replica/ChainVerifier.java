@@ -76,6 +76,10 @@ public final class ChainVerifier {
         return verifiedIndex >= openingIndex;
     }
 
+    long getVerifiedIndex() {
+        return verifiedIndex;
+    }
+
     /** Returns how far the fastest other voter is behind this replica. */
     long getFollowerLagNanos() {
         return followerLag.getLagNanos(runtime.getNowNanos());

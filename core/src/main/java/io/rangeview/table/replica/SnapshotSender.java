@@ -11,6 +11,7 @@ import io.rangeview.table.snapshot.SnapshotRequest;
 import io.rangeview.transport.transfer.ChunkSource;
 import io.rangeview.transport.transfer.TransferEndpoint;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -97,40 +98,66 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
 
         /**
          * A copy of a drifted replica would confirm its source's chain and outvote the right replica. So a source that no
-         * voter confirms now goes ahead only if there is no third voter to ask, or if one has confirmed it since it opened
-         * and none has contradicted it since.
+         * voter confirms now must be uncontradicted, and either have no third voter to ask, or show from its change log that it
+         * has missed no update since the last confirmation.
          */
         private void verifyChain(RangeScan openedScan, Consumer<@Nullable Chunk> callback) {
             scan = openedScan;
-            ChainVerifier verifier = replica.getVerifier();
-            verifier.awaitVerified(openedScan.getState().getPosition().index(), isVerified -> {
-                boolean isTrusted = isVerified
-                        || (!verifier.hasUnresolvedMismatch()
-                                && (verifier.wasVerifiedSinceOpening() || !hasThirdVoter()));
+            Consumer<Boolean> decision = isTrusted -> {
                 if (isTrusted && !replica.isClosed()) {
                     startRead(openedScan, callback);
                 } else {
                     callback.accept(null);
                 }
+            };
+            ChainVerifier verifier = replica.getVerifier();
+            verifier.awaitVerified(openedScan.getState().getPosition().index(), isVerified -> {
+                if (isVerified || verifier.hasUnresolvedMismatch()) {
+                    decision.accept(isVerified);
+                } else {
+                    checkUnverifiedEntries(openedScan, decision);
+                }
             });
         }
 
-        /** A voter that has left the cluster, is being replaced, or needs a snapshot itself cannot answer, and does not count. */
-        private boolean hasThirdVoter() {
-            Membership membership = replica.getRaftGroup().getMembership();
-            for (long nodeId : membership.listMembers()) {
-                Member member = environment.getMetadata().findMember(nodeId);
-                boolean canAnswer = member != null
-                        && (member.isActive() || environment.transport().isReachable(nodeId))
-                        && !requestNanosByRequester.containsKey(new Requester(nodeId, request.range()));
-                if (canAnswer
-                        && membership.isVoter(nodeId)
-                        && nodeId != environment.runtime().nodeId()
-                        && nodeId != receiverId) {
-                    return true;
-                }
+        private void checkUnverifiedEntries(RangeScan openedScan, Consumer<Boolean> decision) {
+            List<Long> thirdVoterIds = listThirdVoters();
+            if (thirdVoterIds.isEmpty()) {
+                decision.accept(true);
+                return;
             }
-            return false;
+            boolean wasVerified = replica.getVerifier().wasVerifiedSinceOpening();
+            long verifiedIndex = replica.getVerifier().getVerifiedIndex();
+            environment
+                    .runtime()
+                    .backgroundWorkers()
+                    .submit(
+                            () -> CheckedRead.run(() -> wasVerified
+                                    && !MissedUpdates.hasCandidateAfter(openedScan.getChangeLog(), verifiedIndex)),
+                            read -> {
+                                boolean isTrusted = Boolean.TRUE.equals(read.value());
+                                if (!isTrusted) {
+                                    replica.getRaftGroup().reportSnapshotWait(thirdVoterIds);
+                                }
+                                decision.accept(isTrusted);
+                            });
+        }
+
+        private List<Long> listThirdVoters() {
+            Membership membership = replica.getRaftGroup().getMembership();
+            return membership.listMembers().stream()
+                    .filter(nodeId -> nodeId != environment.runtime().nodeId() && nodeId != receiverId)
+                    .filter(nodeId -> membership.isVoter(nodeId) && mayAnswer(nodeId))
+                    .toList();
+        }
+
+        /** A voter cannot if it has left the cluster, is being replaced, needs a snapshot itself, or was waived by an operator. */
+        private boolean mayAnswer(long nodeId) {
+            Member member = environment.getMetadata().findMember(nodeId);
+            return member != null
+                    && (member.isActive() || environment.transport().isReachable(nodeId))
+                    && !requestNanosByRequester.containsKey(new Requester(nodeId, request.range()))
+                    && !replica.getRaftGroup().isConfirmationWaived(nodeId);
         }
 
         private void startRead(RangeScan openedScan, Consumer<@Nullable Chunk> callback) {

@@ -10,6 +10,7 @@ import io.rangeview.request.RequestException;
 import io.rangeview.request.WriteKind;
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.schema.Schema;
+import io.rangeview.table.apply.AppliedBatch;
 import io.rangeview.table.apply.Command;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
@@ -43,6 +44,9 @@ public final class WriteProposer {
     private long pendingBytes;
     private long proposedSchemaVersion;
 
+    /** No later applied entry is a candidate of {@link MissedUpdates}. */
+    private long possiblyMissedIndex;
+
     private record WriteKey(long sessionId, long sequence) {
         static WriteKey fromId(WriteId id) {
             return new WriteKey(id.sessionId(), id.sequence());
@@ -58,6 +62,7 @@ public final class WriteProposer {
     WriteProposer(ProposerEnvironment environment, BaseReplica replica) {
         this.environment = environment;
         this.replica = replica;
+        this.possiblyMissedIndex = replica.getAppliedIndex();
         this.stepProposer = new StepProposer(environment.deleteSteps(), environment.cleanupSteps(), replica);
         this.batchDelivery = new BatchDelivery(environment.runtime(), environment.partSender(), replica);
     }
@@ -120,7 +125,9 @@ public final class WriteProposer {
         proposeMaintenance();
     }
 
-    void handleOutcomes(List<WriteOutcome> outcomes) {
+    void handleBatch(AppliedBatch batch) {
+        possiblyMissedIndex = Math.max(possiblyMissedIndex, MissedUpdates.findLastCandidate(batch.record()));
+        List<WriteOutcome> outcomes = batch.outcomes();
         for (int index = 0; index < outcomes.size() && !pendingWrites.isEmpty(); index++) {
             WriteOutcome outcome = outcomes.get(index);
             PendingWrite pending = isOfEarlierEntry(outcome) ? null : removePendingWrite(outcome.id());
@@ -162,11 +169,14 @@ public final class WriteProposer {
     private void answerWrite(PendingWrite pending, WriteOutcome outcome) {
         RequestException failure = outcome.failure();
         if (failure != null && outcome.refusedIndex() != 0) {
-            answerWhenVerified(new Reply.Retry(failure, environment.runtime().nodeId()), pending.callback());
-        } else if (pending.kind() == WriteKind.CONDITIONAL) {
-            answerWhenVerified(outcome.toReply(), pending.callback());
+            Reply retry = new Reply.Retry(failure, environment.runtime().nodeId());
+            answerWhenVerified(replica.getAppliedIndex(), retry, pending.callback());
+        } else if (failure != null || pending.kind() == WriteKind.CONDITIONAL) {
+            answerWhenVerified(replica.getAppliedIndex(), outcome.toReply(), pending.callback());
         } else {
-            pending.callback().accept(outcome.toReply());
+            // An earlier write that this replica has missed can make the others refuse this one.
+            answerWhenVerified(
+                    Math.min(possiblyMissedIndex, pending.index() - 1), outcome.toReply(), pending.callback());
         }
     }
 
@@ -206,12 +216,12 @@ public final class WriteProposer {
         return pending;
     }
 
-    /** The stored rows decide a condition and which view rows change, so a leader that has drifted would report a false outcome. */
-    private void answerWhenVerified(Reply reply, Consumer<Reply> callback) {
+    /** The stored rows decide a condition and a refusal, so a leader that has drifted would report a false outcome. */
+    private void answerWhenVerified(long index, Reply reply, Consumer<Reply> callback) {
         String cause = "no other replica confirmed its outcome";
         replica.getVerifier()
                 .awaitVerified(
-                        replica.getAppliedIndex(),
+                        index,
                         isVerified -> callback.accept(
                                 isVerified ? reply : createRetry(RequestException.Kind.TIMEOUT, cause)));
     }

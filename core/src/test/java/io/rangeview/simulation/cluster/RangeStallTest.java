@@ -24,7 +24,6 @@ final class RangeStallTest {
     private static final int ROW_COUNT = 20;
 
     @Test
-    @ExpectedFailure(message = "[failed reads]")
     void restartedReplicaSendsASnapshotAfterTheDisksAreConfirmed() {
         ShipmentCluster cluster =
                 new ShipmentCluster(1, 3, 1, NodeOptions.DEFAULT.queueBytes(), SimulatedProcess.SMALL_LOG_OPTIONS);

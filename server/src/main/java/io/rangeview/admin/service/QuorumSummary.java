@@ -34,7 +34,7 @@ final class QuorumSummary {
         statuses.forEach((nodeId, status) -> {
             for (QuorumStatus quorum : status.quorums()) {
                 addExclusions(nodeId, quorum);
-                if (!hasLeader.test(quorum.groupId())) {
+                if (!hasLeader.test(quorum.groupId()) || quorum.waitCause() == WaitCause.UNCONFIRMED_SOURCE) {
                     addWait(nodeId, quorum);
                 }
             }
@@ -74,6 +74,10 @@ final class QuorumSummary {
             case UNREACHABLE_VOTER ->
                 "waiting for " + nodes + ", which may hold writes that the running replicas lack. Start it; or, if no"
                         + " running node was restored from a backup or snapshot, run '" + wait.command() + "'";
+            case UNCONFIRMED_SOURCE ->
+                "waiting for " + nodes + " to confirm the rows that another replica must copy. Start it; or, if it"
+                        + " cannot return, run '" + wait.command()
+                        + "', which loses any update that those rows have missed";
             case SOLE_VOTER ->
                 "waiting because " + nodes
                         + " is the only voter, and its data directory may be a copy from before other"

@@ -1,0 +1,81 @@
+package io.rangeview.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.request.ElementUpdate;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.CollectionType;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnKind;
+import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A leader misses a change of a list, on whose length the outcome of the next write depends. */
+final class MissedUpdateTest {
+    private static final int STOPS = 1;
+    private static final Table TABLE = new Table(
+            1,
+            "freight",
+            "routes",
+            List.of(new Column(0, "id", ScalarType.INT, ColumnKind.PARTITION_KEY, false)),
+            List.of(),
+            List.of(new Column(STOPS, "stops", CollectionType.ofList(ScalarType.INT), ColumnKind.REGULAR, false)),
+            Map.of(),
+            null);
+
+    private final ScriptedCluster cluster = new ScriptedCluster(3, Duration.ofDays(1), List.of(TABLE));
+
+    @Test
+    void leaderDoesNotAcknowledgeAWriteThatTheMajorityRefuses() {
+        assertThat(setSecondStopAfterMissedUpdate(2, 1)).contains("out of bounds");
+    }
+
+    @Test
+    void leaderDoesNotRefuseAWriteThatTheMajorityApplies() {
+        assertThat(setSecondStopAfterMissedUpdate(1, 2)).isEqualTo("applied");
+    }
+
+    private String setSecondStopAfterMissedUpdate(int initialStopCount, int missedStopCount) {
+        cluster.allowDrift();
+        cluster.callNode(0, node -> node.getDatabase().write(assignStops(initialStopCount)));
+        var update = new ElementUpdate(STOPS, ElementUpdate.Kind.SET, Values.encodeInt(1), Values.encodeInt(9));
+
+        return cluster.callNode(findLeaderIndex(), node -> {
+            node.getFaultInjector().skipWrites(1);
+            var _ = node.getDatabase().write(assignStops(missedStopCount));
+            return node.getDatabase()
+                    .write(createWrite(List.of(), List.of(update)))
+                    .handle((_, failure) -> failure == null ? "applied" : failure.getMessage());
+        });
+    }
+
+    private int findLeaderIndex() {
+        long leaderId = cluster.getMachine(0).getStatus().replicas().getFirst().leaderId();
+        return IntStream.range(0, 3)
+                .filter(index -> cluster.getMachine(index).getDisk().getNodeId() == leaderId)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static PartitionWrite assignStops(int stopCount) {
+        ByteBuffer list =
+                ByteBuffer.allocate(Integer.BYTES * (1 + 2 * stopCount)).putInt(stopCount);
+        IntStream.range(0, stopCount).forEach(stop -> list.putInt(Integer.BYTES).putInt(stop));
+        return createWrite(List.of(new RowOperation.Assignment(STOPS, list.array())), List.of());
+    }
+
+    private static PartitionWrite createWrite(List<RowOperation.Assignment> assignments, List<ElementUpdate> updates) {
+        RowOperation upsert = new RowOperation.Upsert(List.of(), false, assignments, updates, 0);
+        return new PartitionWrite(
+                TABLE.id(), 1, List.of(Values.encodeInt(1)), List.of(upsert), WriteTimestamp.NONE, true);
+    }
+}
