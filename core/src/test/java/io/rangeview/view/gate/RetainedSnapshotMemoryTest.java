@@ -1,0 +1,70 @@
+package io.rangeview.view.gate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.request.SnapshotId;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.simulation.RetainedBytes;
+import io.rangeview.simulation.SimulatedDisk;
+import io.rangeview.simulation.SimulatedNetwork;
+import io.rangeview.simulation.SimulatedProcess;
+import io.rangeview.simulation.Simulator;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.Store;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.storage.buffer.RocksStores;
+import io.rangeview.testing.ExpectedFailure;
+import io.rangeview.view.segment.ViewGenerations;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class RetainedSnapshotMemoryTest {
+    private static final int ROW_COUNT = 80;
+    private static final int ROW_BYTES = 100_000;
+    private static final int SNAPSHOT_COUNT = 4;
+
+    @Test
+    @ExpectedFailure(message = "[bytes that the snapshots retain]")
+    void snapshotsOfOneWriteBufferDoNotEachCopyIt(@TempDir Path directory) {
+        Simulator simulator = new Simulator(1);
+        SimulatedProcess process = new SimulatedProcess(
+                new SimulatedNetwork(simulator), SimulatedNetwork.getAddress(0), new SimulatedDisk(simulator), 1);
+        RetainedSnapshots retainedSnapshots = new RetainedSnapshots(process.getShard(0));
+        try (RocksStores stores = RocksStores.open(directory, 256 << 20)) {
+            Store store = stores.getViewStore();
+            writeRows(store, ROW_COUNT);
+            KeyRange keys = new KeyRange(new byte[] {0}, new byte[] {ROW_COUNT});
+            List<ViewSnapshot> snapshots = Stream.generate(
+                            () -> new ViewSnapshot(store.openSnapshot(), ViewGenerations.NONE, keys))
+                    .limit(SNAPSHOT_COUNT)
+                    .toList();
+            List<SnapshotId> ids = snapshots.stream()
+                    .map(snapshot -> retainedSnapshots.retainSnapshot(0, snapshot))
+                    .toList();
+
+            store.flush();
+            writeRows(store, 1);
+            store.flush();
+            simulator.runFor(Duration.ofSeconds(1));
+
+            List<ViewSnapshot> openSnapshots =
+                    ids.stream().map(retainedSnapshots::renewSnapshot).toList();
+            assertThat(RetainedBytes.countArrayBytes(List.of(store, openSnapshots))
+                            - RetainedBytes.countArrayBytes(store))
+                    .as("bytes that the snapshots retain")
+                    .isLessThan(2L * ROW_COUNT * ROW_BYTES);
+        }
+    }
+
+    private static void writeRows(Store store, int rowCount) {
+        WriteSet writes = new WriteSet();
+        IntStream.range(0, rowCount)
+                .forEach(index -> writes.put(Family.ROWS, new byte[] {(byte) index}, new byte[ROW_BYTES]));
+        store.write(writes);
+    }
+}
