@@ -69,7 +69,7 @@ public final class ClusterDatabase implements Database {
         this.layout = metadataService.getMetadata().getLayout();
         this.clock = firstShard.runtime().clusterClock();
         this.loop = firstShard.runtime().loop();
-        this.writeRouter = new WriteRouter(layout, this::getCoordinator);
+        this.writeRouter = new WriteRouter(layout, firstShard.runtime().incarnation(), this::getCoordinator);
         this.batchGate = new BatchGate(loop);
         this.schemaChanger = new SchemaChanger(metadataService, version -> awaitSchema(version, 0));
         new FormatUpgrader(this, loop, this::readLargeColumns).start();

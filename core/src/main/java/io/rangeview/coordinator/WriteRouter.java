@@ -2,6 +2,7 @@ package io.rangeview.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.request.BatchRank;
 import io.rangeview.request.ConditionResult;
 import io.rangeview.request.Conditions;
 import io.rangeview.request.EncodedWrite;
@@ -14,8 +15,11 @@ import io.rangeview.schema.RangeLayout;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.replica.PartSender;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +28,13 @@ import org.jspecify.annotations.Nullable;
 final class WriteRouter implements PartSender {
     private static final int MAX_PARALLEL_CHECKS = 64;
 
+    private final AtomicLong nextBatchId;
     private final RangeLayout layout;
     private final IntFunction<ShardCoordinator> coordinatorOfRange;
 
-    WriteRouter(RangeLayout layout, IntFunction<ShardCoordinator> coordinatorOfRange) {
+    /** @param firstBatchId random, so that the ids of all nodes differ */
+    WriteRouter(RangeLayout layout, long firstBatchId, IntFunction<ShardCoordinator> coordinatorOfRange) {
+        this.nextBatchId = new AtomicLong(firstBatchId);
         this.layout = layout;
         this.coordinatorOfRange = coordinatorOfRange;
     }
@@ -55,13 +62,16 @@ final class WriteRouter implements PartSender {
         LoggedBatch batch = new LoggedBatch(writes.stream()
                 .map(write -> write.toBatchPart(write.timestamp()))
                 .toList());
-        EncodedWrite encodedBatch = new EncodedWrite(WriteKind.BATCH_LOG, batch.getSchemaVersion(), batch.toBytes());
-        if (encodedBatch.payload().length > LoggedBatch.MAX_BYTES) {
-            return refuseSize("logged batch", encodedBatch.payload().length, "bytes", LoggedBatch.MAX_BYTES);
+        int byteCount = batch.toBytes().length;
+        if (byteCount > LoggedBatch.MAX_BYTES) {
+            return refuseSize("logged batch", byteCount, "bytes", LoggedBatch.MAX_BYTES);
         }
-        return checkParts(batch.parts())
+        BatchRank rank = BatchRank.createInitial(writes.getFirst().timestamp(), nextBatchId.getAndIncrement());
+        Queue<CheckedPart> checkedParts = new ConcurrentLinkedQueue<>();
+        return checkParts(batch.withRank(rank).parts(), checkedParts)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(describeFailedCheck(failure)))
-                .thenCompose(_ -> submitWrite(writes.getFirst(), encodedBatch, _ -> null));
+                .thenCompose(_ -> logBatch(writes.getFirst(), batch.withRank(raiseRank(rank, checkedParts))))
+                .whenComplete((_, failure) -> cancelPartsIfRefused(checkedParts, failure));
     }
 
     @Override
@@ -75,19 +85,57 @@ final class WriteRouter implements PartSender {
         return submitRequest(range, new WriteRequest<>(0, write, null, 0, _ -> true, new CompletableFuture<>()));
     }
 
-    private CompletableFuture<Void> checkParts(List<PartitionWrite> parts) {
+    private record CheckedPart(
+            PartitionWrite part, @Nullable ReadResult result) {}
+
+    private static @Nullable BatchRank raiseRank(@Nullable BatchRank initialRank, Queue<CheckedPart> checkedParts) {
+        return initialRank == null
+                ? null
+                : checkedParts.stream()
+                        .map(checked -> initialRank.addCheckResult(checked.result()))
+                        .max(BatchRank.ORDER)
+                        .orElseThrow();
+    }
+
+    private CompletableFuture<Void> logBatch(PartitionWrite firstWrite, LoggedBatch batch) {
+        return submitWrite(
+                firstWrite,
+                new EncodedWrite(WriteKind.BATCH_LOG, batch.getSchemaVersion(), batch.toBytes()),
+                _ -> null);
+    }
+
+    /** Other batches wait for a checked part, so it is sent without operations. If that fails, their wait times out. */
+    private void cancelPartsIfRefused(Queue<CheckedPart> checkedParts, @Nullable Throwable failure) {
+        if (failure != null
+                && getCause(failure) instanceof RequestException refusal
+                && refusal.getKind() != RequestException.Kind.TIMEOUT) {
+            for (CheckedPart checked : checkedParts) {
+                PartitionWrite emptyPart = checked.part().withoutOperations();
+                var _ = submitWrite(emptyPart, EncodedWrite.create(WriteKind.BATCH_PART, emptyPart), _ -> true);
+            }
+        }
+    }
+
+    private static Throwable getCause(Throwable failure) {
+        return failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure;
+    }
+
+    private CompletableFuture<Void> checkParts(List<PartitionWrite> parts, Queue<CheckedPart> checkedParts) {
         int checkCount = Math.min(parts.size(), MAX_PARALLEL_CHECKS);
         CompletableFuture<Void> checks = CompletableFuture.allOf(parts.subList(0, checkCount).stream()
-                .map(part -> submitWrite(part, EncodedWrite.create(WriteKind.BATCH_CHECK, part), _ -> true))
+                .map(part -> submitWrite(
+                        part,
+                        EncodedWrite.create(WriteKind.BATCH_CHECK, part),
+                        result -> checkedParts.add(new CheckedPart(part, result))))
                 .toArray(CompletableFuture<?>[]::new));
         return checkCount == parts.size()
                 ? checks
-                : checks.thenCompose(_ -> checkParts(parts.subList(checkCount, parts.size())));
+                : checks.thenCompose(_ -> checkParts(parts.subList(checkCount, parts.size()), checkedParts));
     }
 
     /** A check changes nothing, so its timeout does not leave the outcome of the batch open. */
     private static Throwable describeFailedCheck(Throwable failure) {
-        Throwable cause = failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure;
+        Throwable cause = getCause(failure);
         if (cause instanceof RequestException exception && exception.getKind() == RequestException.Kind.TIMEOUT) {
             return new RequestException(
                     RequestException.Kind.UNAVAILABLE,

@@ -4,6 +4,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Unconditional writes to several partitions, of which all or none are applied. */
 public record LoggedBatch(List<PartitionWrite> parts) implements Encodable {
@@ -15,6 +16,11 @@ public record LoggedBatch(List<PartitionWrite> parts) implements Encodable {
     /** Returns the highest schema version that a part was planned with. */
     public long getSchemaVersion() {
         return parts.stream().mapToLong(PartitionWrite::schemaVersion).max().orElse(0);
+    }
+
+    public LoggedBatch withRank(@Nullable BatchRank rank) {
+        return new LoggedBatch(
+                parts.stream().map(part -> part.withBatchRank(rank)).toList());
     }
 
     @Override

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param isRefusable false if the statement takes several writes, so that no other writer's timestamp refuses a part
  * @param conditions null for an unconditional write
  * @param resendHash 0, or what identifies the write if a driver sends it again. It is encoded in the write's id, not here
+ * @param batchRank null except in a part of a logged batch
  */
 public record PartitionWrite(
         int tableId,
@@ -25,11 +26,15 @@ public record PartitionWrite(
         WriteTimestamp timestamp,
         boolean isRefusable,
         @Nullable Conditions conditions,
-        long resendHash)
+        long resendHash,
+        @Nullable BatchRank batchRank)
         implements Encodable {
 
     /** The largest encoded write. */
     public static final int MAX_BYTES = 16 << 20;
+
+    private static final int CONDITIONS_FLAG = 1;
+    private static final int BATCH_RANK_FLAG = 2;
 
     public PartitionWrite(
             int tableId,
@@ -38,23 +43,50 @@ public record PartitionWrite(
             List<RowOperation> operations,
             WriteTimestamp timestamp,
             boolean isRefusable) {
-        this(tableId, schemaVersion, partitionKey, operations, timestamp, isRefusable, null, 0);
+        this(tableId, schemaVersion, partitionKey, operations, timestamp, isRefusable, null, 0, null);
     }
 
     /** Returns a conditional write. It stores the leader's time, and its timestamp only orders it within its writer. */
     public PartitionWrite withConditions(Conditions newConditions) {
         return new PartitionWrite(
-                tableId, schemaVersion, partitionKey, operations, timestamp, isRefusable, newConditions, resendHash);
+                tableId,
+                schemaVersion,
+                partitionKey,
+                operations,
+                timestamp,
+                isRefusable,
+                newConditions,
+                resendHash,
+                batchRank);
     }
 
     public PartitionWrite withResendHash(long hash) {
         return new PartitionWrite(
-                tableId, schemaVersion, partitionKey, operations, timestamp, isRefusable, conditions, hash);
+                tableId, schemaVersion, partitionKey, operations, timestamp, isRefusable, conditions, hash, batchRank);
+    }
+
+    public PartitionWrite withBatchRank(@Nullable BatchRank rank) {
+        return new PartitionWrite(
+                tableId, schemaVersion, partitionKey, operations, timestamp, isRefusable, conditions, resendHash, rank);
+    }
+
+    public PartitionWrite withoutOperations() {
+        return new PartitionWrite(
+                tableId,
+                schemaVersion,
+                partitionKey,
+                List.of(),
+                timestamp,
+                isRefusable,
+                conditions,
+                resendHash,
+                batchRank);
     }
 
     /** Returns this write as a part of a logged batch. */
     public PartitionWrite toBatchPart(WriteTimestamp newTimestamp) {
-        return new PartitionWrite(tableId, schemaVersion, partitionKey, operations, newTimestamp, false);
+        return new PartitionWrite(
+                tableId, schemaVersion, partitionKey, operations, newTimestamp, false, null, 0, batchRank);
     }
 
     public long computeToken() {
@@ -67,21 +99,33 @@ public record PartitionWrite(
         writer.writeList(partitionKey, (value, output) -> output.writeBytes(value));
         writer.writeList(operations, RowOperation::writeTo);
         timestamp.writeTo(writer);
-        writer.writeBoolean(isRefusable).writeBoolean(conditions != null);
+        writer.writeBoolean(isRefusable)
+                .writeByte((conditions == null ? 0 : CONDITIONS_FLAG) | (batchRank == null ? 0 : BATCH_RANK_FLAG));
         if (conditions != null) {
             conditions.writeTo(writer);
+        }
+        if (batchRank != null) {
+            batchRank.writeTo(writer);
         }
     }
 
     public static PartitionWrite readFrom(ByteReader reader) {
+        int tableId = reader.readVarInt();
+        long schemaVersion = reader.readVarLong();
+        List<byte[]> partitionKey = reader.readList(ByteReader::readBytes);
+        List<RowOperation> operations = reader.readList(RowOperation::readFrom);
+        WriteTimestamp timestamp = WriteTimestamp.readFrom(reader);
+        boolean isRefusable = reader.readBoolean();
+        int flags = reader.readByte();
         return new PartitionWrite(
-                reader.readVarInt(),
-                reader.readVarLong(),
-                reader.readList(ByteReader::readBytes),
-                reader.readList(RowOperation::readFrom),
-                WriteTimestamp.readFrom(reader),
-                reader.readBoolean(),
-                reader.readBoolean() ? Conditions.readFrom(reader) : null,
-                0);
+                tableId,
+                schemaVersion,
+                partitionKey,
+                operations,
+                timestamp,
+                isRefusable,
+                (flags & CONDITIONS_FLAG) != 0 ? Conditions.readFrom(reader) : null,
+                0,
+                (flags & BATCH_RANK_FLAG) != 0 ? BatchRank.readFrom(reader) : null);
     }
 }

@@ -45,7 +45,10 @@ final class EvictedWrites implements Encodable {
         }
         // A timestamp from the future would overtake all writes of its writer after the correction of its clock.
         long micros = write.timestampMicros();
-        if (micros > 0 && micros <= write.proposalMicros() + ClusterClock.TOLERANCE_MICROS) {
+        if (write.isFinished()
+                && !write.rows().isEmpty()
+                && micros > 0
+                && micros <= write.proposalMicros() + ClusterClock.TOLERANCE_MICROS) {
             currentBoundsByWriter.merge(
                     write.writerId(), new Bounds(micros, write.proposalMicros() - micros), Bounds::addBounds);
         }

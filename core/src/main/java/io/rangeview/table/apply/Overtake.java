@@ -11,19 +11,26 @@ import io.rangeview.codec.Encodable;
  * @param hasHigherTimestamp whether one of them has a higher timestamp
  * @param mayBeDuplicate whether one of them may have the same timestamp, and so be another attempt of the incoming write
  * @param hasLaterCondition whether a condition may have read the incoming write's cells since {@code micros}
+ * @param isEstimate whether some of them are evicted, and so may concern other rows
  */
-record Overtake(long micros, boolean hasHigherTimestamp, boolean mayBeDuplicate, boolean hasLaterCondition)
+record Overtake(
+        long micros, boolean hasHigherTimestamp, boolean mayBeDuplicate, boolean hasLaterCondition, boolean isEstimate)
         implements Encodable {
     /** Of a write that was not overtaken. */
-    static final Overtake NONE = new Overtake(Long.MAX_VALUE, false, false, false);
+    static final Overtake NONE = new Overtake(Long.MAX_VALUE, false, false, false, false);
 
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeLong(micros).writeBoolean(hasHigherTimestamp).writeBoolean(mayBeDuplicate);
-        writer.writeBoolean(hasLaterCondition);
+        writer.writeBoolean(hasLaterCondition).writeBoolean(isEstimate);
     }
 
     static Overtake readFrom(ByteReader reader) {
-        return new Overtake(reader.readLong(), reader.readBoolean(), reader.readBoolean(), reader.readBoolean());
+        return new Overtake(
+                reader.readLong(),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readBoolean());
     }
 }

@@ -2,15 +2,18 @@ package io.rangeview.table.apply;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.request.BatchRank;
 import io.rangeview.request.Condition;
 import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.Operator;
+import io.rangeview.table.changelog.BatchStep;
 import io.rangeview.table.changelog.RecentWrite;
 import io.rangeview.table.changelog.RowAccess;
 import io.rangeview.table.row.BaseRow;
@@ -25,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Positions one write among the {@link RecentWrites} of its range. A write is overtaken if a later write of its writer to
  * one of its cells precedes it in the log. It then belongs before that write: it has no effect if that write covers it, and
- * otherwise {@link WriteOrder} merges or refuses it.
+ * otherwise {@link WriteOrder} merges or refuses it. A logged batch also follows its {@link BatchOrder}.
  *
  * <p>An entry of {@link EntryFormat#FORMAT_3} is never overtaken, and leaves no record.
  */
@@ -39,6 +42,9 @@ final class OvertakeCheck {
     /** The partition's writes from the first that overtakes {@link #incoming}. */
     private final List<RecentWrite> laterWrites;
 
+    /** Null unless the write has a rank. */
+    private final @Nullable BatchOrder batchOrder;
+
     /** Null for an entry of format 3. */
     private final @Nullable Overtake overtake;
 
@@ -47,6 +53,7 @@ final class OvertakeCheck {
         this.table = table;
         this.write = command.write();
         this.kind = command.kind();
+        BatchStep.Stage stage = kind == WriteKind.BATCH_CHECK ? BatchStep.Stage.CHECKED : BatchStep.Stage.APPLIED;
         boolean hasWriter = write.timestamp().source() == WriteTimestamp.Source.DRIVER;
         this.incoming = new RecentWrite(
                 hasWriter ? StampOrigin.toWriterBits(write.timestamp().writerId()) : 0,
@@ -55,10 +62,14 @@ final class OvertakeCheck {
                 hashValues(write),
                 command.leaderTimeMicros(),
                 true,
-                RowAccessCollector.collectWrite(table, write));
+                RowAccessCollector.collectWrite(table, write),
+                write.batchRank() == null ? null : new BatchStep(stage, write.batchRank()));
         boolean isFormat4 = state.getEntryFormat().isAtLeast(EntryFormat.FORMAT_4)
                 && !write.timestamp().isFormat1();
         this.laterWrites = isFormat4 ? state.getRecentWrites().listWritesSinceOvertake(incoming) : List.of();
+        this.batchOrder = write.batchRank() == null
+                ? null
+                : new BatchOrder(incoming, state.getRecentWrites().listWrites(incoming.partitionHash()));
         this.overtake = isFormat4 ? findOvertake() : null;
     }
 
@@ -72,19 +83,23 @@ final class OvertakeCheck {
      * @throws RequestException if it is conditional, and would replace a value of a later write of its writer
      */
     boolean isSuperseded() {
+        if (findCoveringPart() != null) {
+            return true;
+        }
         if (laterWrites.isEmpty()) {
             return false;
         }
         // Conditions that hold only because of a later write, as after the release of a lock, order the two themselves.
         if (write.conditions() != null
-                && (laterWrites.stream().anyMatch(incoming::mayDependOn) || mayDependOnExpiry())) {
+                && (laterWrites.stream().filter(RecentWrite::isApplied).anyMatch(incoming::mayDependOn)
+                        || mayDependOnExpiry())) {
             return false;
         }
         if (laterWrites.stream().anyMatch(later -> isIssuedLater(later) && later.covers(incoming))) {
             return true;
         }
         for (RecentWrite later : write.conditions() == null ? List.<RecentWrite>of() : laterWrites) {
-            if (isIssuedLater(later) && later.conflictsWith(incoming)) {
+            if (later.isApplied() && isIssuedLater(later) && later.conflictsWith(incoming)) {
                 throw table.createRefusal(
                         RequestException.Kind.INVALID,
                         "its timestamp " + incoming.timestampMicros() + " is below timestamp " + later.timestampMicros()
@@ -93,6 +108,27 @@ final class OvertakeCheck {
             }
         }
         return false;
+    }
+
+    /** Returns whether the write is a part that must wait for another batch. */
+    boolean isDeferred() {
+        return batchOrder != null && kind.isBatchPart() && batchOrder.mustWait(Overtake.NONE.equals(overtake));
+    }
+
+    /** Returns null unless {@code record} is that of a check that raises the rank of its batch. */
+    @Nullable
+    ReadResult findCheckResult(@Nullable RecentWrite record) {
+        BatchStep step = record == null ? null : record.batchStep();
+        return step == null || step.rank().equals(write.batchRank())
+                ? null
+                : step.rank().toCheckResult();
+    }
+
+    @Nullable
+    RecentWrite recordDeferral() {
+        return requireNonNull(batchOrder).wasDeferred()
+                ? null
+                : incoming.withoutEdit(BatchStep.Stage.DEFERRED, requireNonNull(write.batchRank()));
     }
 
     /** Returns the record of the write after it has edited {@code partition}. */
@@ -105,8 +141,30 @@ final class OvertakeCheck {
         return createRecord(changesExistence ? incoming.rows() : mapRows(RowAccess::withoutExistenceChange));
     }
 
+    /**
+     * Returns the record of a write that was superseded, or of a check.
+     *
+     * @throws RequestException if no rank of the check's batch keeps the order of its client
+     */
     @Nullable
-    RecentWrite recordSupersededWrite() {
+    RecentWrite recordWithoutEdit() {
+        if (batchOrder != null && kind == WriteKind.BATCH_CHECK) {
+            BatchRank rank = batchOrder.findRequiredRank(this::isIssuedLater);
+            if (rank == null) {
+                throw table.createRefusal(
+                        RequestException.Kind.INVALID,
+                        "its batch with timestamp " + incoming.timestampMicros()
+                                + " was overtaken by a later batch of the same"
+                                + " client and by a batch of another client. Retry to replace their values");
+            }
+            return incoming.withoutEdit(BatchStep.Stage.CHECKED, rank);
+        }
+        if (batchOrder != null) {
+            // A covered part counts as applied just before the part that covers it.
+            RecentWrite position = Objects.requireNonNullElse(findCoveringPart(), incoming);
+            return incoming.withEffect(position.proposalMicros(), false, incoming.rows())
+                    .withoutEdit(BatchStep.Stage.SUPERSEDED, requireNonNull(write.batchRank()));
+        }
         return write.conditions() == null ? null : createRecord(mapRows(RowAccess::withoutWrites));
     }
 
@@ -116,9 +174,17 @@ final class OvertakeCheck {
     }
 
     private @Nullable RecentWrite createRecord(List<RowAccess> rows) {
-        return overtake == null || rows.isEmpty()
-                ? null
-                : incoming.withEffect(incoming.proposalMicros(), overtake.equals(Overtake.NONE), rows);
+        if (overtake == null || (rows.isEmpty() && batchOrder == null)) {
+            return null;
+        }
+        // The earlier writes of its client belong before an overtaken write, and so before its overtake.
+        boolean isBackdated = write.conditions() == null && overtake.hasHigherTimestamp() && !overtake.isEstimate();
+        long micros = Math.min(incoming.proposalMicros(), isBackdated ? overtake.micros() : Long.MAX_VALUE);
+        return incoming.withEffect(micros, overtake.equals(Overtake.NONE), rows);
+    }
+
+    private @Nullable RecentWrite findCoveringPart() {
+        return batchOrder != null && kind.isBatchPart() ? batchOrder.findCoveringPart() : null;
     }
 
     private List<RowAccess> mapRows(UnaryOperator<RowAccess> mapper) {
@@ -163,10 +229,25 @@ final class OvertakeCheck {
                 bounds == null ? laterWrites : state.getRecentWrites().listWrites(incoming.partitionHash())) {
             hasLaterCondition |= other.proposalMicros() >= micros && other.mayBeInvalidatedBy(incoming);
         }
-        // That condition has not seen the part, so the part must follow the other writers' values.
-        boolean keepsLogOrder = kind.isBatchPart() && hasLaterCondition;
+        // A part must follow the other writers' values if a condition has not seen it, or if they rank lower.
+        boolean keepsLogOrder =
+                kind.isBatchPart() && (hasLaterCondition || laterWrites.stream().allMatch(this::precedesIncomingPart));
         return new Overtake(
-                keepsLogOrder ? Long.MAX_VALUE : micros, hasHigherTimestamp, mayBeDuplicate, hasLaterCondition);
+                keepsLogOrder ? Long.MAX_VALUE : micros,
+                hasHigherTimestamp,
+                mayBeDuplicate,
+                hasLaterCondition,
+                bounds != null);
+    }
+
+    /** Returns false if {@code other} is another writer's, and the incoming part must not replace its values. */
+    private boolean precedesIncomingPart(RecentWrite other) {
+        if (other.hasWriterOf(incoming) || !other.isApplied() || !other.mayConflictWith(incoming)) {
+            return true;
+        }
+        return batchOrder != null
+                && batchOrder.hasLowerRank(other)
+                && laterWrites.stream().noneMatch(later -> later.overtakes(incoming) && later.mayConflictWith(other));
     }
 
     /** A part is concurrent with every write that its check has not met. */

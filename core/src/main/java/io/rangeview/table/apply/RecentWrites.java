@@ -102,7 +102,11 @@ final class RecentWrites implements Encodable {
         Slot slot = new Slot(write, nextSequence++, Math.max(earlierMicros, write.timestampMicros()));
         ownSlots.addLast(slot);
         slots.addLast(slot);
-        rowCount += write.rows().size();
+        rowCount += countRows(write);
+    }
+
+    private static int countRows(RecentWrite write) {
+        return Math.max(1, write.rows().size());
     }
 
     private boolean isOldestExpired(long nowMicros) {
@@ -116,7 +120,7 @@ final class RecentWrites implements Encodable {
         if (ownSlots.isEmpty()) {
             slotsByWriter.remove(write.writerId());
         }
-        rowCount -= write.rows().size();
+        rowCount -= countRows(write);
         evictedWrites.addWrite(write, slots.getLast().write().proposalMicros());
     }
 }

@@ -176,8 +176,16 @@ final class WriteApplier {
             budget.releaseBytes(budget.getUsedBytes() - startBytes);
         }
         if (overtakes.isSuperseded()) {
-            recentWrite = overtakes.recordSupersededWrite();
-            return new WriteOutcome(command.id(), null);
+            return finishWithoutEdit(command.id(), overtakes);
+        }
+        if (overtakes.isDeferred()) {
+            recentWrite = overtakes.recordDeferral();
+            refuseEntry(
+                    command.id(),
+                    new RequestException(
+                            RequestException.Kind.UNAVAILABLE,
+                            "it waits for a concurrent logged batch that writes the same cells"));
+            return null;
         }
         PartitionEditor partition = new PartitionEditor(buffer, table, partitionPrefix, command.leaderTimeMicros());
         partition.applyWrite(write, command.kind(), overtakes.createOrder());
@@ -193,7 +201,7 @@ final class WriteApplier {
         }
         if (command.kind() == WriteKind.BATCH_CHECK) {
             recorder.checkPartition(partition);
-            return new WriteOutcome(command.id(), null);
+            return finishWithoutEdit(command.id(), overtakes);
         }
         recentWrite = overtakes.recordEdit(partition);
         if (faults.consumeSkippedWrite()) {
@@ -203,7 +211,17 @@ final class WriteApplier {
         return finishStep(command.id(), partition);
     }
 
+    private WriteOutcome finishWithoutEdit(WriteId id, OvertakeCheck overtakes) {
+        recentWrite = overtakes.recordWithoutEdit();
+        return new WriteOutcome(id, null, overtakes.findCheckResult(recentWrite));
+    }
+
     /** The refusal is not recorded, so that a later attempt of the write may apply it. */
+    private void refuseEntry(WriteId id, RequestException refusal) {
+        unrecordedOutcomes.add(
+                new WriteOutcome(id, refusal, null, state.getPosition().index() + 1));
+    }
+
     private boolean isRefusedForViewLag(Command.Write command, PartitionEditor partition) {
         BitSet viewRanges = command.refusedViewRanges();
         String cause = viewRanges == null
@@ -211,9 +229,7 @@ final class WriteApplier {
                 : ViewLagCheck.findRefusalCause(
                         partition, viewRanges, state.getKeyspace().layout());
         if (cause != null) {
-            RequestException refusal = new RequestException(RequestException.Kind.OVERLOADED, cause);
-            unrecordedOutcomes.add(new WriteOutcome(
-                    command.id(), refusal, null, state.getPosition().index() + 1));
+            refuseEntry(command.id(), new RequestException(RequestException.Kind.OVERLOADED, cause));
         }
         return cause != null;
     }

@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>with an old driver timestamp from another writer, the whole write is refused.
  * </ul>
  *
- * <p>An overtaken write belongs before everything since its {@link Overtake}. So another writer's stamp from that time
- * refuses it, whatever its timestamp, and it may not lose only some cells if a condition has read them since.
+ * <p>An overtaken write belongs before everything since its {@link Overtake}. So it also loses to another writer's stamp
+ * from that time, whatever its timestamp. It is refused instead if it may have been issued after that stamp was proposed,
+ * if the overtake is only an estimate, or if a condition has read its cells since.
  *
  * <p>Where its {@link Refusals} forbid a refusal, it loses instead, unless only the age of its timestamp would refuse it.
  * Among the operations of one write only timestamps count, as in Cassandra.
@@ -108,8 +109,12 @@ record WriteOrder(
         if (stored == null || stored.isExpired(leaderTimeMicros)) {
             return true;
         }
-        if (isOfOtherWriterSinceOvertake(stored)) {
-            refuseOvertakenWrite("another client or a conditional write has changed them");
+        if (overtake != null && isOfOtherWriterSince(stored, overtake.micros())) {
+            if (overtake.isEstimate()
+                    || overtake.hasLaterCondition()
+                    || !timestamp.issueTime().isConcurrentWith(getLogMicros(stored), 0)) {
+                refuseOvertakenWrite("another client or a conditional write has changed them");
+            }
             return false;
         }
         if (stored.micros() <= getMicros()) {
@@ -219,19 +224,20 @@ record WriteOrder(
         return refusals == Refusals.ANY_WRITER || refusals == Refusals.SAME_WRITER;
     }
 
-    private boolean isOfOtherWriterSinceOvertake(Stamp stored) {
-        if (overtake == null
-                || timestamp.source() != WriteTimestamp.Source.DRIVER
-                || stored.isOfCurrentWrite()
-                || isOfSameWriter(stored)) {
+    private boolean isOfOtherWriterSince(Stamp stored, long startMicros) {
+        if (timestamp.source() != WriteTimestamp.Source.DRIVER || stored.isOfCurrentWrite() || isOfSameWriter(stored)) {
             return false;
         }
-        // The timestamp of a conditional write is its proposal time, and that of its deletions a microsecond less.
-        long logMicros = stored.origin() == StampOrigin.NONE
+        long logMicros = getLogMicros(stored);
+        // A time in the future is an explicit timestamp, or an origin of release 0.1.0.
+        return logMicros >= startMicros && logMicros <= leaderTimeMicros + ClusterClock.TOLERANCE_MICROS;
+    }
+
+    /** The timestamp of a conditional write is its proposal time, and that of its deletions a microsecond less. */
+    private long getLogMicros(Stamp stored) {
+        return stored.origin() == StampOrigin.NONE
                 ? stored.micros() + 1
                 : StampOrigin.getLogMicros(stored.origin(), leaderTimeMicros);
-        // A time in the future is an explicit timestamp, or an origin of release 0.1.0.
-        return logMicros >= overtake.micros() && logMicros <= leaderTimeMicros + ClusterClock.TOLERANCE_MICROS;
     }
 
     private void refuseOvertakenWrite(String conflict) {

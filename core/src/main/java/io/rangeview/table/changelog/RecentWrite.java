@@ -3,8 +3,10 @@ package io.rangeview.table.changelog;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
+import io.rangeview.request.BatchRank;
 import java.util.List;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a range retains of one write in order to position later ones. A stamp cannot do that, because the next write of its
@@ -15,6 +17,7 @@ import java.util.function.BiPredicate;
  * @param valueHash tells another attempt of the write from another write with its timestamp
  * @param proposalMicros the leader's time at which the write took effect
  * @param isComplete whether it won every cell that it names
+ * @param batchStep null unless it belongs to a logged batch with a rank
  */
 public record RecentWrite(
         long writerId,
@@ -23,21 +26,56 @@ public record RecentWrite(
         int valueHash,
         long proposalMicros,
         boolean isComplete,
-        List<RowAccess> rows)
+        List<RowAccess> rows,
+        @Nullable BatchStep batchStep)
         implements Encodable {
     public RecentWrite withEffect(long newProposalMicros, boolean isNowComplete, List<RowAccess> newRows) {
         return new RecentWrite(
-                writerId, timestampMicros, partitionHash, valueHash, newProposalMicros, isNowComplete, newRows);
+                writerId,
+                timestampMicros,
+                partitionHash,
+                valueHash,
+                newProposalMicros,
+                isNowComplete,
+                newRows,
+                batchStep);
+    }
+
+    public RecentWrite withoutEdit(BatchStep.Stage stage, BatchRank rank) {
+        return new RecentWrite(
+                writerId,
+                timestampMicros,
+                partitionHash,
+                valueHash,
+                proposalMicros,
+                false,
+                rows,
+                new BatchStep(stage, rank));
+    }
+
+    /** Returns false for a part of a logged batch that is only checked or deferred. */
+    public boolean isFinished() {
+        return batchStep == null || batchStep.stage() == BatchStep.Stage.SUPERSEDED || isApplied();
+    }
+
+    public boolean isApplied() {
+        return batchStep == null || batchStep.stage() == BatchStep.Stage.APPLIED;
     }
 
     public boolean hasWriterOf(RecentWrite other) {
         return writerId != 0 && writerId == other.writerId;
     }
 
-    /** Returns whether this may be a later write of the writer of {@code late} to one of its cells, or its duplicate. */
+    /**
+     * Returns whether this may be a later write of the writer of {@code late} to one of its cells, or its duplicate. For a
+     * plain write, a checked batch counts, because it may take effect before a part that is already applied.
+     */
     public boolean overtakes(RecentWrite late) {
         boolean mayBeDuplicate = timestampMicros == late.timestampMicros && valueHash == late.valueHash;
-        return hasWriterOf(late) && (timestampMicros > late.timestampMicros || mayBeDuplicate) && mayConflictWith(late);
+        return hasWriterOf(late)
+                && (timestampMicros > late.timestampMicros || mayBeDuplicate)
+                && (isFinished() || (late.batchStep == null && !late.hasConditions()))
+                && mayConflictWith(late);
     }
 
     /** Returns false only if neither write replaces a value of the other. */
@@ -81,6 +119,10 @@ public record RecentWrite(
                 .writeLong(partitionHash)
                 .writeInt(valueHash);
         writer.writeLong(proposalMicros).writeBoolean(isComplete).writeList(rows, RowAccess::writeTo);
+        writer.writeBoolean(batchStep != null);
+        if (batchStep != null) {
+            batchStep.writeTo(writer);
+        }
     }
 
     public static RecentWrite readFrom(ByteReader reader) {
@@ -91,7 +133,8 @@ public record RecentWrite(
                 reader.readInt(),
                 reader.readLong(),
                 reader.readBoolean(),
-                List.copyOf(reader.readList(RowAccess::readFrom)));
+                List.copyOf(reader.readList(RowAccess::readFrom)),
+                reader.readBoolean() ? BatchStep.readFrom(reader) : null);
     }
 
     private boolean hasRowPair(RecentWrite other, BiPredicate<RowAccess, RowAccess> predicate) {

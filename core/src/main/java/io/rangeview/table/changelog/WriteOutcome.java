@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The final result of a write. It was applied if both {@code failure} and {@code currentRows} are null.
  *
- * @param currentRows the rows on which a conditional write's conditions failed
+ * @param currentRows the rows on which a conditional write's conditions failed, or the rank that a batch's check requires
  * @param refusedIndex 0, or the index of the only entry that {@code failure} concerns. Such an outcome is not final and never
  *     stored: another entry of the same write may apply it
  */

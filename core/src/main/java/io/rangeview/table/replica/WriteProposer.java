@@ -41,6 +41,7 @@ public final class WriteProposer {
     private final SequencedMap<WriteKey, PendingWrite> pendingWrites = new LinkedHashMap<>();
     private final StepProposer stepProposer;
     private final BatchDelivery batchDelivery;
+    private final DeferredParts deferredParts;
     private long pendingBytes;
     private long proposedSchemaVersion;
 
@@ -65,10 +66,20 @@ public final class WriteProposer {
         this.possiblyMissedIndex = replica.getAppliedIndex();
         this.stepProposer = new StepProposer(environment.deleteSteps(), environment.cleanupSteps(), replica);
         this.batchDelivery = new BatchDelivery(environment.runtime(), environment.partSender(), replica);
+        this.deferredParts =
+                new DeferredParts(this::proposeAttempt, environment.runtime().nodeId());
     }
 
     /** Proposes a write. A retry of a pending write shares its entry and its answer. */
     public void proposeWrite(WriteId id, EncodedWrite write, Consumer<Reply> callback) {
+        if (id.isBatchPart()) {
+            deferredParts.proposePart(id, write, callback);
+        } else {
+            proposeAttempt(id, write, callback);
+        }
+    }
+
+    private void proposeAttempt(WriteId id, EncodedWrite write, Consumer<Reply> callback) {
         WriteKey key = WriteKey.fromId(id);
         PendingWrite earlierAttempt = pendingWrites.get(key);
         if (earlierAttempt != null) {
@@ -155,6 +166,7 @@ public final class WriteProposer {
         addPendingBytes(-pendingBytes);
         proposedSchemaVersion = 0;
         batchDelivery.forgetDeliveries();
+        deferredParts.forgetParts();
         for (PendingWrite write : abandonedWrites) {
             write.callback().accept(createRetry(RequestException.Kind.TIMEOUT, "its leader changed during the write"));
         }

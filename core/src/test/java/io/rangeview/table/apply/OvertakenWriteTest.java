@@ -24,6 +24,7 @@ import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.Operator;
 import io.rangeview.schema.Values;
 import io.rangeview.table.changelog.WriteOutcome;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -116,6 +117,38 @@ class OvertakenWriteTest {
         assertThat(write(createDelayed(2), update(1, DEPOT, "north"))).isEqualTo(Kind.TIMEOUT);
         assertThat(write(createDelayed(1), update(1, NOTE, "unrelated"))).isNull();
         assertThat(range.readRows(DEPOT, NOTE)).containsExactly("south unrelated");
+    }
+
+    @Test
+    void pipelinedWriteLosesTheCellsThatAnotherWriterHasChangedSinceTheOvertake() {
+        write(createPipelined(2), update(1, DEPOT, "south"));
+        write(createOfOtherWriter(), update(1, DEPOT, "east"));
+
+        assertThat(write(createPipelined(1), update(1, DEPOT, "north"), update(1, NOTE, "new")))
+                .isNull();
+        assertThat(range.readRows(DEPOT, NOTE)).containsExactly("east new");
+    }
+
+    @Test
+    @ExpectedFailure(message = "[row after a read without the earlier write]")
+    void readNeverSeesALaterWriteWithoutAnEarlierOneThatItFollows() {
+        write(createPipelined(2), update(1, DEPOT, "south"));
+        assertThat(range.readRows(DEPOT, NOTE)).containsExactly("south null");
+
+        write(createPipelined(1), update(1, DEPOT, "north"), update(1, NOTE, "new"));
+        assertThat(range.readRows(DEPOT, NOTE))
+                .as("row after a read without the earlier write")
+                .doesNotContain("south new");
+    }
+
+    @Test
+    void writeBeforeAnOvertakenWriteLosesWhereThatOneHasLost() {
+        write(createPipelined(3), update(1, NOTE, "third"));
+        write(createOfOtherWriter(), update(1, DEPOT, "other"));
+        write(createPipelined(2), update(1, DEPOT, "second"), update(1, NOTE, "second"));
+
+        assertThat(write(createPipelined(1), update(1, DEPOT, "first"))).isNull();
+        assertThat(range.readRows(DEPOT, NOTE)).containsExactly("other third");
     }
 
     @Test

@@ -1,0 +1,65 @@
+package io.rangeview.request;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Encodable;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A logged batch's position in the order that all its partitions follow. A batch starts at its driver timestamp, which keeps
+ * its client's order. The check of each part then raises it above the batches that the partition has already applied, so
+ * no clock makes it lose to an acknowledged batch.
+ *
+ * @param timestampMicros the driver timestamp, or 0
+ * @param batchId unique among the batches in progress
+ */
+public record BatchRank(long position, long timestampMicros, long batchId) implements Encodable {
+    public static final Comparator<BatchRank> ORDER = Comparator.comparingLong(BatchRank::position)
+            .thenComparingLong(BatchRank::timestampMicros)
+            .thenComparingLong(BatchRank::batchId);
+
+    /** Leaves room for raising. */
+    private static final long MAX_INITIAL_POSITION = Long.MAX_VALUE / 2;
+
+    /** Returns null for a batch with {@code USING TIMESTAMP}, which needs no other order. */
+    public static @Nullable BatchRank createInitial(WriteTimestamp timestamp, long batchId) {
+        return timestamp.source() == WriteTimestamp.Source.EXPLICIT
+                ? null
+                : new BatchRank(Math.min(timestamp.micros(), MAX_INITIAL_POSITION), timestamp.micros(), batchId);
+    }
+
+    public boolean isAbove(BatchRank other) {
+        return ORDER.compare(this, other) > 0;
+    }
+
+    /** Returns the lowest rank of this batch that is above {@code other} and not below this rank. */
+    public BatchRank raiseAbove(BatchRank other) {
+        BatchRank raised = raiseTo(other.position);
+        return raised.isAbove(other) ? raised : raiseTo(other.position + 1);
+    }
+
+    /** Returns the result of a check that requires this rank. */
+    public ReadResult toCheckResult() {
+        return new ReadResult(0, new ByteWriter().writeLong(position).toByteArray(), null, List.of());
+    }
+
+    /** @param checkResult from {@link #toCheckResult}, or null if the check has not raised the rank */
+    public BatchRank addCheckResult(@Nullable ReadResult checkResult) {
+        return checkResult == null ? this : raiseTo(new ByteReader(checkResult.rows()).readLong());
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeLong(position).writeLong(timestampMicros).writeLong(batchId);
+    }
+
+    public static BatchRank readFrom(ByteReader reader) {
+        return new BatchRank(reader.readLong(), reader.readLong(), reader.readLong());
+    }
+
+    private BatchRank raiseTo(long minPosition) {
+        return position >= minPosition ? this : new BatchRank(minPosition, timestampMicros, batchId);
+    }
+}

@@ -1,0 +1,136 @@
+package io.rangeview.table.apply;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.request.BatchRank;
+import io.rangeview.table.changelog.BatchStep;
+import io.rangeview.table.changelog.BatchStep.Stage;
+import io.rangeview.table.changelog.RecentWrite;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the conflicting parts of logged batches take effect in the order of their {@link BatchRank}s, and each one whole. A
+ * part waits for the checked batches that may rank lower, unless it covers them. Those then have no effect when they arrive.
+ *
+ * @param incoming a check or a part
+ * @param writes the recent writes of its partition, in log order
+ */
+record BatchOrder(RecentWrite incoming, List<RecentWrite> writes) {
+    /** Spans an election in the range that logs a batch. The part of a batch whose coordinator has died never arrives. */
+    static final long MAX_WAIT_MICROS = TimeUnit.SECONDS.toMicros(5);
+
+    /**
+     * Returns the rank that the incoming check requires, or null if that would be above a later batch of its client.
+     *
+     * @param isIssuedLater whether a write is one that the check's client issued while the batch was in progress
+     */
+    @Nullable
+    BatchRank findRequiredRank(Predicate<RecentWrite> isIssuedLater) {
+        List<RecentWrite> batches =
+                writes.stream().filter(this::isConflictingBatch).toList();
+        List<RecentWrite> laterBatches = batches.stream().filter(isIssuedLater).toList();
+        List<RecentWrite> otherBatches =
+                batches.stream().filter(other -> !other.hasWriterOf(incoming)).toList();
+        BatchRank ownRank = raiseRank(
+                getRank(incoming),
+                batches,
+                other -> other.hasWriterOf(incoming) && other.timestampMicros() <= incoming.timestampMicros());
+        BatchRank appliedRank = raiseRank(ownRank, otherBatches, RecentWrite::isFinished);
+        // Otherwise a deferred part could wait for ever for new batches from a slower clock.
+        BatchRank deferredRank = raiseRank(appliedRank, otherBatches, other -> getStage(other) == Stage.DEFERRED);
+        for (BatchRank rank : List.of(deferredRank, appliedRank)) {
+            if (isBelowAll(rank, laterBatches)) {
+                return rank;
+            }
+        }
+        return isBelowAll(ownRank, laterBatches) && isCoveredSinceOvertake(batches, laterBatches) ? ownRank : null;
+    }
+
+    /** Returns whether the incoming batch will be either covered here or above all applied ones, whatever its final rank. */
+    private boolean isCoveredSinceOvertake(List<RecentWrite> batches, List<RecentWrite> laterBatches) {
+        RecentWrite highestBatch = batches.stream()
+                .filter(RecentWrite::isFinished)
+                .max(Comparator.comparing(BatchOrder::getRank, BatchRank.ORDER))
+                .orElseThrow();
+        return laterBatches.stream().anyMatch(later -> later.covers(incoming))
+                || (highestBatch.covers(incoming)
+                        && batches.indexOf(highestBatch) > batches.indexOf(laterBatches.getFirst()));
+    }
+
+    private static BatchRank raiseRank(BatchRank rank, List<RecentWrite> batches, Predicate<RecentWrite> filter) {
+        return batches.stream()
+                .filter(filter)
+                .map(BatchOrder::getRank)
+                .max(BatchRank.ORDER)
+                .map(rank::raiseAbove)
+                .orElse(rank);
+    }
+
+    private static boolean isBelowAll(BatchRank rank, List<RecentWrite> batches) {
+        return batches.stream().allMatch(batch -> getRank(batch).isAbove(rank));
+    }
+
+    /** Returns a part of a higher rank that has overwritten all cells of the incoming part, or null. */
+    @Nullable
+    RecentWrite findCoveringPart() {
+        for (RecentWrite other : writes.reversed()) {
+            if (other.hasWriterOf(incoming)) {
+                // Without the incoming part, the value of its client's earlier write would remain.
+                if (other.isApplied() && !other.overtakes(incoming) && other.mayConflictWith(incoming)) {
+                    return null;
+                }
+            } else if (isConflictingBatch(other) && !hasLowerRank(other) && other.covers(incoming)) {
+                return other;
+            }
+        }
+        return null;
+    }
+
+    /** @param isComplete whether the incoming part will win every cell that it names */
+    boolean mustWait(boolean isComplete) {
+        LongHashSet awaitedBatchIds = new LongHashSet();
+        for (RecentWrite other : writes) {
+            if (other.batchStep() == null) {
+                continue;
+            }
+            if (!other.isFinished()
+                    && isConflictingBatch(other)
+                    && hasLowerRank(other)
+                    && Math.abs(incoming.proposalMicros() - other.proposalMicros()) < MAX_WAIT_MICROS
+                    && !(isComplete && incoming.covers(other))) {
+                awaitedBatchIds.add(getRank(other).batchId());
+            } else {
+                awaitedBatchIds.remove(getRank(other).batchId());
+            }
+        }
+        return !awaitedBatchIds.isEmpty();
+    }
+
+    boolean wasDeferred() {
+        BatchStep deferral = new BatchStep(Stage.DEFERRED, getRank(incoming));
+        return writes.stream().anyMatch(other -> deferral.equals(other.batchStep()));
+    }
+
+    boolean hasLowerRank(RecentWrite other) {
+        return other.batchStep() != null && getRank(incoming).isAbove(getRank(other));
+    }
+
+    private boolean isConflictingBatch(RecentWrite other) {
+        return other.batchStep() != null
+                && getRank(other).batchId() != getRank(incoming).batchId()
+                && other.mayConflictWith(incoming);
+    }
+
+    private static Stage getStage(RecentWrite write) {
+        return requireNonNull(write.batchStep()).stage();
+    }
+
+    private static BatchRank getRank(RecentWrite write) {
+        return requireNonNull(write.batchStep()).rank();
+    }
+}

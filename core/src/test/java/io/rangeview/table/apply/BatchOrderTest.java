@@ -1,0 +1,173 @@
+package io.rangeview.table.apply;
+
+import static io.rangeview.table.apply.TestRange.DEPOT;
+import static io.rangeview.table.apply.TestRange.NOTE;
+import static io.rangeview.table.apply.TestRange.NOW_MICROS;
+import static io.rangeview.table.apply.TestRange.deleteRow;
+import static io.rangeview.table.apply.TestRange.update;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.request.BatchRank;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteKind;
+import io.rangeview.request.WriteTimestamp;
+import io.rangeview.table.changelog.WriteOutcome;
+import io.rangeview.testing.ExpectedFailure;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Logged batches that each make the same change to one row in two ranges. */
+class BatchOrderTest {
+    private List<ExtendedRange> ranges = List.of(new ExtendedRange(), new ExtendedRange());
+    private long batchCount;
+
+    /** Takes the steps of a coordinator, and of the leader that delivers the parts. */
+    private final class Batch {
+        final PartitionWrite write;
+        final BatchRank initialRank;
+        final List<Integer> uncheckedRanges = new ArrayList<>(List.of(0, 1));
+        final List<Integer> undeliveredRanges = new ArrayList<>(List.of(0, 1));
+        BatchRank rank;
+
+        Batch(WriteTimestamp timestamp, RowOperation... operations) {
+            write = ExtendedRange.createWrite(timestamp, operations).toBatchPart(timestamp);
+            initialRank = BatchRank.createInitial(timestamp, batchCount++);
+            rank = initialRank;
+        }
+
+        Batch checkAllParts() {
+            checkPart(0);
+            checkPart(1);
+            return this;
+        }
+
+        void checkPart(int rangeIndex) {
+            WriteOutcome outcome = applyWrite(rangeIndex, WriteKind.BATCH_CHECK, write.withBatchRank(initialRank));
+            uncheckedRanges.remove(Integer.valueOf(rangeIndex));
+            rank = rank.addCheckResult(outcome.currentRows());
+            if (outcome.failure() != null) {
+                cancelParts();
+            }
+        }
+
+        void cancelParts() {
+            undeliveredRanges.forEach(index -> applyWrite(
+                    index,
+                    WriteKind.BATCH_PART,
+                    write.withBatchRank(initialRank).withoutOperations()));
+            undeliveredRanges.clear();
+        }
+
+        /** Returns false if the part was deferred. */
+        boolean deliverPart(int rangeIndex) {
+            return applyWrite(rangeIndex, WriteKind.BATCH_PART, write.withBatchRank(rank))
+                                    .failure()
+                            == null
+                    && undeliveredRanges.remove(Integer.valueOf(rangeIndex));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 0", "2, 0", "2, 50000", "100, 0", "100, 50000"})
+    void rangesAgreeAfterAnyInterleaving(int writerCount, int clockOffsetMicros) {
+        for (int seed = 0; seed < 300; seed++) {
+            Random random = new Random(seed);
+            ranges = List.of(new ExtendedRange(), new ExtendedRange());
+            List<Batch> batches = new ArrayList<>();
+            for (int index = 0; index < 5; index++) {
+                int writerId = 1 + random.nextInt(Math.max(1, writerCount));
+                long micros = NOW_MICROS + index - (long) (writerId % 2) * clockOffsetMicros;
+                batches.add(new Batch(
+                        writerCount == 0 ? WriteTimestamp.NONE : WriteTimestamp.ofDriver(micros, writerId),
+                        generateOperations(random, "value" + index)));
+            }
+            while (!batches.isEmpty()) {
+                Batch batch = pickElement(random, batches);
+                if (batch.uncheckedRanges.isEmpty()) {
+                    batch.deliverPart(pickElement(random, batch.undeliveredRanges));
+                } else {
+                    batch.checkPart(pickElement(random, batch.uncheckedRanges));
+                }
+                batches.removeIf(other -> other.undeliveredRanges.isEmpty());
+            }
+            assertThat(readRows(0)).as("rows of seed %d", seed).isEqualTo(readRows(1));
+            assertThat(ranges.getFirst().getNowMicros()).isLessThan(NOW_MICROS + BatchOrder.MAX_WAIT_MICROS);
+        }
+    }
+
+    @Test
+    void batchFromASlowClockBeatsAnAcknowledgedOne() {
+        Batch first = createBatch(1, 1_000_000, update(1, DEPOT, "first")).checkAllParts();
+        assertThat(first.deliverPart(0) && first.deliverPart(1)).isTrue();
+
+        assertThat(createBatch(2, 0, update(1, DEPOT, "second")).checkAllParts().deliverPart(0))
+                .isTrue();
+        assertThat(readRows(0)).containsExactly("second null");
+    }
+
+    @Test
+    void partWaitsOnlyForACheckedBatchThatItDoesNotCover() {
+        Batch first = createBatch(1, 1, update(1, DEPOT, "first"), update(1, NOTE, "first"))
+                .checkAllParts();
+        Batch second = createBatch(2, 2, update(1, DEPOT, "second")).checkAllParts();
+
+        assertThat(createBatch(3, 3, update(2, DEPOT, "other row"))
+                        .checkAllParts()
+                        .deliverPart(1))
+                .isTrue();
+        assertThat(createBatch(4, 4, deleteRow(1)).checkAllParts().deliverPart(1))
+                .isTrue();
+        assertThat(second.deliverPart(0)).isFalse();
+        ranges.getFirst().range.state = RangeState.load(ranges.getFirst().range.baseStore, TestRange.KEYSPACE);
+        assertThat(second.deliverPart(0)).isFalse();
+        first.cancelParts();
+        assertThat(second.deliverPart(0)).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[rows after the late part]")
+    void rangesAgreeAfterAPartOutlastsTheWait() {
+        Batch first = createBatch(1, 1, update(1, DEPOT, "first"), update(1, NOTE, "first"))
+                .checkAllParts();
+        first.deliverPart(0);
+        ranges.forEach(range -> range.advanceTime(Duration.of(BatchOrder.MAX_WAIT_MICROS, ChronoUnit.MICROS)));
+        Batch second = createBatch(2, 2, update(1, DEPOT, "second")).checkAllParts();
+
+        assertThat(second.deliverPart(0) && second.deliverPart(1) && first.deliverPart(1))
+                .isTrue();
+        assertThat(readRows(0)).as("rows after the late part").isEqualTo(readRows(1));
+    }
+
+    private static RowOperation[] generateOperations(Random random, String value) {
+        return switch (random.nextInt(5)) {
+            case 0 -> new RowOperation[] {deleteRow(1)};
+            case 1 -> new RowOperation[] {update(1, NOTE, value)};
+            case 2 -> new RowOperation[] {update(1, DEPOT, value), update(1, NOTE, value)};
+            default -> new RowOperation[] {update(1, DEPOT, value)};
+        };
+    }
+
+    private static <T> T pickElement(Random random, List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+
+    private Batch createBatch(long writerId, long offsetMicros, RowOperation... operations) {
+        return new Batch(WriteTimestamp.ofDriver(NOW_MICROS + offsetMicros, writerId), operations);
+    }
+
+    private WriteOutcome applyWrite(int rangeIndex, WriteKind kind, PartitionWrite write) {
+        ranges.forEach(range -> range.advanceTime(Duration.ofMillis(1)));
+        return ranges.get(rangeIndex).write(kind, write);
+    }
+
+    private List<String> readRows(int rangeIndex) {
+        return ranges.get(rangeIndex).readRows(DEPOT, NOTE);
+    }
+}
