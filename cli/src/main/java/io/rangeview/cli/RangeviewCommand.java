@@ -35,6 +35,7 @@ import io.rangeview.cli.transfer.CompareCommand;
 import io.rangeview.cli.transfer.ExportCommand;
 import io.rangeview.cli.transfer.ImportCommand;
 import io.rangeview.server.BuildVersion;
+import java.io.PrintWriter;
 import java.util.List;
 import java.util.function.Function;
 import picocli.CommandLine;
@@ -100,7 +101,14 @@ public final class RangeviewCommand {
 
     public static void main(String[] arguments) {
         System.getProperties().putIfAbsent("logback.configurationFile", "logback-cli.xml");
-        System.exit(createCommandLine(arguments).execute(arguments));
+        // Unlike picocli's default, a writer that wraps System.out directly reports its errors.
+        var output = new PrintWriter(System.out, true, System.out.charset());
+        int exitCode = createCommandLine(arguments).setOut(output).execute(arguments);
+        if (output.checkError() && exitCode == ExitCode.OK) {
+            System.err.println("rangeview: " + FailureMessages.OUTPUT_FAILURE);
+            exitCode = ExitCode.SOFTWARE;
+        }
+        System.exit(exitCode);
     }
 
     static CommandLine createCommandLine(String... arguments) {

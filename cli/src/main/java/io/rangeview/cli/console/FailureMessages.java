@@ -9,6 +9,9 @@ import java.util.concurrent.ExecutionException;
 
 /** Reduces an exception to one line that names the cause. */
 public final class FailureMessages {
+    public static final String OUTPUT_FAILURE =
+            "cannot write to standard output; its disk may be full, or its pipe closed";
+
     private FailureMessages() {}
 
     public static String describeFailure(Throwable failure) {

@@ -5,6 +5,7 @@ import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
 import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Metadata;
+import io.rangeview.cli.command.CommandException;
 import io.rangeview.cli.console.FailureMessages;
 import io.rangeview.cli.shell.StatementSplitter.Statement;
 import java.io.PrintWriter;
@@ -58,7 +59,7 @@ public final class CqlShell {
 
     /** Executes the statements of {@code script} in order, and passes each failure to {@code failureHandler}. */
     public void executeScript(String script, Consumer<StatementException> failureHandler) {
-        boolean hasSeveralLines = script.strip().contains("\n");
+        boolean hasSeveralLines = script.strip().lines().count() > 1;
         for (Statement statement : StatementSplitter.splitScript(script)) {
             if (isExitRequested) {
                 return;
@@ -104,7 +105,12 @@ public final class CqlShell {
         String argument = words.length > 1 ? words[1] : "";
         switch (words[0].toUpperCase(Locale.ROOT)) {
             case "EXIT", "QUIT" -> isExitRequested = true;
-            case "HELP" -> output.println(HELP_TEXT);
+            case "HELP" -> {
+                if (text.lines().count() > 1) {
+                    throw new IllegalArgumentException("HELP needs a semicolon before the next statement");
+                }
+                output.println(HELP_TEXT);
+            }
             case "CONSISTENCY" -> updateConsistencyLevel(argument);
             case "DESCRIBE", "DESC" -> printer.printDescription(session.executeAsync(text));
             case "EXPAND" -> printer.setExpanded(updateSwitch("EXPAND", argument, printer.isExpanded()));
@@ -120,7 +126,9 @@ public final class CqlShell {
                 printer.printResult(session.executeAsync(statement));
             }
         }
-        output.flush();
+        if (output.checkError()) {
+            throw new CommandException(FailureMessages.OUTPUT_FAILURE);
+        }
     }
 
     /** Prints and returns the new value, which is {@code currentValue} if {@code argument} is empty. */

@@ -159,7 +159,7 @@ final class ResultPrinter {
         ByteBuffer value = row.getBytesUnsafe(index);
         DataType type = row.getType(index);
         if (value != null && ValueTypes.isComposite(type)) {
-            return LiteralFormatter.formatField(row, index);
+            return LiteralFormatter.formatValue(ByteUtils.getArray(value), type);
         }
         return String.valueOf(FORMATTER.formatText(value == null ? null : ByteUtils.getArray(value), type));
     }

@@ -49,7 +49,9 @@ final class StatementSplitter {
         char character = script.charAt(offset);
         if (script.startsWith("--", offset) || script.startsWith("//", offset)) {
             appendSpace();
-            advanceTo(findEndOffset("\n", offset));
+            while (offset < script.length() && script.charAt(offset) != '\n' && script.charAt(offset) != '\r') {
+                offset++;
+            }
         } else if (script.startsWith("/*", offset)) {
             readBlockComment();
         } else if (script.startsWith("$$", offset)) {
@@ -90,7 +92,8 @@ final class StatementSplitter {
 
     private void advanceTo(int endOffset) {
         for (; offset < endOffset; offset++) {
-            if (script.charAt(offset) == '\n') {
+            if (script.charAt(offset) == '\n'
+                    || (script.charAt(offset) == '\r' && !script.startsWith("\r\n", offset))) {
                 lineNumber++;
             }
         }

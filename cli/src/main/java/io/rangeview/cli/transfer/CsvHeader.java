@@ -10,6 +10,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -28,29 +31,58 @@ record CsvHeader(char separator, long lineNumber, List<Field> fields, List<Integ
 
     /** {@code sample} is the start of the file. Throws {@link TransferException} unless the header fits the table. */
     static CsvHeader findHeader(String sample, TableLayout table, InputOptions options) {
-        List<String> givenNames = options.columnNames();
-        List<Field> givenFields =
-                givenNames.stream().map(name -> new Field(name, false)).toList();
-        NameMatcher matcher = table.createMatcher();
-        List<CsvHeader> candidates = new ArrayList<>();
-        for (char separator : options.separator() == null ? SEPARATORS : List.of(options.separator())) {
-            for (CsvRecord record : readFirstRecords(sample, separator)) {
-                if (givenNames.isEmpty()) {
-                    candidates.add(createHeader(separator, record.lineNumber(), record.fields(), matcher));
-                } else if (record.fields().size() == givenNames.size()) {
-                    candidates.add(createHeader(separator, 0, givenFields, matcher));
-                }
-            }
+        List<Character> separators =
+                new ArrayList<>(options.separator() == null ? SEPARATORS : List.of(options.separator()));
+        if (options.format() == FileFormat.TSV) {
+            separators.sort(Comparator.comparing(separator -> separator != '\t'));
         }
-        CsvHeader header = candidates.stream()
-                .min(Comparator.comparingLong(candidate -> -candidate.countMatches()))
-                .orElseThrow(() -> new TransferException(
-                        givenNames.isEmpty()
-                                ? "the file has no header"
-                                : "none of the first lines has the " + givenNames.size()
-                                        + " fields that --columns names"));
+        List<Field> givenFields = options.columnNames().stream()
+                .map(name -> new Field(name, false))
+                .toList();
+        NameMatcher matcher = table.createMatcher();
+        CsvHeader header = givenFields.isEmpty()
+                ? findHeaderRecord(sample, separators, matcher)
+                : createHeader(findSeparator(sample, separators, options), 0, givenFields, matcher);
         header.checkColumns(table, options, sample);
         return header;
+    }
+
+    /** Names match without their punctuation, so {@code id;} names a column under any separator. */
+    private static CsvHeader findHeaderRecord(String sample, List<Character> separators, NameMatcher matcher) {
+        return separators.stream()
+                .flatMap(separator -> readFirstRecords(sample, separator).stream()
+                        .map(record -> createHeader(separator, record.lineNumber(), record.fields(), matcher)))
+                .min(Comparator.comparingLong((CsvHeader candidate) -> -candidate.countMatches())
+                        .thenComparingLong(CsvHeader::lineNumber)
+                        .thenComparing(CsvHeader::hasUnquotedSeparator))
+                .orElseThrow(() -> new TransferException("the file has no header"));
+    }
+
+    /** Returns the separator that gives the most records of a file without a header the fields of {@code --columns}. */
+    private static char findSeparator(String sample, List<Character> separators, InputOptions options) {
+        int fieldCount = options.columnNames().size();
+        // Every separator that a file lacks gives one field.
+        List<Character> candidates =
+                fieldCount == 1 || options.format() == FileFormat.TSV ? separators.subList(0, 1) : separators;
+        NavigableMap<Long, List<Character>> separatorsByRecordCount = new TreeMap<>();
+        for (char separator : candidates) {
+            long recordCount = readFirstRecords(sample, separator).stream()
+                    .filter(record -> record.fields().size() == fieldCount)
+                    .count();
+            separatorsByRecordCount
+                    .computeIfAbsent(recordCount, _ -> new ArrayList<>())
+                    .add(separator);
+        }
+        Map.Entry<Long, List<Character>> best = separatorsByRecordCount.lastEntry();
+        if (best.getKey() == 0) {
+            throw new TransferException("none of the first lines has the " + fieldCount
+                    + " fields that --columns names; check them, or pass --separator");
+        }
+        if (best.getValue().size() > 1) {
+            throw new TransferException("several separators give the first lines the " + fieldCount
+                    + " fields that --columns names; pass --separator");
+        }
+        return best.getValue().getFirst();
     }
 
     private static List<CsvRecord> readFirstRecords(String sample, char separator) {
@@ -88,6 +120,12 @@ record CsvHeader(char separator, long lineNumber, List<Field> fields, List<Integ
     /** cqlsh quotes no name, and an export quotes the first. */
     boolean isPossiblyFromCqlsh() {
         return fields.stream().noneMatch(Field::isQuoted);
+    }
+
+    private boolean hasUnquotedSeparator() {
+        return fields.stream()
+                .anyMatch(field -> !field.isQuoted()
+                        && SEPARATORS.stream().anyMatch(other -> field.text().indexOf(other) >= 0));
     }
 
     private long countMatches() {

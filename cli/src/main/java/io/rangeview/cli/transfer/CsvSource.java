@@ -30,6 +30,7 @@ final class CsvSource implements RowSource {
     private final TableLayout table;
     private final InputOptions options;
     private final CsvHeader header;
+    private final RepeatedHeaderDetector repeatedHeaders;
     private final ValueParser valueParser;
     private final Iterator<CsvRecord> records;
     private final int requiredFieldCount;
@@ -44,6 +45,7 @@ final class CsvSource implements RowSource {
         this.table = table;
         this.options = options;
         this.header = CsvHeader.findHeader(sample, table, options);
+        this.repeatedHeaders = new RepeatedHeaderDetector(header, table);
         this.isHeaderQuoted = header.isQuoted();
         this.hasTextFormulas = header.hasTextFormulas();
         this.checksEscapes = !options.hasLiteralBackslashes() && header.isPossiblyFromCqlsh();
@@ -100,14 +102,13 @@ final class CsvSource implements RowSource {
         return null;
     }
 
-    /** Concatenated files repeat the header. An export quotes text, so none of its rows looks like the header. */
     private boolean isData(CsvRecord record) {
         boolean isEmpty = true;
         for (int index = 0; index < record.fields().size() && isEmpty; index++) {
             Field field = record.fields().get(index);
             isEmpty = field.isBlank() || (isHeaderQuoted && field.text().isEmpty());
         }
-        return !isEmpty && !record.fields().equals(header.fields());
+        return !isEmpty && !repeatedHeaders.isHeader(record);
     }
 
     private UnparsedRow toUnparsedRow(CsvRecord record) {

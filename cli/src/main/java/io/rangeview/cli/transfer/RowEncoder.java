@@ -5,6 +5,7 @@ import com.datastax.oss.driver.api.core.type.DataTypes;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.QuoteStrategies;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
 import io.rangeview.cli.transfer.TableLayout.TableColumn;
 import io.rangeview.cli.value.ValueFormatter;
@@ -12,7 +13,10 @@ import io.rangeview.cli.value.ValueTypes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.StringReader;
+import java.io.StringWriter;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,14 +49,39 @@ final class RowEncoder {
             output.write(ByteOrderMark.UTF_8.getBytes());
         }
         if (format != FileFormat.JSONL) {
-            try (CsvWriter writer =
-                    createCsvWriter().quoteStrategy(new HeaderQuoting()).build(output)) {
-                writer.writeRecord(IntStream.range(0, columns.size())
-                        .mapToObj(this::formatName)
-                        .toList());
-            }
+            output.write(formatHeader().getBytes(StandardCharsets.UTF_8));
         }
         return output.toByteArray();
+    }
+
+    /**
+     * One quoted field tells the file from those of cqlsh. If all were quoted, an empty text would be read as null, so an
+     * empty field follows names that all need quotes. That also tells a single name from a value that equals it.
+     */
+    private String formatHeader() throws IOException {
+        List<String> names = new ArrayList<>(
+                IntStream.range(0, columns.size()).mapToObj(this::formatName).toList());
+        if (isForSpreadsheet && names.stream().noneMatch(TextFormulas::isTextFormula)) {
+            throw new TransferException(
+                    "--spreadsheet cannot mark a header whose names have control characters; omit the option");
+        }
+        String header = formatNames(names, QuoteStrategies.REQUIRED);
+        List<CsvRecords.Field> fields = CsvRecords.readRecords(new StringReader(header), getSeparator(), false)
+                .next()
+                .fields();
+        if (fields.stream().allMatch(CsvRecords.Field::isQuoted)) {
+            names.add("");
+            return formatNames(names, QuoteStrategies.REQUIRED);
+        }
+        return fields.stream().anyMatch(CsvRecords.Field::isQuoted) ? header : formatNames(names, new HeaderQuoting());
+    }
+
+    private String formatNames(List<String> names, QuoteStrategy quoteStrategy) throws IOException {
+        var text = new StringWriter();
+        try (CsvWriter writer = createCsvWriter().quoteStrategy(quoteStrategy).build(text)) {
+            writer.writeRecord(names);
+        }
+        return text.toString();
     }
 
     /** Each row has the encoded value of each column. */
@@ -115,18 +144,26 @@ final class RowEncoder {
 
     private static boolean isRoundedBySpreadsheet(String number, DataType type) {
         boolean isExact = !type.equals(DataTypes.FLOAT) && !type.equals(DataTypes.DOUBLE);
-        return isExact && new BigDecimal(number).precision() > SPREADSHEET_PRECISION;
+        return isExact
+                && !number.equals(ValueFormatter.ZERO_LENGTH_TEXT)
+                && new BigDecimal(number).precision() > SPREADSHEET_PRECISION;
     }
 
     private CsvWriter.CsvWriterBuilder createCsvWriter() {
-        return CsvWriter.builder().fieldSeparator(format == FileFormat.TSV ? '\t' : ',');
+        return CsvWriter.builder().fieldSeparator(getSeparator());
     }
 
-    /** One quoted name tells the file from those of cqlsh. If all were quoted, an empty text would be read as null. */
+    private char getSeparator() {
+        return format == FileFormat.TSV ? '\t' : ',';
+    }
+
     private final class HeaderQuoting implements QuoteStrategy {
         @Override
         public boolean quoteValue(int lineNumber, int fieldIndex, String value) {
-            return fieldIndex == 0 && columns.size() > 1 && !isForSpreadsheet;
+            DataType firstType = columns.getFirst().type();
+            boolean canHaveBackslashes =
+                    columns.size() > 1 || ValueTypes.isText(firstType) || ValueTypes.isComposite(firstType);
+            return fieldIndex == 0 && canHaveBackslashes;
         }
     }
 
@@ -138,7 +175,8 @@ final class RowEncoder {
 
         @Override
         public boolean quoteValue(int lineNumber, int fieldIndex, String value) {
-            return ValueTypes.isText(columns.get(fieldIndex).type());
+            boolean equalsHeader = columns.size() == 1 && value.equals(formatName(0));
+            return ValueTypes.isText(columns.get(fieldIndex).type()) && !equalsHeader;
         }
     }
 }

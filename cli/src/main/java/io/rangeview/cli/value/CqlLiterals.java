@@ -4,10 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.parse.Expression;
 import io.rangeview.query.parse.StatementParser;
 import io.rangeview.query.parse.WriteStatement;
+import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class CqlLiterals {
     private CqlLiterals() {}
 
-    /** Returns null if {@code text} is no such literal. Every scalar becomes a JSON string. */
+    /** Returns null if {@code text} is no such literal. Every scalar but a fraction becomes a JSON string. */
     static @Nullable String convertToJson(String text) {
         try {
             var insert = (WriteStatement.Insert)
@@ -30,6 +32,11 @@ final class CqlLiterals {
 
     private static JsonNode convertExpression(Expression expression) {
         return switch (expression) {
+            // A string would be read with the file's decimal separator.
+            case Expression.Literal(Expression.LiteralKind kind, String text)
+            when kind == Expression.LiteralKind.FLOAT && text.contains(".") ->
+                JsonNodeFactory.instance.rawValueNode(
+                        new RawValue((text.startsWith("-") ? "-" : "") + new BigDecimal(text).abs()));
             case Expression.Literal(Expression.LiteralKind kind, String text) ->
                 kind == Expression.LiteralKind.NULL
                         ? JsonNodeFactory.instance.nullNode()

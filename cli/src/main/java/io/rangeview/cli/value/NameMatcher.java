@@ -35,7 +35,8 @@ public final class NameMatcher {
         return !normalizedName.isEmpty() && index == normalizedNames.lastIndexOf(normalizedName) ? index : -1;
     }
 
-    private static String normalizeName(String name) {
+    /** Returns {@code name} in lower case, with only its letters and digits. */
+    public static String normalizeName(String name) {
         String composedName = Normalizer.normalize(name, Normalizer.Form.NFC);
         return IGNORED_CHARACTERS.matcher(composedName).replaceAll("").toLowerCase(Locale.ROOT);
     }

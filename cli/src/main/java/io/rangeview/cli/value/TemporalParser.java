@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 record TemporalParser(Notation notation) {
     private static final String SPACE = "[ \u00a0\u202f]";
     private static final String TIME_SYNTAX = "(?<hour>\\d\\d?):(?<minute>\\d\\d)(?::(?<second>\\d\\d)"
-            + "(?:[.,](?<fraction>\\d{1,9}))?)?(?:" + SPACE + "?(?<half>[AaPp])[Mm])?";
+            + "(?:[.,](?<fraction>\\d{1,9}))?)?(?:" + SPACE + "?(?<half>[AaPp])[Mm](?!erica/))?";
     private static final String OPTIONAL_TIME =
             "(?:(?:[Tt]|,?" + SPACE + "+)" + TIME_SYNTAX + SPACE + "?(?<zone>[A-Za-z+-]\\S*)?)?";
     private static final String OPTIONAL_WEEKDAY = "(?:(?i:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?";

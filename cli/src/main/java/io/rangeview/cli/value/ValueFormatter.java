@@ -54,7 +54,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ValueFormatter {
     /** The text of a value of zero bytes, which most types have besides null. It is also that of an empty blob. */
-    static final String ZERO_LENGTH_TEXT = "0x";
+    public static final String ZERO_LENGTH_TEXT = "0x";
 
     private final JsonFactory jsonFactory = new JsonFactory();
 

@@ -14,6 +14,7 @@ import com.datastax.oss.driver.internal.core.type.UserDefinedTypeBuilder;
 import io.rangeview.cli.value.Notation.DateOrder;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Random;
@@ -187,6 +188,23 @@ class ValueParserTest {
                 }
             }
         });
+    }
+
+    @Test
+    void readsANumberInACqlLiteralWithADecimalPointInAnyNotation() {
+        var commaParser = new ValueParser(new Notation(null, ZoneOffset.UTC, ',', false));
+
+        assertThat(convertText(
+                        commaParser,
+                        "{'a': 1.125, 'b': 01.250, 'c': -0.0}",
+                        DataTypes.mapOf(DataTypes.TEXT, DataTypes.DOUBLE)))
+                .isEqualTo("{\"a\":1.125,\"b\":1.25,\"c\":-0.0}");
+    }
+
+    @Test
+    void readsARegionWhoseNameStartsLikeAm() {
+        assertThat(convertText(parser, "2030-05-06 17:08:09 America/New_York", DataTypes.TIMESTAMP))
+                .isEqualTo("2030-05-06T21:08:09Z");
     }
 
     private String convertText(ValueParser valueParser, String text, DataType type) {

@@ -1,0 +1,71 @@
+package io.rangeview.cli.transfer;
+
+import io.rangeview.cli.transfer.CsvRecords.CsvRecord;
+import io.rangeview.cli.transfer.CsvRecords.Field;
+import io.rangeview.cli.value.NameMatcher;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Finds the headers of further CSV files that were concatenated to the first. */
+final class RepeatedHeaderDetector {
+    private static final int MAX_NAME_LENGTH = 1024;
+    private static final String BYTE_ORDER_MARK = "\ufeff";
+
+    private final CsvHeader header;
+    private final List<String> headerNames;
+    private final Set<String> knownNames;
+    private final List<String> keyNames = new ArrayList<>();
+    private final boolean isPossiblyExport;
+
+    RepeatedHeaderDetector(CsvHeader header, TableLayout table) {
+        this.header = header;
+        this.headerNames = normalizeNames(header.fields());
+        this.knownNames = new HashSet<>(headerNames);
+        this.isPossiblyExport = !header.isPossiblyFromCqlsh() && !header.isQuoted();
+        for (TableLayout.TableColumn column : table.columns()) {
+            String name = NameMatcher.normalizeName(column.name().asInternal());
+            knownNames.add(name);
+            if (column.isKey()) {
+                keyNames.add(name);
+            }
+        }
+    }
+
+    /** Throws {@link TransferException} at a header that gives the following fields another meaning. */
+    boolean isHeader(CsvRecord record) {
+        List<Field> fields = record.fields();
+        if (fields.equals(header.fields())) {
+            return true;
+        }
+        String firstText = fields.getFirst().text();
+        if (firstText.length() > MAX_NAME_LENGTH || !knownNames.contains(NameMatcher.normalizeName(firstText))) {
+            return false;
+        }
+        // An export quotes all text, but not all names. And a single value, such as ID, easily resembles its column's
+        // name.
+        boolean isData = (isPossiblyExport && fields.stream().allMatch(Field::isQuoted)) || headerNames.size() < 2;
+        if (isData && !firstText.startsWith(BYTE_ORDER_MARK)) {
+            return false;
+        }
+        List<String> names = normalizeNames(fields);
+        if (names.isEmpty() || !knownNames.containsAll(names) || !names.containsAll(keyNames)) {
+            return false;
+        }
+        if (!names.equals(headerNames) && names.size() > 1 && Set.copyOf(names).size() == names.size()) {
+            throw new TransferException("line " + record.lineNumber()
+                    + " is a header with other columns or another order than the first; import each file by itself");
+        }
+        return names.equals(headerNames);
+    }
+
+    /** Omits the blank fields at the end. */
+    private static List<String> normalizeNames(List<Field> fields) {
+        return fields.reversed().stream()
+                .dropWhile(field -> field.text().isBlank())
+                .map(field -> NameMatcher.normalizeName(field.text()))
+                .toList()
+                .reversed();
+    }
+}
