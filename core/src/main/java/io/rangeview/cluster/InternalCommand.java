@@ -30,7 +30,7 @@ public sealed interface InternalCommand extends MetadataCommand {
 
     record ReorderSlots(int range, long expectedVersion, List<Long> replicas) implements InternalCommand {}
 
-    /** Stops running jobs from waiting for a dead member that cannot be replaced. */
+    /** Stops running builds from waiting for a dead member that cannot be replaced. */
     record ExcludeFromJobs(long nodeId) implements InternalCommand {}
 
     /** Starts an automatic {@code REPAIR} of everything, unless one started within {@code intervalMillis}. */

@@ -160,7 +160,10 @@ record JobTransitions(MetadataDraft draft, JobScheduler scheduler) {
         return CommandResult.ACCEPTED;
     }
 
-    /** A build goes on, as the node fills its view replicas when it returns. Other jobs would claim unscanned rows. */
+    /**
+     * A build goes on, as the node fills its view replicas when it returns. Other jobs would claim unscanned rows, so they
+     * keep their progress and wait. An entry of format 1 makes them fail.
+     */
     CommandResult excludeNode(long nodeId) {
         Member member = draft.getMetadata().findMember(nodeId);
         if (member == null || draft.isReachable(nodeId)) {
@@ -176,7 +179,7 @@ record JobTransitions(MetadataDraft draft, JobScheduler scheduler) {
                 JobProgress none = new JobProgress(job.phase(), false, 0, 0, List.of(), List.of(), 0, 0, 0, null);
                 scheduler.replaceJob(job.withProgress(
                         nodeId, job.progress().getOrDefault(nodeId, none).withFinished(true)));
-            } else {
+            } else if (draft.formatVersion == 1) {
                 scheduler.endJob(
                         job,
                         JobState.FAILED,

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * versions share the lists that did not change. A transition refuses before it assigns any field.
  */
 final class MetadataDraft {
+    final int formatVersion;
     final long timeMillis;
     final Map<Long, Session> sessions;
     List<Member> members;
@@ -42,6 +43,7 @@ final class MetadataDraft {
 
     MetadataDraft(MetadataState state, MetadataEntry entry) {
         original = state.metadata();
+        formatVersion = entry.formatVersion();
         timeMillis = entry.timeMillis();
         unreachableNodeIds = entry.unreachableNodeIds();
         sessions = new TreeMap<>(state.sessions());

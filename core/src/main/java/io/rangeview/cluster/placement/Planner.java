@@ -59,7 +59,7 @@ public record Planner(Duration nodeDownTimeout, int maxMovesPerReceiver) {
             boolean isBlockingJob = metadata.jobs().stream()
                     .anyMatch(job -> job.state() == JobState.RUNNING
                             && !job.isPhaseFinishedBy(nodeId)
-                            && !job.getKind().hasDriver());
+                            && job.getKind() == JobKind.BUILD);
             if (isBlockingJob
                     && health.isDownFor(nodeId, nodeDownTimeout)
                     && !movePlanner.hasMovesFrom(nodeId)

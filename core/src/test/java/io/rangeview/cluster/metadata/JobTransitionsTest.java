@@ -2,6 +2,7 @@ package io.rangeview.cluster.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.cluster.InternalCommand;
 import io.rangeview.cluster.InternalCommand.StartBackgroundRepair;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.MetadataCommand.ReportBaseDrift;
@@ -101,7 +102,7 @@ class JobTransitionsTest {
     }
 
     @Test
-    void failsARepairAndFinishesABuildWhenADeadNodeCannotBeReplaced() {
+    void keepsARepairAndFinishesABuildWhenADeadNodeCannotBeReplaced() {
         long buildId = cluster.submit(new UpdateSchema(0, MetadataFixture.addView(Schema.EMPTY)))
                 .jobId();
         long repairId = startJob(JobKind.REPAIR, false);
@@ -112,16 +113,47 @@ class JobTransitionsTest {
         cluster.advanceTime(MetadataFixture.NODE_DOWN_TIMEOUT);
         cluster.runUntilStable();
         assertThat(getJob(buildId).state()).isEqualTo(JobState.DONE);
-        assertThat(getJob(repairId).state()).isEqualTo(JobState.FAILED);
-        assertThat(getJob(repairId).failure()).contains("127.0.0.3 is down");
+        assertThat(getJob(repairId).state()).isEqualTo(JobState.RUNNING);
     }
 
     @Test
-    void failsARepairOnlyOnceTheSecondOutageThatPreventsReplacementHasTimedOut() {
+    void continuesARebuildInItsPhaseAfterAnOutageLongerThanTheTimeout() {
+        long jobId = startJob(JobKind.REBUILD, false);
+        finishPhase(jobId);
+        reportFinished(jobId, 1, 0);
+        Job expectedJob = getJob(jobId);
+
+        cluster.stopNodes(3);
+        cluster.advanceTime(MetadataFixture.NODE_DOWN_TIMEOUT);
+        cluster.runUntilStable();
+
+        assertThat(getJob(jobId)).isEqualTo(expectedJob);
+        finishJob(jobId);
+    }
+
+    @Test
+    void replaysAnExclusionOfFormatOneAsTheFailureOfARepair() {
+        long jobId = startJob(JobKind.REPAIR, false);
+        MetadataState state = cluster.getState();
+        var batch = new CommandBatch(
+                1, state.getSession(1).sequence() + 1, 1, List.of(new InternalCommand.ExcludeFromJobs(3)));
+
+        Job job = state.applyEntry(new MetadataEntry(1, 0, List.of(3L), batch))
+                .metadata()
+                .findJob(jobId);
+
+        assertThat(job.state()).isEqualTo(JobState.FAILED);
+        assertThat(job.failure()).contains("127.0.0.3 is down");
+    }
+
+    @Test
+    void finishesABuildOnlyOnceTheSecondOutageThatPreventsReplacementHasTimedOut() {
         cluster.addNode('a');
         cluster.addNode('b');
         cluster.runUntilStable();
-        long jobId = startJob(JobKind.REPAIR, false);
+        long jobId = cluster.submit(new UpdateSchema(0, MetadataFixture.addView(Schema.EMPTY)))
+                .jobId();
+        List.of(1L, 2L, 4L, 5L).forEach(nodeId -> reportFinished(jobId, nodeId, 0));
         cluster.stopNodes(3);
         cluster.advanceTime(MetadataFixture.NODE_DOWN_TIMEOUT);
         cluster.stopNodes(4);
@@ -129,7 +161,7 @@ class JobTransitionsTest {
         assertThat(getJob(jobId).state()).isEqualTo(JobState.RUNNING);
         cluster.advanceTime(MetadataFixture.NODE_DOWN_TIMEOUT);
         cluster.runUntilStable();
-        assertThat(getJob(jobId).state()).isEqualTo(JobState.FAILED);
+        assertThat(getJob(jobId).state()).isEqualTo(JobState.DONE);
     }
 
     @Test

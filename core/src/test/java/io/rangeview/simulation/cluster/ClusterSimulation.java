@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>that no node reports drift or discards its disk unless that fault was injected, which exposes a break of I5 or
  *       I7 even if the cluster heals it;
  *   <li>in the scenarios that promise it, that no request is refused: P6;
- *   <li>that a job fails only for the cause that {@link OutageTracker} allows;
+ *   <li>that no build, rebuild or repair fails;
  *   <li>that all jobs and moves end (I9), and that every stored replica then equals the model and its peers.
  * </ul>
  *

@@ -3,6 +3,8 @@ package io.rangeview.simulation.cluster;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.RemovedNode;
+import io.rangeview.cluster.job.Job;
+import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.metadata.MetadataOptions;
 import io.rangeview.node.Node;
 import io.rangeview.node.NodeEnvironment;
@@ -79,7 +81,6 @@ final class Machine {
                     .checkGate(this, gate, process.getShard(0).clock()));
             isNodeStarted = true;
             if (cluster.isPollingEnabled()) {
-                cluster.getOutageTracker().observe(this);
                 process.getShard(0).loop().scheduleRepeatedly(POLL_INTERVAL_NANOS, this::pollNode);
             }
         });
@@ -208,6 +209,12 @@ final class Machine {
     }
 
     private void pollNode() {
+        for (Job job : getMetadata().jobs()) {
+            // A backup or restore can fail because of its location, so its test states the expected outcome.
+            if (job.state() == JobState.FAILED && !job.getKind().hasDriver()) {
+                throw new AssertionError("a job failed: " + job);
+            }
+        }
         RemovedNode removal = getMetadata().findRemovedNode(disk.getNodeId());
         if (removal == null) {
             node.getLocalStatus().thenAccept(newStatus -> status = newStatus);

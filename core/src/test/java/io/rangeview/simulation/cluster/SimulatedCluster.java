@@ -34,7 +34,6 @@ final class SimulatedCluster {
     private final Map<Integer, History> historiesByTableId = new TreeMap<>();
     private final Map<Integer, Long> dropNanosByTableId = new TreeMap<>();
     private final Map<String, Long> eventCounts = new TreeMap<>();
-    private final OutageTracker outageTracker = new OutageTracker(this);
     private final ProofChecker proofChecker;
     private CatchUpListener catchUpListener = (_, _, _) -> {};
     private double costFactor;
@@ -168,10 +167,6 @@ final class SimulatedCluster {
 
     ProofChecker getProofChecker() {
         return proofChecker;
-    }
-
-    OutageTracker getOutageTracker() {
-        return outageTracker;
     }
 
     /** Records that {@code ranges} have just lost their majority, and with it any writes from {@code sinceNanos} on. */

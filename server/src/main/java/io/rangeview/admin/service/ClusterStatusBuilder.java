@@ -10,6 +10,7 @@ import io.rangeview.cluster.Member;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.placement.Planner;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.node.PartitionReport;
@@ -213,6 +214,12 @@ final class ClusterStatusBuilder {
             if (!node.live() && node.replicaCount() > 0) {
                 problems.add("node " + node.address() + " (id " + node.id() + ") is down and holds "
                         + node.replicaCount() + " replicas");
+                metadata.jobs().stream()
+                        .filter(job -> job.state() == JobState.RUNNING
+                                && !job.getKind().hasDriver()
+                                && !job.isPhaseFinishedBy(node.id()))
+                        .forEach(job -> problems.add("job " + job.id() + " waits for node " + node.address()
+                                + "; restart it, or add a node and remove it"));
             }
         }
     }
