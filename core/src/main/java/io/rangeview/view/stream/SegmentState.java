@@ -17,7 +17,7 @@ package io.rangeview.view.stream;
  * follows from its {@link FeedPosition} and its proof.
  */
 public enum SegmentState {
-    /** A peer copy is the only writer of its view range. */
+    /** A peer copy is the only writer of its view range. A new epoch does not end this state. */
     AWAITING_PEER,
     /** The write that gives it a new generation, and so hides its rows, is not in the store yet. It has no source. */
     CLEARING,

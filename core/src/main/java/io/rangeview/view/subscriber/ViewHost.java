@@ -262,7 +262,11 @@ public final class ViewHost {
     /** @param isEmpty whether the store is known to hold no row of {@code feed} */
     private void reconcileFeed(IncomingFeed feed, boolean isEmpty, BitSet heldRanges, BitSet targetRanges) {
         int epoch = environment.getMetadata().ranges().get(feed.getBaseRange()).epoch();
+        BitSet copiedRanges = targetRanges;
         if (feed.getEpoch() != epoch) {
+            // A running peer copy writes and deletes the rows of its range, so its segments wait until it has ended.
+            copiedRanges = feed.computeAwaitingRanges();
+            copiedRanges.or(targetRanges);
             // Indexes of different epochs are not comparable, so no high-water mark carries over.
             segments.removeAllGroups(feed);
             feed.setEpoch(epoch);
@@ -270,7 +274,7 @@ public final class ViewHost {
         BitSet currentRanges = feed.computeViewRanges();
         segments.removeSegments(feed, subtract(currentRanges, heldRanges));
         BitSet newRanges = subtract(heldRanges, currentRanges);
-        BitSet builtRanges = subtract(newRanges, targetRanges);
+        BitSet builtRanges = subtract(newRanges, copiedRanges);
         segments.addAwaitingGroup(feed, subtract(newRanges, builtRanges));
         if (isEmpty) {
             segments.addEmptyGroup(feed, builtRanges);
