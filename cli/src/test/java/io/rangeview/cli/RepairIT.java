@@ -47,21 +47,31 @@ class RepairIT {
 
     @ParameterizedTest
     @EnumSource(DriftKind.class)
-    void rebuildsOnlyDriftedViewSegments(DriftKind kind) throws Exception {
+    void reportsTheViewDriftOfADryRunUntilTheNextRepair(DriftKind kind) throws Exception {
         damageRows(ParcelTable.VIEW_NAME, kind);
-        long initialCopiedCount = cluster.sumCounter(Counter.COPIED_VIEW_ROWS);
 
         JsonNode dryRun = cluster.runCommand("repair", "--dry-run", "--json")
                 .assertExitCode(1)
                 .parseJson();
         assertThat(dryRun.get("drifted_segments").asInt()).isBetween(1, DAMAGED_ROW_COUNT);
-        assertThat(cluster.sumCounter(Counter.COPIED_VIEW_ROWS)).isEqualTo(initialCopiedCount);
+
+        JsonNode repair = cluster.runCommand("repair", "--json").assertSuccess().parseJson();
+        assertThat(repair.get("drifted_segments").asInt())
+                .isEqualTo(dryRun.get("drifted_segments").asInt());
+        assertRepaired();
+    }
+
+    @ParameterizedTest
+    @EnumSource(DriftKind.class)
+    void rebuildsOnlyDriftedViewSegments(DriftKind kind) throws Exception {
+        damageRows(ParcelTable.VIEW_NAME, kind);
+        long initialCopiedCount = cluster.sumCounter(Counter.COPIED_VIEW_ROWS);
 
         JsonNode repair = cluster.runCommand("repair", "--view", ParcelTable.VIEW_NAME, "--json")
                 .assertSuccess()
                 .parseJson();
         int segmentCount = repair.get("drifted_segments").asInt();
-        assertThat(segmentCount).isEqualTo(dryRun.get("drifted_segments").asInt());
+        assertThat(segmentCount).isBetween(1, DAMAGED_ROW_COUNT);
         assertThat(repair.get("drifted_base_ranges").asInt()).isZero();
         long copiedCount = cluster.sumCounter(Counter.COPIED_VIEW_ROWS) - initialCopiedCount;
         assertThat(copiedCount).isLessThanOrEqualTo(segmentCount * computeLargestSegmentRowCount());

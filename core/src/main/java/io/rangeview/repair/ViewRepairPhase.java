@@ -30,6 +30,8 @@ import org.slf4j.LoggerFactory;
  * unchecked --the gate is closed, or it is catching up----> unchecked
  * </pre>
  *
+ * <p>A dry run also rebuilds a segment that differs, because that must answer no further read, but does not scrub it again.
+ *
  * <p>The snapshot, the feed records and the digest requests of an attempt cost the same for any number of view ranges. So
  * small view ranges share an attempt.
  */
@@ -150,8 +152,8 @@ public final class ViewRepairPhase implements RepairPhase {
             if (recordComparison(unit, comparison)) {
                 unfinishedUnits.remove(id);
                 finishedUnitIds.add(id.toLong());
-            } else if (!specification.isDryRun()
-                    && !comparison.differingSegments().isEmpty()) {
+            }
+            if (!comparison.differingSegments().isEmpty()) {
                 recordRebuild(unit, id, comparison.differingSegments());
                 driftedSegments.put(id, comparison.differingSegments());
             }

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Fills one new view replica, for all shards of the node, with the rows of one peer that a second peer confirms. The
  * segments then take the live rows that were staged meanwhile. Those that were not confirmed are rebuilt from the base, and so are
- * all if two peers are not to be had.
+ * all if two peers are not to be had. Both peers rebuild the segments in which they differ, since either may lack rows.
  *
  * <p>The checkpoint is deleted before any segment gets a feed, so a stored checkpoint always describes the stored rows.
  */
@@ -44,6 +44,7 @@ final class PeerCopy implements PeerTransfer.Listener {
 
     private final RestoreEnvironment environment;
     private final TargetSegments targetSegments;
+    private final TransferEndpoint endpoint;
     private final ViewRangeId id;
     private final KeyRange keys;
     private final WriteBarrier barrier = new WriteBarrier();
@@ -63,9 +64,10 @@ final class PeerCopy implements PeerTransfer.Listener {
         ENDED
     }
 
-    PeerCopy(RestoreEnvironment environment, TargetSegments targetSegments, ViewRangeId id) {
+    PeerCopy(RestoreEnvironment environment, TargetSegments targetSegments, TransferEndpoint endpoint, ViewRangeId id) {
         this.environment = environment;
         this.targetSegments = targetSegments;
+        this.endpoint = endpoint;
         this.id = id;
         this.keys = id.getKeys(environment.layout());
         this.checkpoint = new PeerCopyCheckpoint(List.of(), keys.start());
@@ -100,10 +102,12 @@ final class PeerCopy implements PeerTransfer.Listener {
                     .<Access>callAllShards(
                             (host, done) -> host.getTargetSegments().checkAccess(id, done),
                             accesses -> handleAccess(Collections.max(accesses)));
+        } else if (hasSingleReplica()) {
+            rebuildFromBase();
         }
     }
 
-    void startTransferIfDue(TransferEndpoint endpoint) {
+    void startTransferIfDue() {
         if (stage != Stage.COPYING || transfer != null || environment.runtime().getNowNanos() - retryNanos < 0) {
             return;
         }
@@ -146,7 +150,7 @@ final class PeerCopy implements PeerTransfer.Listener {
         }
         if (!result.differingSegments().isEmpty()) {
             LOGGER.warn(
-                    "View {} range {}: nodes {} differ in the segments from base ranges {}; one of them needs a repair",
+                    "View {} range {}: nodes {} differ in the segments from base ranges {}; one has drifted, so both rebuild them",
                     id.viewId(),
                     id.range(),
                     current.getPeerIds(),
@@ -156,6 +160,9 @@ final class PeerCopy implements PeerTransfer.Listener {
                     .add(
                             Counters.Counter.DRIFTED_SEGMENTS,
                             result.differingSegments().cardinality());
+            var request = new PeerCopyRequest(id, null, result.differingSegments());
+            current.getPeerIds()
+                    .forEach(peerId -> DriftNotification.notifyPeer(environment, endpoint, peerId, request));
         }
         checkpoint = checkpoint.addSnapshot(result.segments());
         areSegmentsStored = false;
@@ -220,7 +227,7 @@ final class PeerCopy implements PeerTransfer.Listener {
             stage = Stage.AWAITING_ACCESS;
         } else if (access == Access.SHARED) {
             runOnWorker(() -> PeerCopyCheckpoint.deleteCheckpoint(store, keys), this::rejectAllSegments);
-        } else if (environment.getMetadata().getReplicas(id.range()).size() < 2 || hasUnfinishedBuild()) {
+        } else if (hasSingleReplica() || hasUnfinishedBuild()) {
             rebuildFromBase();
         } else {
             environment
@@ -232,6 +239,10 @@ final class PeerCopy implements PeerTransfer.Listener {
                         finishIfComplete();
                     });
         }
+    }
+
+    private boolean hasSingleReplica() {
+        return environment.getMetadata().getReplicas(id.range()).size() < 2;
     }
 
     private boolean hasUnfinishedBuild() {

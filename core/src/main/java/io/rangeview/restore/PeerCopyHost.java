@@ -8,6 +8,7 @@ import io.rangeview.transport.transfer.TransferEndpoint;
 import io.rangeview.view.subscriber.TargetSegments;
 import io.rangeview.view.subscriber.ViewRangeId;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,6 +34,9 @@ final class PeerCopyHost {
     /** By range first, so that the views of one move finish together. */
     private final Map<ViewRangeId, PeerCopy> copies =
             new TreeMap<>(Comparator.comparingInt(ViewRangeId::range).thenComparingInt(ViewRangeId::viewId));
+
+    /** The ranges in which an outgoing copy has met a damaged row, until a copy starts to replace them. */
+    private final Map<ViewRangeId, String> damageCausesByRange = new LinkedHashMap<>();
 
     private final TransferEndpoint endpoint;
     private boolean isTickScheduled;
@@ -60,7 +64,7 @@ final class PeerCopyHost {
     /** Starts a copy of a range that has awaiting segments on some shard, unless one is running. */
     void requestCopy(ViewRangeId id) {
         if (!copies.containsKey(id) && environment.isHeld(id)) {
-            copies.put(id, new PeerCopy(environment, targetSegments, id));
+            copies.put(id, new PeerCopy(environment, targetSegments, endpoint, id));
             copies.get(id).handleTick();
             scheduleTick();
         }
@@ -69,11 +73,13 @@ final class PeerCopyHost {
     /**
      * Replaces a damaged view range with a peer copy. While a peer is down, the replica goes on serving its other rows, and
      * a later read asks again. Only a range that has no two peers is rebuilt from the whole base table.
+     *
+     * @return whether the replacement has started
      */
-    void replaceRange(ViewRangeId id, String cause) {
+    boolean replaceRange(ViewRangeId id, String cause) {
         List<Long> replicaIds = environment.getMetadata().getReplicas(id.range());
         if (copies.containsKey(id) || !replicaIds.stream().allMatch(environment.transport()::isReachable)) {
-            return;
+            return false;
         }
         LOGGER.warn("View {} range {} has drifted and will be replaced: {}", id.viewId(), id.range(), cause);
         boolean hasTwoPeers = replicaIds.size() == RangePlacement.REPLICA_COUNT;
@@ -89,6 +95,7 @@ final class PeerCopyHost {
                             done.accept(true);
                         },
                         _ -> scheduleTick());
+        return true;
     }
 
     private void handleTick() {
@@ -100,9 +107,27 @@ final class PeerCopyHost {
         copies.values().removeIf(PeerCopy::hasEnded);
         copies.values().forEach(PeerCopy::handleTick);
         startTransfers();
-        if (!awaitingRanges.isEmpty() || !copies.isEmpty()) {
+        replaceDamagedRanges();
+        if (!awaitingRanges.isEmpty() || !copies.isEmpty() || !damageCausesByRange.isEmpty()) {
             scheduleTick();
         }
+    }
+
+    private void recordDamage(ViewRangeId id, String cause) {
+        damageCausesByRange.put(id, cause);
+        scheduleTick();
+    }
+
+    /** A range waits for the end of its move, whose target needs it to confirm the other peer. No read returns a damaged row. */
+    private void replaceDamagedRanges() {
+        damageCausesByRange.entrySet().removeIf(damage -> {
+            ViewRangeId id = damage.getKey();
+            boolean isMoving =
+                    environment.getMetadata().ranges().get(id.range()).move() != null;
+            return !environment.isHeld(id)
+                    || copies.containsKey(id)
+                    || (!isMoving && replaceRange(id, damage.getValue()));
+        });
     }
 
     private void startTransfers() {
@@ -110,7 +135,7 @@ final class PeerCopyHost {
             if (copies.values().stream().filter(PeerCopy::isTransferring).count() >= MAX_INCOMING_TRANSFERS) {
                 return;
             }
-            copy.startTransferIfDue(endpoint);
+            copy.startTransferIfDue();
         }
     }
 
@@ -119,13 +144,17 @@ final class PeerCopyHost {
         if (request.id().range() >= environment.getMetadata().ranges().size() || !environment.isHeld(request.id())) {
             return null;
         }
+        if (!request.differingSegments().isEmpty()) {
+            return new DriftNotificationHandler(environment, request);
+        }
         var sourceEnvironment = new PeerCopySource.Environment(
                 environment.runtime(),
                 environment.maintenanceBudget(),
                 environment.faults(),
                 environment.viewStore(),
                 environment.layout(),
-                this::storeCurrentCursors);
+                this::storeCurrentCursors,
+                this::recordDamage);
         return new PeerCopySource(sourceEnvironment, request);
     }
 

@@ -11,9 +11,11 @@ import io.rangeview.storage.Store;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.replica.CheckedRead;
 import io.rangeview.transport.transfer.ChunkSource;
+import io.rangeview.view.subscriber.ViewRangeId;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +36,7 @@ final class PeerCopySource implements ChunkSource {
      * What all sources of a shard share.
      *
      * @param cursorWriter runs its argument once the store's cursors are current, so that the receiver needs no catch-up
+     * @param damageListener gets a range that has a damaged row, and the cause
      */
     record Environment(
             ShardRuntime runtime,
@@ -41,7 +44,8 @@ final class PeerCopySource implements ChunkSource {
             FaultInjector faults,
             Store store,
             RangeLayout layout,
-            Consumer<Runnable> cursorWriter) {}
+            Consumer<Runnable> cursorWriter,
+            BiConsumer<ViewRangeId, String> damageListener) {}
 
     /** A chunk, and the cost of reading it. */
     private record Read(Chunk chunk, long scannedBytes, int rowCount) {}
@@ -75,10 +79,11 @@ final class PeerCopySource implements ChunkSource {
             Read read = result.value();
             if (read == null) {
                 LOGGER.warn(
-                        "View {} range {} cannot be copied from this node, and needs a repair: {}",
+                        "View {} range {} cannot be copied from this node: {}",
                         request.id().viewId(),
                         request.id().range(),
                         result.driftCause());
+                environment.damageListener().accept(request.id(), String.valueOf(result.driftCause()));
                 callback.accept(null);
             } else {
                 Runnable next = () -> callback.accept(read.chunk());

@@ -41,8 +41,12 @@ public record RestoreEnvironment(
 
     /** Returns whether the view exists and this node holds the range. */
     boolean isHeld(ViewRangeId id) {
+        return isHeldBy(runtime.nodeId(), id);
+    }
+
+    boolean isHeldBy(long nodeId, ViewRangeId id) {
         ClusterMetadata metadata = getMetadata();
         return metadata.schema().findTable(id.viewId()) != null
-                && metadata.ranges().get(id.range()).isHeldBy(runtime.nodeId());
+                && metadata.ranges().get(id.range()).isHeldBy(nodeId);
     }
 }

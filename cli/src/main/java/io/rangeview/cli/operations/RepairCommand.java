@@ -36,7 +36,7 @@ public final class RepairCommand extends JobStartingCommand {
     @Nullable
     QualifiedName view;
 
-    @Option(names = "--dry-run", description = "Only report, and exit 1 on drift.")
+    @Option(names = "--dry-run", description = "Replace no base replica, and exit 1 on drift.")
     boolean isDryRun;
 
     @Override

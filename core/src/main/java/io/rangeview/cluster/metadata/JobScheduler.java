@@ -69,6 +69,11 @@ record JobScheduler(MetadataDraft draft) {
                 draft.unreportedDrift = JobTotals.ZERO;
             }
         }
+        if (job.getKind() == JobKind.REPAIR && job.specification().isDryRun() && draft.formatVersion > 1) {
+            // The segments that a dry run finds are rebuilt at once, so no later scan would count them.
+            long segmentCount = job.getTotals().driftedSegmentCount();
+            draft.unreportedDrift = draft.unreportedDrift.add(new JobTotals(List.of(), segmentCount, 0, 0));
+        }
         replaceJob(new Job(
                 job.id(),
                 job.specification(),

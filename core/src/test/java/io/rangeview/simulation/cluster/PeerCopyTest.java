@@ -6,6 +6,10 @@ import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.CommandResult;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.repair.DriftInjector;
 import io.rangeview.repair.DriftKind;
@@ -93,9 +97,7 @@ final class PeerCopyTest {
     @ParameterizedTest
     @CsvSource({"0, MISSING", "0, EXTRA", "1, MISSING", "1, STALE"})
     void rebuildsFromTheBaseOnlyTheSegmentsInWhichPeersDiffer(int peerIndex, DriftKind kind) {
-        SimulatedDisk disk = cluster.getMachine(peerIndex).getDisk();
-        ClusterMetadata metadata = cluster.getCluster().getLatestMetadata();
-        DriftInjector.injectDrift(disk.getBaseStore(), disk.getViewStore(), metadata, DRIVER_VIEW, kind, RANGE_COUNT);
+        injectDrift(cluster.getMachine(peerIndex), kind);
 
         emptyTargetDisk();
         cluster.waitUntilHealthy();
@@ -107,11 +109,56 @@ final class PeerCopyTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
+    void rebuildsTheRowsThatAPeerWasFoundToLack(int peerIndex) {
+        removeViewRows(cluster.getMachine(peerIndex));
+
+        emptyTargetDisk();
+
+        cluster.assertConvergence(ROW_COUNT);
+    }
+
+    @Test
+    void rebuildsTheRowsThatADryRunFindsMissing() {
+        removeViewRows(target);
+        var dryRun = new JobSpecification(JobKind.REPAIR, DRIVER_VIEW.id(), 0, RANGE_COUNT - 1, true);
+
+        long jobId = submitCommand(new MetadataCommand.StartJob(dryRun)).jobId();
+        cluster.waitUntil(
+                "the dry run has ended",
+                () -> target.getMetadata().findJob(jobId).state().isTerminal());
+
+        assertThat(target.getMetadata().findJob(jobId).getTotals().driftedSegmentCount())
+                .isEqualTo(RANGE_COUNT);
+        cluster.assertConvergence(ROW_COUNT);
+        assertThat(cluster.runJob(JobKind.REPAIR, DRIVER_VIEW.id()).getTotals().driftedSegmentCount())
+                .isEqualTo(RANGE_COUNT);
+    }
+
+    @Test
+    void keepsAllRowsIfTheTargetBecomesTheOnlyReplicaDuringItsCopy() {
+        delayChunks(Duration.ofSeconds(3));
+        emptyTargetDisk();
+        long targetId = target.getDisk().getNodeId();
+        cluster.waitUntil(
+                "the target has its base replicas",
+                () -> cluster.getCluster().getLatestMetadata().ranges().stream()
+                        .allMatch(placement -> placement.replicas().contains(targetId)));
+        assertThat(cluster.getCounter(target, Counter.PEER_COPIES)).isZero();
+
+        target.callNode(node -> node.getFaultInjector().setCopyChunkDelay(Duration.ZERO));
+        for (int range = 0; range < RANGE_COUNT; range++) {
+            submitCommand(new MetadataCommand.OverrideRange(range, 0, targetId, true));
+        }
+        delayChunks(Duration.ZERO);
+        cluster.runFor(Duration.ofMinutes(3));
+
+        cluster.assertConvergence(ROW_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
     void switchesToTheOtherPeerAfterMissingLargeCell(int peerIndex) {
-        KeyRange keys = KeyRange.ofPrefix(Values.encodeInt(DRIVER_VIEW.id()));
-        WriteSet writes = new WriteSet();
-        writes.deleteRange(Family.LARGE_CELLS, keys.start(), keys.end());
-        cluster.getMachine(peerIndex).getDisk().getViewStore().write(writes);
+        deleteLargeCells(cluster.getMachine(peerIndex));
 
         emptyTargetDisk();
         cluster.waitUntilHealthy();
@@ -160,6 +207,42 @@ final class PeerCopyTest {
         cluster.assertConvergence(ROW_COUNT);
         assertThat(cluster.getCounter(target, Counter.PEER_COPIES)).isZero();
         assertThat(cluster.getCounter(target, Counter.COPIED_VIEW_ROWS)).isBetween(1L, ROW_COUNT / 2L);
+    }
+
+    @Test
+    void replacesARangeInWhichItsSourceHasMetADamagedRow() {
+        Machine damaged = cluster.getMachine(0);
+        deleteLargeCells(damaged);
+
+        emptyTargetDisk();
+        cluster.waitUntilHealthy();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.getCounter(damaged, Counter.PEER_COPIES)).isPositive();
+    }
+
+    private static void deleteLargeCells(Machine machine) {
+        KeyRange keys = KeyRange.ofPrefix(Values.encodeInt(DRIVER_VIEW.id()));
+        WriteSet writes = new WriteSet();
+        writes.deleteRange(Family.LARGE_CELLS, keys.start(), keys.end());
+        machine.getDisk().getViewStore().write(writes);
+    }
+
+    private void removeViewRows(Machine machine) {
+        injectDrift(machine, DriftKind.MISSING);
+    }
+
+    private void injectDrift(Machine machine, DriftKind kind) {
+        SimulatedDisk disk = machine.getDisk();
+        ClusterMetadata metadata = cluster.getCluster().getLatestMetadata();
+        DriftInjector.injectDrift(disk.getBaseStore(), disk.getViewStore(), metadata, DRIVER_VIEW, kind, RANGE_COUNT);
+    }
+
+    private CommandResult submitCommand(MetadataCommand command) {
+        CommandResult result = cluster.waitFor(
+                cluster.call(target, node -> node.getMetadataService().submit(command)));
+        assertThat(result.isAccepted()).as(result.message()).isTrue();
+        return result;
     }
 
     private void emptyTargetDisk() {
