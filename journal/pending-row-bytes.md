@@ -14,6 +14,9 @@ inexact meanwhile, and a row that has returned to such a key is still pending wi
 
 **Rejected.** A set alone bounds nothing if the view's key holds a timestamp, because every key is then new.
 
+**What failed.** The first version divided the reader's limit by the simulation's chunk divisor, as well as deriving it from the small queues. A
+reader then held one entry, merged nothing, and never caught up (`drift`, seed 19). The divisor now leaves it 64 rows for each row of a chunk, as before.
+
 **Tests.** `CatchUpReaderTest.limitsTheRemovedKeysOfARowThatMovedDuringACopy` shows the bug.
 `reachesTheResultOfLiveFramesWhenRemovedKeysAreSentEarly` checks early deletes under random writes and replaced readers.
 

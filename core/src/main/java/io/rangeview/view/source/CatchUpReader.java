@@ -29,6 +29,9 @@ final class CatchUpReader {
     private static final long MAX_CHUNK_BYTES = 4 << 20;
     private static final int SCANNED_ENTRIES_PER_CHUNK_ROW = 32;
 
+    /** Enough for 64 pending rows with short keys. */
+    private static final long PENDING_BYTES_PER_CHUNK_ROW = 16 << 10;
+
     private final RangeKeyspace keyspace;
     private final int viewId;
     private final BitSet viewRanges;
@@ -62,7 +65,7 @@ final class CatchUpReader {
         this.viewId = viewId;
         this.viewRanges = (BitSet) viewRanges.clone();
         this.maxChunkRows = maxChunkRows;
-        this.maxPendingBytes = maxPendingBytes;
+        this.maxPendingBytes = Math.min(maxPendingBytes, maxChunkRows * PENDING_BYTES_PER_CHUNK_ROW);
         this.position = position;
         this.pendingRows = createPendingRows();
     }

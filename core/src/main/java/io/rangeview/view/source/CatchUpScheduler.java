@@ -49,7 +49,7 @@ final class CatchUpScheduler {
 
     private final SourceEnvironment environment;
     private final FeedControl control;
-    private final int maxReaderBytes;
+    private final long maxReaderBytes;
     private final NavigableMap<Priority, OutgoingFeed> waitingFeeds = new TreeMap<>(
             Comparator.comparingLong(Priority::missingEntryCount).thenComparingLong(Priority::arrivalNumber));
     private final Map<OutgoingFeed, Priority> prioritiesByFeed = new HashMap<>();
@@ -64,7 +64,7 @@ final class CatchUpScheduler {
     CatchUpScheduler(SourceEnvironment environment, FeedControl control, long maxPendingBytes) {
         this.environment = environment;
         this.control = control;
-        this.maxReaderBytes = Math.toIntExact(maxPendingBytes / MAX_READERS);
+        this.maxReaderBytes = maxPendingBytes / MAX_READERS;
         this.dispatcher = new CoalescedTask(environment.runtime().loop(), this::startReads);
     }
 
@@ -167,7 +167,7 @@ final class CatchUpScheduler {
                     feed.getViewRanges(),
                     feed.getPosition(),
                     environment.faults().getChunkSize(CatchUpReader.MAX_CHUNK_ROWS),
-                    environment.faults().getChunkSize(maxReaderBytes));
+                    maxReaderBytes);
             readersByFeed.put(feed, reader);
         }
         return reader;
