@@ -3,6 +3,7 @@ package io.rangeview.restore;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.metrics.Counters;
@@ -19,6 +20,7 @@ import io.rangeview.view.subscriber.TargetSegments.Access;
 import io.rangeview.view.subscriber.ViewRangeId;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -51,6 +53,10 @@ final class PeerCopy implements PeerTransfer.Listener {
     private Stage stage = Stage.AWAITING_ACCESS;
     private PeerCopyCheckpoint checkpoint;
     private @Nullable PeerTransfer transfer;
+
+    /** The base ranges whose segments the current transfer must not copy, as of its start. */
+    private BitSet unrebuiltSegments = new BitSet();
+
     private boolean areSegmentsStored;
     private int nextSlot;
     private int failureCount;
@@ -118,6 +124,7 @@ final class PeerCopy implements PeerTransfer.Listener {
             handleFailure(false);
         } else {
             Collections.rotate(peerIds, nextSlot++);
+            unrebuiltSegments = findUnrebuiltSegments(peerIds.subList(0, 2));
             environment
                     .views()
                     .<Boolean>callAllShards(
@@ -130,6 +137,26 @@ final class PeerCopy implements PeerTransfer.Listener {
                     environment.layout().rangeCount(),
                     this);
         }
+    }
+
+    /**
+     * Returns the base ranges of a rebuild that has reached this replica's slot, and so may not clear it again, but has finished
+     * neither peer's slot. Those two may agree on the rows that the rebuild is to correct.
+     */
+    private BitSet findUnrebuiltSegments(List<Long> peerIds) {
+        RangePlacement placement = environment.getMetadata().ranges().get(id.range());
+        BitSet baseRanges = new BitSet();
+        for (Job job : environment.getMetadata().jobs()) {
+            if (job.getKind() == JobKind.REBUILD
+                    && !job.state().isTerminal()
+                    && job.specification().containsView(id.viewId())
+                    && job.getRebuiltSlot()
+                            >= placement.getSlot(environment.runtime().nodeId())
+                    && peerIds.stream().allMatch(peerId -> placement.getSlot(peerId) >= job.getRebuiltSlot())) {
+                baseRanges.or(job.specification().getRanges());
+            }
+        }
+        return baseRanges;
     }
 
     @Override
@@ -164,7 +191,9 @@ final class PeerCopy implements PeerTransfer.Listener {
             current.getPeerIds()
                     .forEach(peerId -> DriftNotification.notifyPeer(environment, endpoint, peerId, request));
         }
-        checkpoint = checkpoint.addSnapshot(result.segments());
+        List<CopiedSegment> segments = new ArrayList<>(result.segments());
+        unrebuiltSegments.stream().forEach(baseRange -> segments.set(baseRange, CopiedSegment.REJECTED));
+        checkpoint = checkpoint.addSnapshot(segments);
         areSegmentsStored = false;
         if (checkpoint.segments().stream().noneMatch(CopiedSegment::isComplete)) {
             rebuildFromBase();

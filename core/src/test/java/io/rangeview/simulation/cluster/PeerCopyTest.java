@@ -135,6 +135,28 @@ final class PeerCopyTest {
     }
 
     @Test
+    void copiesNoSegmentThatARunningRebuildHasYetToCorrectInBothPeers() {
+        long firstSlotId = target.getMetadata().getReplicas(0).getFirst();
+        cluster.getMachines().forEach(this::removeViewRows);
+        cluster.getCluster()
+                .getNetwork()
+                .setFilter(
+                        (_, receiverId, channel, _) -> channel == Channel.FEED_SUBSCRIBER && receiverId == firstSlotId);
+        Machine added = cluster.getCluster().addMachine();
+        var rebuild = new JobSpecification(JobKind.REBUILD, DRIVER_VIEW.id(), 0, RANGE_COUNT - 1, false);
+        long jobId = submitCommand(new MetadataCommand.StartJob(rebuild)).jobId();
+
+        added.start();
+        cluster.runFor(Duration.ofMinutes(3));
+        cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
+        cluster.waitUntil(
+                "the rebuild has ended",
+                () -> added.getMetadata().findJob(jobId).state().isTerminal());
+
+        cluster.assertConvergence(ROW_COUNT);
+    }
+
+    @Test
     void keepsAllRowsIfTheTargetBecomesTheOnlyReplicaDuringItsCopy() {
         delayChunks(Duration.ofSeconds(3));
         emptyTargetDisk();
