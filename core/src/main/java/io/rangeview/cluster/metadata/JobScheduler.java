@@ -1,5 +1,7 @@
 package io.rangeview.cluster.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobProgress;
@@ -7,6 +9,7 @@ import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.job.JobTotals;
 import io.rangeview.schema.StagedTables;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -100,6 +103,9 @@ record JobScheduler(MetadataDraft draft) {
             draft.jobs = MetadataDraft.remove(
                     draft.jobs, Collections.min(evictable, Comparator.comparingLong(Job::endedAtMillis)));
         }
+        if (state != JobState.DONE && coversRebuilds(job) && job.phase() > 0 && draft.formatVersion > 1) {
+            restartCoveredRebuilds(job);
+        }
     }
 
     /** Makes repairs wait until a node that has just become a replica of {@code range} reports again. */
@@ -142,14 +148,11 @@ record JobScheduler(MetadataDraft draft) {
                 null));
     }
 
-    /** An operator's repair that is about to scan the views makes the rebuilds after earlier base drift unnecessary. */
+    /** An operator's repair that is about to scan the views makes the rebuilds after earlier base drift unnecessary. It
+     * records their ranges as drifted, in case it does not finish. */
     private void cancelCoveredRebuilds(Job job) {
         JobSpecification specification = job.specification();
-        if (job.getKind() != JobKind.REPAIR
-                || job.phase() != 0
-                || job.isAutomatic()
-                || specification.isDryRun()
-                || specification.viewId() != JobSpecification.ALL_VIEWS) {
+        if (!coversRebuilds(job) || job.phase() != 0) {
             return;
         }
         for (Job other : draft.jobs) {
@@ -157,8 +160,41 @@ record JobScheduler(MetadataDraft draft) {
                     && !other.state().isTerminal()
                     && other.specification().getRanges().stream().allMatch(specification::containsRange)) {
                 endJob(other, JobState.CANCELLED, "repair " + job.id() + " checks its segments instead");
+                if (draft.formatVersion > 1) {
+                    addDriftedRanges(job.id(), other.specification().getRanges());
+                }
             }
         }
+    }
+
+    private void addDriftedRanges(long jobId, BitSet ranges) {
+        Job job = requireNonNull(draft.getMetadata().findJob(jobId));
+        replaceJob(new Job(
+                job.id(),
+                job.specification(),
+                job.isAutomatic(),
+                job.state(),
+                job.phase(),
+                job.progress(),
+                job.startedAtMillis(),
+                job.endedAtMillis(),
+                job.earlierTotals().add(new JobTotals(ranges.stream().boxed().toList(), 0, 0, 0)),
+                job.failure()));
+    }
+
+    private void restartCoveredRebuilds(Job repair) {
+        BitSet ranges = new BitSet();
+        repair.getTotals().driftedBaseRanges().forEach(ranges::set);
+        if (!ranges.isEmpty()) {
+            addJob(JobSpecification.createRebuild(ranges), true);
+        }
+    }
+
+    private static boolean coversRebuilds(Job job) {
+        return job.getKind() == JobKind.REPAIR
+                && !job.isAutomatic()
+                && !job.specification().isDryRun()
+                && job.specification().viewId() == JobSpecification.ALL_VIEWS;
     }
 
     private boolean isUnfinished(long jobId) {

@@ -231,6 +231,20 @@ class JobTransitionsTest {
     }
 
     @Test
+    void restartsRebuildAfterDriftIfTheRepairThatReplacedItIsCancelled() {
+        cluster.submit(new ReportDriftedReplica(1, 5));
+        long repairId = startJob(JobKind.REPAIR, false);
+        finishPhase(repairId);
+
+        cluster.submit(new SetJobState(repairId, JobState.CANCELLED));
+
+        assertThat(cluster.getMetadata().jobs())
+                .filteredOn(job -> job.isAutomaticRebuild() && job.state() == JobState.RUNNING)
+                .map(job -> job.specification().selectedRanges())
+                .containsExactly(List.of(5));
+    }
+
+    @Test
     void readsSpecificationOfFormat1AsAnInterval() {
         String json = """
                 {"kind":"REPAIR","view_id":0,"first_range":2,"last_range":4,"is_dry_run":false}""";
