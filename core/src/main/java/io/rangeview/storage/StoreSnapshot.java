@@ -12,6 +12,15 @@ public interface StoreSnapshot extends StoreReader, AutoCloseable {
      */
     default void narrowTo(Map<Family, List<KeyRange>> rangesByFamily) {}
 
+    /**
+     * As {@link #narrowTo}, for a snapshot that {@link #pinsObsoleteMemory} and that a client keeps open. All of those share one
+     * memory limit, and the caller must close one for which this returns false.
+     */
+    default boolean tryRetainRanges(Map<Family, List<KeyRange>> rangesByFamily) {
+        narrowTo(rangesByFamily);
+        return true;
+    }
+
     /** Returns whether the snapshot holds a write buffer that the store no longer needs. Never blocks. */
     default boolean pinsObsoleteMemory() {
         return false;

@@ -45,6 +45,11 @@ final class BlobSnapshot implements StoreSnapshot {
     }
 
     @Override
+    public boolean tryRetainRanges(Map<Family, List<KeyRange>> rangesByFamily) {
+        return references.tryRetainRanges(rangesByFamily);
+    }
+
+    @Override
     public boolean pinsObsoleteMemory() {
         return references.pinsObsoleteMemory();
     }

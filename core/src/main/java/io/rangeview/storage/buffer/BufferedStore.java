@@ -81,6 +81,7 @@ final class BufferedStore implements Store, AutoCloseable {
     private final BlobStore database;
     private final long bufferBytes;
     private final ChunkPool chunkPool;
+    private final RetentionBudget retentionBudget;
     private final RowCache rowCache;
     private final IntervalCache intervalCache;
     private final Thread flushThread;
@@ -106,6 +107,8 @@ final class BufferedStore implements Store, AutoCloseable {
         this.intervalCache = intervalCache;
         this.bufferBytes = bufferBytes;
         this.chunkPool = new ChunkPool(bufferBytes);
+        // One buffer, which its last write can take past bufferBytes, and some excerpts.
+        this.retentionBudget = new RetentionBudget(bufferBytes + bufferBytes / 4);
         this.prefetcher = new RowPrefetcher(key -> database.get(Family.ROWS, key), database::tryGetRows);
         this.layers = new Layers(createBuffer(), createBuffer(), FlushStage.DURABLE);
         this.flushThread = Thread.ofPlatform().name(threadName).daemon().start(this::flushUntilClosed);
@@ -175,7 +178,8 @@ final class BufferedStore implements Store, AutoCloseable {
         while (true) {
             Layers currentLayers = layers;
             WriteBuffer flushingBuffer = currentLayers.findUncopiedBuffer();
-            StoreSnapshot snapshot = new LayeredSnapshot(currentLayers.active(), flushingBuffer, databaseOpener.get());
+            StoreSnapshot snapshot =
+                    new LayeredSnapshot(currentLayers.active(), flushingBuffer, databaseOpener.get(), retentionBudget);
             // Otherwise RocksDB's snapshot might hold later writes, and a pin might have come too late.
             if (layers.equals(currentLayers)) {
                 return snapshot;

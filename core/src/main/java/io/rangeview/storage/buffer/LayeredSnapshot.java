@@ -14,14 +14,29 @@ import org.jspecify.annotations.Nullable;
 
 /** A snapshot of a {@link BufferedStore}: pins of its write buffers, over a snapshot of RocksDB. */
 final class LayeredSnapshot implements StoreSnapshot {
+    /** An excerpt above this fraction of its buffers saves less than sharing those with other snapshots does. */
+    private static final int MAX_EXCERPT_DIVISOR = 4;
+
     private final StoreSnapshot databaseSnapshot;
     private final AtomicBoolean isReleased = new AtomicBoolean();
+    private final RetentionBudget retentionBudget;
     private WriteBuffer activeBuffer;
     private @Nullable WriteBuffer flushingBuffer;
     private long sequence;
+    private Runnable budgetRelease = () -> {};
+
+    /** Creates a snapshot that cannot be retained. */
+    LayeredSnapshot(WriteBuffer activeBuffer, @Nullable WriteBuffer flushingBuffer, StoreSnapshot databaseSnapshot) {
+        this(activeBuffer, flushingBuffer, databaseSnapshot, new RetentionBudget(0));
+    }
 
     /** Takes over {@code databaseSnapshot}. {@code flushingBuffer} is null if that holds the previous buffer. */
-    LayeredSnapshot(WriteBuffer activeBuffer, @Nullable WriteBuffer flushingBuffer, StoreSnapshot databaseSnapshot) {
+    LayeredSnapshot(
+            WriteBuffer activeBuffer,
+            @Nullable WriteBuffer flushingBuffer,
+            StoreSnapshot databaseSnapshot,
+            RetentionBudget retentionBudget) {
+        this.retentionBudget = retentionBudget;
         this.activeBuffer = activeBuffer;
         this.flushingBuffer = flushingBuffer;
         this.databaseSnapshot = databaseSnapshot;
@@ -68,6 +83,28 @@ final class LayeredSnapshot implements StoreSnapshot {
         sequence = activeBuffer.pin();
     }
 
+    @Override
+    public boolean tryRetainRanges(Map<Family, List<KeyRange>> rangesByFamily) {
+        checkNotReleased();
+        List<WriteBuffer> buffers =
+                flushingBuffer == null ? List.of(activeBuffer) : List.of(activeBuffer, flushingBuffer);
+        long excerptBytes = BufferExcerpt.estimatePeakBytes(activeBuffer, sequence, rangesByFamily)
+                + (flushingBuffer == null
+                        ? 0
+                        : BufferExcerpt.estimatePeakBytes(flushingBuffer, WriteBuffer.LATEST, rangesByFamily));
+        long pinnedBytes = buffers.stream().mapToLong(WriteBuffer::getByteCount).sum();
+        if (excerptBytes > pinnedBytes / MAX_EXCERPT_DIVISOR && retentionBudget.tryShareBuffers(buffers)) {
+            budgetRelease = () -> retentionBudget.releaseBuffers(buffers);
+            return true;
+        }
+        if (!retentionBudget.tryReserveBytes(excerptBytes)) {
+            return false;
+        }
+        budgetRelease = () -> retentionBudget.releaseBytes(excerptBytes);
+        narrowTo(rangesByFamily);
+        return true;
+    }
+
     /** Ignores {@code flushingBuffer}: until their active buffers are retired, all snapshots share one retired buffer at most. */
     @Override
     public boolean pinsObsoleteMemory() {
@@ -78,6 +115,7 @@ final class LayeredSnapshot implements StoreSnapshot {
     public void close() {
         if (isReleased.compareAndSet(false, true)) {
             databaseSnapshot.close();
+            budgetRelease.run();
             unpinBuffers();
         }
     }
