@@ -188,8 +188,10 @@ public final class ClusterDatabase implements Database {
         KeyRange keys = request.keys();
         int range = layout.getRange(RowKeys.getToken(keys.start()));
         ReadRequest rangeRead = request.withKeys(keys.intersect(RowKeys.getKeyRange(table.id(), layout, range)));
-        return readWithRetention(rangeRead, read -> readRange(table, read))
-                .thenApply(result -> addLaterRanges(requireNonNull(result), rangeRead.keys(), keys));
+        CompletableFuture<@Nullable ReadResult> rangeResult = table.view() == null
+                ? readRange(table, rangeRead)
+                : readWithRetention(rangeRead, read -> readRange(table, read));
+        return rangeResult.thenApply(result -> addLaterRanges(requireNonNull(result), rangeRead.keys(), keys));
     }
 
     @Override

@@ -44,9 +44,9 @@ record ReadOperation(RangeRequest request, CompletableFuture<@Nullable ReadResul
 
     @Override
     public long getSnapshotNodeId() {
-        if (request instanceof RangeRequest.ViewRead viewRead
-                && !viewRead.read().snapshotIds().isEmpty()) {
-            return viewRead.read().snapshotIds().getFirst().nodeId();
+        ReadRequest read = request instanceof RangeRequest.ReferenceRead ? null : findRead();
+        if (read != null && !read.snapshotIds().isEmpty()) {
+            return read.snapshotIds().getFirst().nodeId();
         }
         return request instanceof RangeRequest.SnapshotRelease release
                 ? release.snapshotId().nodeId()

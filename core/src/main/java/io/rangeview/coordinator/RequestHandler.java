@@ -9,7 +9,6 @@ import io.rangeview.schema.Values;
 import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.ReplicaHost;
-import io.rangeview.table.row.DriftException;
 import io.rangeview.view.gate.ViewReader;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,7 +19,7 @@ final class RequestHandler {
     private static final int MAX_PENDING_READS = 2048;
 
     private final CoordinatorEnvironment environment;
-    private final ReadThrottle readThrottle;
+    private final BaseReader baseReader;
     private final ReplicaHost replicas;
     private final ViewReader viewReader;
     private final ReferenceHandler referenceHandler;
@@ -40,7 +39,7 @@ final class RequestHandler {
             ViewReader viewReader,
             ReadThrottle readThrottle) {
         this.environment = environment;
-        this.readThrottle = readThrottle;
+        this.baseReader = new BaseReader(environment.runtime().loop(), readThrottle, viewReader);
         this.replicas = replicas;
         this.viewReader = viewReader;
         this.referenceHandler = new ReferenceHandler(readThrottle);
@@ -60,10 +59,14 @@ final class RequestHandler {
                             replica -> replica.getProposer().proposeWrite(write.id(), write.write(), callback));
                 }
             }
+            case RangeRequest.BaseRead(ReadRequest read)
+            when !read.snapshotIds().isEmpty() ->
+                admitRead(callback, done -> baseReader.continueRead(read, deadlineNanos, done));
             case RangeRequest.BaseRead(ReadRequest read) ->
                 admitRead(
                         callback,
-                        done -> withReplica(range, done, replica -> readBase(replica, read, deadlineNanos, done)));
+                        done -> withReplica(
+                                range, done, replica -> baseReader.readBase(replica, read, deadlineNanos, done)));
             case RangeRequest.ViewRead(ReadRequest read, boolean isRecentProofRequired) ->
                 admitRead(
                         callback,
@@ -147,36 +150,6 @@ final class RequestHandler {
                     isConfirmed
                             ? new Reply.Success(new ReadResult(columnIds.size(), rows, null, List.of()))
                             : Reply.createUnavailable("no majority of its replicas confirmed the read"));
-        });
-    }
-
-    private static ReadResult checkBaseResult(ReadResult result) {
-        if (result.hasBaseReferences()) {
-            throw new DriftException("a base row has a base reference, which only view rows can have");
-        }
-        return result;
-    }
-
-    private void readBase(BaseReplica replica, ReadRequest read, long deadlineNanos, Consumer<Reply> callback) {
-        replica.confirmFreshness(isConfirmed -> {
-            if (!isConfirmed) {
-                callback.accept(Reply.createUnavailable("no majority of its replicas confirmed the read"));
-                return;
-            }
-            ReadThrottle.Read throttledRead = readThrottle.createRead(read, deadlineNanos, callback);
-            replica.readSnapshot(
-                    throttledRead,
-                    snapshot -> checkBaseResult(throttledRead.readRows(
-                            replica.getDeletedSpans().skipDeletedRows(snapshot), read, List.of())),
-                    result -> {
-                        if (result == null) {
-                            callback.accept(Reply.createUnavailable("its replica stopped serving during the read"));
-                        } else if (replica.isPlanStale(read.tableId(), read.schemaVersion())) {
-                            callback.accept(new Reply.Failure(RequestException.createStaleSchema(read.tableId())));
-                        } else {
-                            callback.accept(new Reply.Success(result));
-                        }
-                    });
         });
     }
 }

@@ -91,7 +91,7 @@ final class AppliedRange {
                 .withNowSeconds(TimeUnit.MICROSECONDS.toSeconds(nowMicros));
         try {
             List<SnapshotId> snapshotIds = request.snapshotIds();
-            StoreReader snapshot = view == null ? store : getViewSnapshot(view, snapshotIds);
+            StoreReader snapshot = view == null && snapshotIds.isEmpty() ? store : getViewSnapshot(view, snapshotIds);
             ReadResult result = RowReader.readRows(snapshot, shortRequest, warnings);
             if (view != null && result.hasBaseReferences()) {
                 result = resolveReferences(view, shortRequest, result);
@@ -119,6 +119,7 @@ final class AppliedRange {
         WriteSet writes = new WriteSet();
         AppliedBatch batch = new BatchApplier(store, state, new FaultInjector(), new Counters())
                 .applyEntries(List.of(entry), writes);
+        snapshotsById.replaceAll((_, snapshot) -> snapshot.equals(store) ? store.copyRecords() : snapshot);
         store.write(writes);
         // What a replica sends must decode.
         ChangeLogRecord.decode(batch.record().toBytes());

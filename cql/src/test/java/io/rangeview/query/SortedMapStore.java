@@ -15,6 +15,12 @@ import java.util.TreeMap;
 final class SortedMapStore implements StoreReader {
     private final Map<Family, NavigableMap<byte[], byte[]>> families = new EnumMap<>(Family.class);
 
+    SortedMapStore copyRecords() {
+        SortedMapStore copy = new SortedMapStore();
+        families.forEach((family, records) -> copy.families.put(family, new TreeMap<>(records)));
+        return copy;
+    }
+
     void write(WriteSet writes) {
         for (WriteSet.Operation operation : writes.getOperations()) {
             switch (operation) {

@@ -17,6 +17,8 @@ import io.rangeview.schema.Operator;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Values;
 import io.rangeview.table.read.RowProjector;
+import io.rangeview.table.row.Cell;
+import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.ValueLoader;
 import io.rangeview.table.row.VisibleRow;
 import java.util.Arrays;
@@ -39,10 +41,17 @@ final class ConditionEvaluator {
     private final long nowSeconds;
     private final EntryFormat format;
     private final NavigableMap<byte[], VisibleRow> rows = new TreeMap<>(Arrays::compareUnsigned);
+    private final PendingDeleteMask deleteMask;
     private long readBytes;
 
     ConditionEvaluator(
-            RowBuffer buffer, BaseTable table, byte[] partitionPrefix, long leaderTimeMicros, EntryFormat format) {
+            RowBuffer buffer,
+            BaseTable table,
+            byte[] partitionPrefix,
+            long leaderTimeMicros,
+            EntryFormat format,
+            PendingDeleteMask deleteMask) {
+        this.deleteMask = deleteMask;
         this.format = format;
         this.buffer = buffer;
         this.table = table;
@@ -179,8 +188,20 @@ final class ConditionEvaluator {
             buffer.getBudget().chargeBytes(MemoryCosts.estimateVisibleRow(key, record));
             ValueLoader loader =
                     cell -> cell.isLarge() ? requireNonNull(countRead(buffer.loadValue(key, cell))) : cell.payload();
-            return new VisibleRow(record, loader, nowSeconds);
+            RowMutation deletion = deleteMask.findMutation(key, record);
+            return deletion == null
+                    ? new VisibleRow(record, loader, nowSeconds)
+                    : new VisibleRow(deletion.record(), cell -> loadMaskedValue(deletion, cell, loader), nowSeconds);
         });
+    }
+
+    private static byte[] loadMaskedValue(RowMutation deletion, Cell cell, ValueLoader storedValues) {
+        for (RowMutation.LargeValue value : deletion.largeValues()) {
+            if (value.columnId() == cell.columnId()) {
+                return value.value();
+            }
+        }
+        return storedValues.loadValue(cell);
     }
 
     private byte @Nullable [] countRead(byte @Nullable [] bytes) {

@@ -164,10 +164,16 @@ final class WriteApplier {
         ApplyBudget budget = buffer.getBudget();
         budget.limitWrite(table, write, command.kind());
         OvertakeCheck overtakes = new OvertakeCheck(state, table, partitionPrefix, command);
+        PendingDeleteMask deleteMask = PendingDeleteMask.createForEntry(state, buffer, table);
         if (write.conditions() != null) {
             long startBytes = budget.getUsedBytes();
             ReadResult currentRows = new ConditionEvaluator(
-                            buffer, table, partitionPrefix, command.leaderTimeMicros(), state.getEntryFormat())
+                            buffer,
+                            table,
+                            partitionPrefix,
+                            command.leaderTimeMicros(),
+                            state.getEntryFormat(),
+                            deleteMask)
                     .findFailure(write.conditions());
             if (currentRows != null) {
                 recentWrite = overtakes.recordFailedConditions();
@@ -187,6 +193,7 @@ final class WriteApplier {
                             "it waits for a concurrent logged batch that writes the same cells"));
             return null;
         }
+        deleteMask.checkListIndexes(write, partitionPrefix);
         PartitionEditor partition = new PartitionEditor(buffer, table, partitionPrefix, command.leaderTimeMicros());
         partition.applyWrite(write, command.kind(), overtakes.createOrder());
         if (!isLoggedPart) {

@@ -6,6 +6,7 @@ import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
+import io.rangeview.request.SnapshotRetention;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.Urgency;
 import io.rangeview.runtime.WorkerPool;
@@ -74,8 +75,23 @@ public final class ReadThrottle {
 
         /** Calls {@link RowReader#readRows}, and counts the result until the task's callback runs. */
         public ReadResult readRows(StoreReader snapshot, ReadRequest request, List<String> warnings) {
+            return readRows(snapshot, request, warnings, false);
+        }
+
+        /** As {@link #readRows}, but a scan avoids retaining its snapshot where it can end between two partitions. */
+        public ReadResult readBaseRows(StoreReader snapshot, ReadRequest request) {
+            return readRows(
+                    snapshot,
+                    request,
+                    List.of(),
+                    request.retention() != SnapshotRetention.NEVER && RowReader.isForwardScan(request));
+        }
+
+        private ReadResult readRows(
+                StoreReader snapshot, ReadRequest request, List<String> warnings, boolean prefersWholePartitions) {
             ByteWriter buffer = Objects.requireNonNullElseGet(spareBuffers.poll(), ByteWriter::new);
-            ReadResult result = RowReader.readRows(snapshot, request, warnings, buffer);
+            ReadResult result = RowReader.readRows(
+                    snapshot, request, warnings, buffer, prefersWholePartitions ? new PartitionBoundary() : null);
             if (buffer.getArray().length <= MAX_SPARE_BUFFER_BYTES) {
                 spareBuffers.offer(buffer);
             }

@@ -4,10 +4,12 @@ import io.rangeview.codec.ByteWriter;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Answers a {@link ReadRequest} from a snapshot of a base or view store. It blocks on the disk. */
 public final class RowReader {
@@ -22,12 +24,32 @@ public final class RowReader {
      * @throws DriftException if a selected large cell is damaged
      */
     public static ReadResult readRows(StoreReader snapshot, ReadRequest request, List<String> warnings) {
-        return readRows(snapshot, request, warnings, new ByteWriter());
+        return readRows(snapshot, request, warnings, new ByteWriter(), null);
     }
 
     /** Builds the rows in {@code output}, whose content it replaces. The result does not refer to it. */
-    static ReadResult readRows(StoreReader snapshot, ReadRequest request, List<String> warnings, ByteWriter output) {
-        return scanRows(snapshot, request, warnings, output, false);
+    static ReadResult readRows(
+            StoreReader snapshot,
+            ReadRequest request,
+            List<String> warnings,
+            ByteWriter output,
+            @Nullable PartitionBoundary boundary) {
+        ReadResult result = scanRows(snapshot, request, warnings, output, false, boundary);
+        return boundary != null && request.requiresRetention(result)
+                ? boundary.truncateResult(request, result)
+                : result;
+    }
+
+    /** Returns whether the keys that remain after the {@code result} of a scan belong to no partition that it has read. */
+    public static boolean endsBetweenPartitions(ReadRequest request, ReadResult result) {
+        KeyRange remainingKeys = result.remainingKeys();
+        return remainingKeys != null
+                && remainingKeys.start().length == RowKeys.TOKEN_PREFIX_BYTES
+                && isForwardScan(request);
+    }
+
+    static boolean isForwardScan(ReadRequest request) {
+        return request.isScan() && !request.isReversed();
     }
 
     /** Returns values until a selected one is a base reference, and then starts again with {@code returnsRecords}. */
@@ -36,7 +58,8 @@ public final class RowReader {
             ReadRequest request,
             List<String> warnings,
             ByteWriter output,
-            boolean returnsRecords) {
+            boolean returnsRecords,
+            @Nullable PartitionBoundary boundary) {
         output.truncate(0);
         KeyRange keys = request.keys();
         RowProjector projector = new RowProjector(snapshot, request);
@@ -47,13 +70,16 @@ public final class RowReader {
                 snapshot.openIterator(Family.ROWS, keys.start(), keys.end(), request.isReversed(), false)) {
             while (iterator.next()) {
                 int rowOffset = output.getLength();
+                if (boundary != null) {
+                    boundary.addRecord(iterator.getKey(), rowCount, rowOffset);
+                }
                 if (projector.appendRow(iterator, output)) {
                     rowCount++;
                     if (returnsRecords) {
                         output.truncate(rowOffset);
                         ReferencingRow.appendRecord(iterator.getKey(), iterator.getValue(), output);
                     } else if (projector.getReferencedBytes() != 0) {
-                        return scanRows(snapshot, request, warnings, output, true);
+                        return scanRows(snapshot, request, warnings, output, true, null);
                     } else if (request.bucketCount() > 1) {
                         byte[] key = iterator.getKey();
                         output.writeInt(key.length).writeRaw(key);

@@ -10,6 +10,7 @@ import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.apply.AppliedBatch;
 import io.rangeview.table.apply.BatchApplier;
+import io.rangeview.table.apply.PendingDeleteTracker;
 import io.rangeview.table.apply.PendingWork;
 import io.rangeview.table.apply.RangeSchema;
 import io.rangeview.table.apply.RangeState;
@@ -48,6 +49,7 @@ public final class BaseReplica {
     private final ChainVerifier verifier;
     private final ApplyCost applyCost;
     private final DeletedSpans deletedSpans;
+    private final PendingDeleteTracker pendingDeletes;
     private final IndexWaiters appliedWaiters = new IndexWaiters();
     private final long[] chainHistory = new long[CHAIN_HISTORY_LENGTH];
     private final long openingIndex;
@@ -76,6 +78,7 @@ public final class BaseReplica {
         this.observer = observer;
         this.epoch = state.getEpoch();
         this.deletedSpans = new DeletedSpans(state.getKeyspace());
+        this.pendingDeletes = new PendingDeleteTracker(state);
         this.position = state.getPosition();
         this.openingIndex = position.index();
         this.schema = state.getSchema();
@@ -149,6 +152,10 @@ public final class BaseReplica {
 
     public DeletedSpans getDeletedSpans() {
         return deletedSpans;
+    }
+
+    public PendingDeleteTracker getPendingDeletes() {
+        return pendingDeletes;
     }
 
     public ChainVerifier getVerifier() {
@@ -301,8 +308,11 @@ public final class BaseReplica {
 
     /** Applies entries on a worker. At most one batch is between this call and {@link #publishBatch}. */
     AppliedBatch applyEntries(List<Entry> entries, WriteSet writes, BooleanSupplier isTimeUp, LargeEntryPermit permit) {
-        return new BatchApplier(store, state, environment.faults(), environment.counters(), permit::acquirePermit)
+        AppliedBatch batch = new BatchApplier(
+                        store, state, environment.faults(), environment.counters(), permit::acquirePermit)
                 .applyEntries(entries, writes, isTimeUp);
+        pendingDeletes.prepareStoreWrite();
+        return batch;
     }
 
     void publishBatch(AppliedBatch batch) {
@@ -310,6 +320,7 @@ public final class BaseReplica {
         for (long index = record.firstIndex(); index <= record.getLastIndex(); index++) {
             chainHistory[getHistorySlot(index)] = record.getChain(index);
         }
+        pendingDeletes.finishStoreWrite();
         position = batch.position();
         schema = state.getSchema();
         changeLogExtent = new ChangeLogExtent(state.getCheckpointIndex(), state.getChangeLogBytes());

@@ -9,13 +9,13 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The view snapshots that one shard retains between the reads of a page. Used on the shard's loop only. Coordinators release
+ * The view and base snapshots that one shard retains between the reads of a page. Used on the shard's loop only. Coordinators release
  * them, and otherwise they expire. At shutdown, the store closes them. See journal/page-snapshots.md.
  */
 final class RetainedSnapshots {
     static final int MAX_SNAPSHOT_COUNT = 4096;
 
-    /** Each narrowed snapshot has its own copy of its range's part of the write buffers. */
+    /** Narrowing a snapshot scans its range's part of the write buffers. The store limits the memory. */
     private static final int MAX_NARROWED_COUNT = 4;
 
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);

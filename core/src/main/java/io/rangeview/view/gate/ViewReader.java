@@ -114,8 +114,7 @@ public final class ViewReader {
         GatedRead read = new GatedRead(
                 request, viewRange, requiredAgeNanos, ProbeStamp.readClock(clock), deadlineNanos, callback);
         if (!request.snapshotIds().isEmpty()) {
-            ViewSnapshot snapshot =
-                    retainedSnapshots.renewSnapshot(request.snapshotIds().getFirst());
+            ViewSnapshot snapshot = renewSnapshot(request.snapshotIds().getFirst());
             submitRead(
                     read,
                     throttledRead -> new ReadOutcome(readRetainedSnapshot(request, snapshot, throttledRead), null));
@@ -129,6 +128,10 @@ public final class ViewReader {
         } else {
             startRead(read);
         }
+    }
+
+    public @Nullable ViewSnapshot renewSnapshot(SnapshotId snapshotId) {
+        return retainedSnapshots.renewSnapshot(snapshotId);
     }
 
     public void releaseSnapshot(SnapshotId snapshotId) {
@@ -205,13 +208,22 @@ public final class ViewReader {
                     read.request().tableId(), read.viewRange(), String.valueOf(checkedRead.driftCause()));
             return Reply.createUnavailable("its replica has a damaged row");
         }
-        if (outcome.snapshot() == null || !(outcome.reply() instanceof Reply.Success success)) {
-            return outcome.reply();
+        return retainSnapshot(read.viewRange(), outcome.snapshot(), outcome.reply());
+    }
+
+    /** Takes over {@code snapshot}, if any, and returns {@code reply} with its id. */
+    public Reply retainSnapshot(int range, @Nullable ViewSnapshot snapshot, Reply reply) {
+        if (snapshot == null) {
+            return reply;
         }
-        SnapshotId snapshotId = retainedSnapshots.retainSnapshot(read.viewRange(), outcome.snapshot());
+        SnapshotId snapshotId = retainedSnapshots.retainSnapshot(range, snapshot);
         if (snapshotId == null) {
             String cause = "its replica has " + RetainedSnapshots.MAX_SNAPSHOT_COUNT + " snapshots of unfinished pages";
             return new Reply.Retry(new RequestException(RequestException.Kind.OVERLOADED, cause), ShardRuntime.NO_NODE);
+        }
+        if (!(reply instanceof Reply.Success success)) {
+            releaseSnapshot(snapshotId);
+            return reply;
         }
         return new Reply.Success(requireNonNull(success.result()).withSnapshotIds(List.of(snapshotId)));
     }
@@ -219,9 +231,7 @@ public final class ViewReader {
     /** The snapshot passed the gate with the first read of the page. */
     private static Reply readRetainedSnapshot(
             ReadRequest request, @Nullable ViewSnapshot snapshot, ReadThrottle.Read throttledRead) {
-        ReadResult result = snapshot == null
-                ? null
-                : snapshot.readRows(request.keys(), rows -> throttledRead.readRows(rows, request, List.of()));
+        ReadResult result = snapshot == null ? null : snapshot.readRows(request, throttledRead);
         if (result == null) {
             return new Reply.Failure(new RequestException(
                     RequestException.Kind.UNAVAILABLE,
@@ -247,7 +257,8 @@ public final class ViewReader {
                     List<String> warnings = isProvenAfterArrival ? List.of() : createWarnings(read, status);
                     ReadResult result = throttledRead.readRows(generations.maskHiddenRows(snapshot), request, warnings);
                     if (request.requiresRetention(result)) {
-                        retainedSnapshot = new ViewSnapshot(snapshot, generations, getRangeKeys(read));
+                        retainedSnapshot =
+                                new ViewSnapshot(snapshot, getRangeKeys(read), createPageReader(generations));
                     }
                     return new ReadOutcome(new Reply.Success(result), retainedSnapshot);
                 }
@@ -257,6 +268,10 @@ public final class ViewReader {
                 }
             }
         }
+    }
+
+    private static ViewSnapshot.PageReader createPageReader(ViewGenerations generations) {
+        return (snapshot, _, request, read) -> read.readRows(generations.maskHiddenRows(snapshot), request, List.of());
     }
 
     /** The reads that another replica sheds for a few seconds would displace this one's rows for minutes. */

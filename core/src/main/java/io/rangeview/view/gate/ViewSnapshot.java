@@ -1,37 +1,46 @@
 package io.rangeview.view.gate;
 
+import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.StoreSnapshot;
-import io.rangeview.view.segment.ViewGenerations;
+import io.rangeview.table.read.ReadThrottle;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A store snapshot of one view range that has passed the gate, and serves several reads. The monitor prevents closing or
- * narrowing it during a read, so only workers may call the synchronized methods.
+ * A store snapshot of one view range that has passed the gate, or of base rows, that serves several reads. The monitor
+ * prevents closing or narrowing it during a read, so only workers may call the synchronized methods.
  */
-final class ViewSnapshot {
+public final class ViewSnapshot {
     private final StoreSnapshot snapshot;
-    private final ViewGenerations generations;
+    private final PageReader reader;
     private final KeyRange keys;
+    private boolean isNarrowed;
     private boolean isClosed;
 
-    /** Takes over {@code snapshot}. {@code keys} are those of the view range. */
-    ViewSnapshot(StoreSnapshot snapshot, ViewGenerations generations, KeyRange keys) {
+    /** Reads the visible rows of a snapshot, or returns null if it must not be used any more. */
+    @FunctionalInterface
+    public interface PageReader {
+        @Nullable
+        ReadResult readRows(StoreReader snapshot, boolean isNarrowed, ReadRequest request, ReadThrottle.Read read);
+    }
+
+    /** Takes over {@code snapshot}. {@code keys} include those of all later reads. */
+    public ViewSnapshot(StoreSnapshot snapshot, KeyRange keys, PageReader reader) {
         this.snapshot = snapshot;
-        this.generations = generations;
+        this.reader = reader;
         this.keys = keys;
     }
 
-    /** Returns the result of {@code reader}, or null if the snapshot is closed or does not cover {@code readKeys}. */
-    synchronized @Nullable ReadResult readRows(KeyRange readKeys, Function<StoreReader, ReadResult> reader) {
+    /** Returns the result of {@code request}, or null if the snapshot is closed or does not cover its keys. */
+    public synchronized @Nullable ReadResult readRows(ReadRequest request, ReadThrottle.Read read) {
+        KeyRange readKeys = request.keys();
         boolean isReadable = !isClosed && keys.intersect(readKeys).equals(readKeys);
-        return isReadable ? reader.apply(generations.maskHiddenRows(snapshot)) : null;
+        return isReadable ? reader.readRows(snapshot, isNarrowed, request, read) : null;
     }
 
     /** Never blocks. It must not be called once {@link #narrowToRange} may have started. */
@@ -39,14 +48,20 @@ final class ViewSnapshot {
         return snapshot.pinsObsoleteMemory();
     }
 
+    /** Closes the snapshot if the store has no memory for it. */
     synchronized void narrowToRange() {
         if (!isClosed) {
-            snapshot.narrowTo(Map.of(Family.ROWS, List.of(keys), Family.LARGE_CELLS, List.of(keys)));
+            isNarrowed = true;
+            if (!snapshot.tryRetainRanges(Map.of(Family.ROWS, List.of(keys), Family.LARGE_CELLS, List.of(keys)))) {
+                close();
+            }
         }
     }
 
     synchronized void close() {
-        isClosed = true;
-        snapshot.close();
+        if (!isClosed) {
+            isClosed = true;
+            snapshot.close();
+        }
     }
 }

@@ -11,13 +11,14 @@ import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.simulation.Simulator;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
+import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.buffer.RocksStores;
-import io.rangeview.testing.ExpectedFailure;
-import io.rangeview.view.segment.ViewGenerations;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -29,7 +30,6 @@ final class RetainedSnapshotMemoryTest {
     private static final int SNAPSHOT_COUNT = 4;
 
     @Test
-    @ExpectedFailure(message = "[bytes that the snapshots retain]")
     void snapshotsOfOneWriteBufferDoNotEachCopyIt(@TempDir Path directory) {
         Simulator simulator = new Simulator(1);
         SimulatedProcess process = new SimulatedProcess(
@@ -40,7 +40,7 @@ final class RetainedSnapshotMemoryTest {
             writeRows(store, ROW_COUNT);
             KeyRange keys = new KeyRange(new byte[] {0}, new byte[] {ROW_COUNT});
             List<ViewSnapshot> snapshots = Stream.generate(
-                            () -> new ViewSnapshot(store.openSnapshot(), ViewGenerations.NONE, keys))
+                            () -> new ViewSnapshot(store.openSnapshot(), keys, (_, _, _, _) -> null))
                     .limit(SNAPSHOT_COUNT)
                     .toList();
             List<SnapshotId> ids = snapshots.stream()
@@ -58,6 +58,27 @@ final class RetainedSnapshotMemoryTest {
                             - RetainedBytes.countArrayBytes(store))
                     .as("bytes that the snapshots retain")
                     .isLessThan(2L * ROW_COUNT * ROW_BYTES);
+        }
+    }
+
+    @Test
+    void retainsRetiredBuffersOnlyWithinTheLimitOfTheStore(@TempDir Path directory) {
+        try (RocksStores stores = RocksStores.open(directory, 128 << 20)) {
+            Store store = stores.getViewStore();
+            Map<Family, List<KeyRange>> ranges =
+                    Map.of(Family.ROWS, List.of(new KeyRange(new byte[] {0}, new byte[] {ROW_COUNT})));
+            List<StoreSnapshot> snapshots = new ArrayList<>();
+            while (snapshots.size() < 4) {
+                writeRows(store, ROW_COUNT);
+                snapshots.add(store.openSnapshot());
+                store.flush();
+            }
+
+            assertThat(snapshots.stream().limit(3).map(snapshot -> snapshot.tryRetainRanges(ranges)))
+                    .containsExactly(true, true, false);
+            assertThat(snapshots.getFirst().get(Family.ROWS, new byte[] {0})).hasSize(ROW_BYTES);
+            snapshots.getFirst().close();
+            assertThat(snapshots.get(2).tryRetainRanges(ranges)).isTrue();
         }
     }
 

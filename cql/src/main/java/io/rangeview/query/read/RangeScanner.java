@@ -5,6 +5,7 @@ import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.plan.Execution;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
+import io.rangeview.request.RequestException;
 import io.rangeview.request.SnapshotId;
 import io.rangeview.request.SnapshotRetention;
 import io.rangeview.schema.Column;
@@ -27,7 +28,7 @@ import java.util.concurrent.TimeUnit;
  * to one when it does not. The failure of a read that is never needed is ignored.
  *
  * <p>If an update can move a row within its view partition, all reads of one partition use the snapshots of the first. Otherwise
- * the scan could return that row twice, or miss it.
+ * the scan could return that row twice, or miss it. So do the reads of a base partition, which must not see half of a batch.
  *
  * <p>Only the completion of the oldest read resumes the scan, so it runs on one thread at a time without locks.
  */
@@ -43,15 +44,21 @@ final class RangeScanner {
     /** What all reads of one execution have in common. {@code startNanos} is on the monotonic clock. */
     record Source(CompiledSelect select, Execution execution, long startNanos) {}
 
+    /** @param isChained whether it takes the snapshots of an earlier pending read, which the scan may then discard */
     private record PendingRead(
-            ScanPosition position, CompletableFuture<ReadResult> future, boolean isReadAhead, long startNanos) {}
+            ScanPosition position,
+            CompletableFuture<ReadResult> future,
+            boolean isReadAhead,
+            boolean isChained,
+            long startNanos) {}
 
     private final Source source;
     private final List<KeyRange> ranges;
     private final RowSink sink;
     private final Deque<PendingRead> pendingReads = new ArrayDeque<>(1);
     private final CompletableFuture<Optional<ScanPosition>> completion = new CompletableFuture<>();
-    private final boolean canRowsMove;
+    private final boolean isBaseTable;
+    private final boolean needsSnapshots;
 
     /** The retained snapshots of the partition or token range that the sink is receiving. */
     private List<SnapshotId> snapshotIds = List.of();
@@ -63,7 +70,9 @@ final class RangeScanner {
         this.source = source;
         this.ranges = ranges;
         this.sink = sink;
-        this.canRowsMove = hasMutableClustering(source);
+        this.isBaseTable = source.select().table.view() == null;
+        this.needsSnapshots =
+                isBaseTable ? !source.select().table.clusteringKey().isEmpty() : hasMutableClustering(source);
     }
 
     /** Returns whether the table is a view with a clustering column outside the primary key of its base table. */
@@ -104,8 +113,10 @@ final class RangeScanner {
                     resumeAfter(oldestRead);
                     return;
                 }
-                if (oldestRead.isCompletedExceptionally()) {
-                    completion.completeExceptionally(oldestRead.exceptionNow());
+                if (hasOtherSnapshots(pendingReads.getFirst())) {
+                    continueRange(pendingReads.removeFirst().position());
+                } else if (oldestRead.isCompletedExceptionally()) {
+                    completion.completeExceptionally(classifyFailure(oldestRead.exceptionNow()));
                 } else {
                     handleResult(pendingReads.removeFirst(), oldestRead.resultNow());
                 }
@@ -113,10 +124,27 @@ final class RangeScanner {
         } catch (RuntimeException exception) {
             completion.completeExceptionally(exception);
         }
-        if (canRowsMove) {
+        if (needsSnapshots) {
             releaseUnusedSnapshots();
             releaseSnapshots();
         }
+    }
+
+    private boolean hasOtherSnapshots(PendingRead read) {
+        return read.isChained()
+                && (read.future().isCompletedExceptionally()
+                        || !read.future().resultNow().snapshotIds().equals(snapshotIds));
+    }
+
+    private Throwable classifyFailure(Throwable failure) {
+        if (isBaseTable
+                && !snapshotIds.isEmpty()
+                && failure instanceof RequestException cause
+                && (cause.getKind() == RequestException.Kind.UNAVAILABLE
+                        || cause.getKind() == RequestException.Kind.TIMEOUT)) {
+            return new LostSnapshotException(cause);
+        }
+        return failure;
     }
 
     private void releaseSnapshots() {
@@ -139,6 +167,9 @@ final class RangeScanner {
     private void handleResult(PendingRead read, ReadResult result) {
         ScanPosition position = read.position();
         boolean hasNewSnapshots = snapshotIds.isEmpty() && !result.snapshotIds().isEmpty();
+        if (isBaseTable && result.snapshotIds().isEmpty()) {
+            releaseSnapshots();
+        }
         snapshotIds = result.snapshotIds();
         if (hasNewSnapshots && read.isReadAhead() && getNowNanos() - read.startNanos() > MAX_READ_AHEAD_AGE_NANOS) {
             releaseSnapshots();
@@ -189,22 +220,26 @@ final class RangeScanner {
         windowSize = Math.min(windowSize * 2, maxWindowSize);
     }
 
-    /** Reads ahead, up to a key range that needs the snapshots of a pending read. */
+    /** Reads ahead. In a view, whose every bucket would retain a snapshot, it stops at a key range that needs a pending read's. */
     private void fillWindow(int finishedRangeIndex) {
         while (pendingReads.size() < windowSize && nextRangeIndex < ranges.size()) {
             boolean usesCurrentSnapshots = sharesSnapshots(finishedRangeIndex, nextRangeIndex);
-            if (!usesCurrentSnapshots && sharesSnapshots(nextRangeIndex - 1, nextRangeIndex)) {
+            boolean isChained = !usesCurrentSnapshots && sharesSnapshots(nextRangeIndex - 1, nextRangeIndex);
+            if (isChained && !isBaseTable) {
                 return;
             }
             ScanPosition position = new ScanPosition(nextRangeIndex, ranges.get(nextRangeIndex));
-            pendingReads.addLast(startRead(position, usesCurrentSnapshots ? snapshotIds : List.of(), true));
+            pendingReads.addLast(
+                    isChained
+                            ? startChainedRead(position)
+                            : startRead(position, usesCurrentSnapshots ? snapshotIds : List.of(), true));
             nextRangeIndex++;
         }
     }
 
     /** A restriction such as {@code IN} on a clustering column selects several key ranges of one partition. */
     private boolean sharesSnapshots(int rangeIndex, int laterRangeIndex) {
-        return canRowsMove && laterRangeIndex < ranges.size() && getToken(rangeIndex) == getToken(laterRangeIndex);
+        return needsSnapshots && laterRangeIndex < ranges.size() && getToken(rangeIndex) == getToken(laterRangeIndex);
     }
 
     private long getToken(int rangeIndex) {
@@ -216,6 +251,23 @@ final class RangeScanner {
     }
 
     private PendingRead startRead(ScanPosition position, List<SnapshotId> readSnapshotIds, boolean isReadAhead) {
+        ReadRequest request = createRequest(position, readSnapshotIds);
+        long startNanos = getNowNanos();
+        return new PendingRead(position, source.execution().database().read(request), isReadAhead, false, startNanos);
+    }
+
+    private PendingRead startChainedRead(ScanPosition position) {
+        ReadRequest request = createRequest(position, List.of());
+        CompletableFuture<ReadResult> future = pendingReads
+                .getLast()
+                .future()
+                .thenCompose(previous -> source.execution()
+                        .database()
+                        .read(request.withSnapshots(request.retention(), previous.snapshotIds())));
+        return new PendingRead(position, future, true, true, getNowNanos());
+    }
+
+    private ReadRequest createRequest(ScanPosition position, List<SnapshotId> readSnapshotIds) {
         Execution execution = source.execution();
         long nowNanos = getNowNanos();
         if (nowNanos - source.startNanos() > TIMEOUT_NANOS) {
@@ -235,11 +287,11 @@ final class RangeScanner {
         if (select.includesStaticOnlyRows) {
             request = request.withStaticOnlyRows();
         }
-        if (canRowsMove) {
+        if (needsSnapshots) {
             boolean hasLaterRange = sharesSnapshots(position.rangeIndex(), position.rangeIndex() + 1);
             request = request.withSnapshots(
                     hasLaterRange ? SnapshotRetention.ALWAYS : sink.getRetention(), readSnapshotIds);
         }
-        return new PendingRead(position, execution.database().read(request), isReadAhead, nowNanos);
+        return request;
     }
 }

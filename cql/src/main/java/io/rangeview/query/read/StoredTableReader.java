@@ -10,12 +10,30 @@ import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a base table or view as a list of key ranges, one page at a time. */
 record StoredTableReader(CompiledSelect select) {
+    private static final int MAX_PAGE_RESTART_COUNT = 2;
+
     CompletableFuture<QueryResult> readPage(Execution execution) {
+        return readPage(execution, MAX_PAGE_RESTART_COUNT);
+    }
+
+    private CompletableFuture<QueryResult> readPage(Execution execution, int remainingRestartCount) {
+        return startPage(execution).exceptionallyCompose(failure -> {
+            if (!(failure.getCause() instanceof LostSnapshotException loss)) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            return remainingRestartCount > 0
+                    ? readPage(execution, remainingRestartCount - 1)
+                    : CompletableFuture.failedFuture(Objects.requireNonNull(loss.getCause()));
+        });
+    }
+
+    private CompletableFuture<QueryResult> startPage(Execution execution) {
         byte[] encodedState = execution.options().pagingState();
         PagingState state = encodedState == null ? null : PagingState.decodeState(encodedState, select.table);
         KeyRestrictions keys = select.restrictions.keys();
