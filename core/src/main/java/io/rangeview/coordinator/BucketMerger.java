@@ -8,6 +8,7 @@ import io.rangeview.request.SnapshotId;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.ViewBuckets;
+import io.rangeview.table.read.ReferencingResult;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -159,6 +160,21 @@ final class BucketMerger {
         List<SnapshotId> snapshotIds = results.stream()
                 .flatMap(result -> result.snapshotIds().stream())
                 .toList();
+        if (remainingKeys != null && !snapshotIds.isEmpty()) {
+            checkKeyChanges(remainingKeys);
+        }
         return new ReadResult(rowCount, rows.toByteArray(), remainingKeys, warnings, false, snapshotIds);
+    }
+
+    /** The next read finds rows by their old keys, so it would miss or repeat one that has moved across this result's end. */
+    private void checkKeyChanges(KeyRange remainingKeys) {
+        for (ReadResult result : results) {
+            for (ReadResult.KeyChange change : result.keyChanges()) {
+                if (remainingKeys.contains(ViewBuckets.toPlainKey(change.oldKey()))
+                        != remainingKeys.contains(ViewBuckets.toPlainKey(change.newKey()))) {
+                    throw ReferencingResult.createKeyChangeFailure();
+                }
+            }
+        }
     }
 }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasBaseReferences whether a selected value is in the base table. {@code rows} then holds the stored key and record
  *     of each view row, each with its length, and the coordinator resolves them
  * @param snapshotIds the retained snapshots from which the rows were read, one for each bucket, or empty. The caller releases them
+ * @param keyChanges the rows that got another key when the coordinator resolved their base references. They are not encoded
  */
 public record ReadResult(
         int rowCount,
@@ -23,15 +24,34 @@ public record ReadResult(
         @Nullable KeyRange remainingKeys,
         List<String> warnings,
         boolean hasBaseReferences,
-        List<SnapshotId> snapshotIds)
+        List<SnapshotId> snapshotIds,
+        List<KeyChange> keyChanges)
         implements Encodable {
+    /** The stored key of a row in the view's snapshot, and the one under which the result has it. */
+    public record KeyChange(byte[] oldKey, byte[] newKey) {}
+
+    /** Creates a result whose rows have their stored keys. */
+    public ReadResult(
+            int rowCount,
+            byte[] rows,
+            @Nullable KeyRange remainingKeys,
+            List<String> warnings,
+            boolean hasBaseReferences,
+            List<SnapshotId> snapshotIds) {
+        this(rowCount, rows, remainingKeys, warnings, hasBaseReferences, snapshotIds, List.of());
+    }
+
     /** Creates a result that holds all its values. */
     public ReadResult(int rowCount, byte[] rows, @Nullable KeyRange remainingKeys, List<String> warnings) {
         this(rowCount, rows, remainingKeys, warnings, false, List.of());
     }
 
     public ReadResult withSnapshotIds(List<SnapshotId> newSnapshotIds) {
-        return new ReadResult(rowCount, rows, remainingKeys, warnings, hasBaseReferences, newSnapshotIds);
+        return new ReadResult(rowCount, rows, remainingKeys, warnings, hasBaseReferences, newSnapshotIds, keyChanges);
+    }
+
+    public ReadResult withKeyChanges(List<KeyChange> newKeyChanges) {
+        return new ReadResult(rowCount, rows, remainingKeys, warnings, hasBaseReferences, snapshotIds, newKeyChanges);
     }
 
     @Override

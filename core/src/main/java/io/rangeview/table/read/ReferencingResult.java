@@ -68,6 +68,7 @@ public final class ReferencingResult {
     public ReadResult buildResult() {
         KeyRange remainingKeys = result.remainingKeys();
         List<ProjectedRow> projectedRows = new ArrayList<>(rows.size());
+        List<ReadResult.KeyChange> keyChanges = new ArrayList<>();
         for (ReferencingRow row : rows) {
             if (!row.isResolved()) {
                 remainingKeys = getKeysFrom(row.getKey());
@@ -76,20 +77,30 @@ public final class ReferencingResult {
             ProjectedRow projectedRow = row.projectRow();
             if (projectedRow != null) {
                 projectedRows.add(projectedRow);
+                if (!Arrays.equals(row.getKey(), projectedRow.key())) {
+                    keyChanges.add(new ReadResult.KeyChange(row.getKey(), projectedRow.key()));
+                }
             }
         }
         if (!result.snapshotIds().isEmpty()) {
             checkRowsAreCovered(projectedRows, remainingKeys);
         }
-        return encodeResult(projectedRows, remainingKeys).withSnapshotIds(result.snapshotIds());
+        return encodeResult(projectedRows, remainingKeys)
+                .withSnapshotIds(result.snapshotIds())
+                .withKeyChanges(keyChanges);
+    }
+
+    /** Returns the failure for a row whose new key belongs to another read of the retained snapshot than its old key. */
+    public static RequestException createKeyChangeFailure() {
+        return new RequestException(
+                RequestException.Kind.UNAVAILABLE,
+                "A row's clustering key and referenced value have changed since the view snapshot of this page; retry the read");
     }
 
     private void checkRowsAreCovered(List<ProjectedRow> projectedRows, @Nullable KeyRange remainingKeys) {
         for (ProjectedRow row : projectedRows) {
             if (!request.keys().contains(row.key()) || (remainingKeys != null && remainingKeys.contains(row.key()))) {
-                throw new RequestException(
-                        RequestException.Kind.UNAVAILABLE,
-                        "A row's clustering key and referenced value have changed since the view snapshot of this page; retry the read");
+                throw createKeyChangeFailure();
             }
         }
     }

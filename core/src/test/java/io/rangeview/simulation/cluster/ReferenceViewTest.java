@@ -9,6 +9,7 @@ import io.rangeview.cluster.job.JobKind;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RowOperation;
+import io.rangeview.request.SnapshotRetention;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.KeyRange;
@@ -32,6 +33,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads of views that reference large cells. Most tests stop the feeds, so that base rows are newer than their view rows. */
@@ -119,6 +121,29 @@ final class ReferenceViewTest {
                 .isEqualTo(IntStream.range(0, ROW_COUNT)
                         .mapToObj(id -> createRow(id, ROW_COUNT + id, MANIFEST_BYTES))
                         .toList());
+    }
+
+    /** Each bucket returns ten rows, so the moved row stays within its own bucket's result. */
+    @ParameterizedTest(name = "row {0} gets version {1}")
+    @CsvSource({"0, 12, true", "12, 0, true", "0, 5, false"})
+    void failsAReadOfRetainedBucketsOnlyIfARowHasMovedAcrossItsEnd(int id, int version, boolean isRefused) {
+        Table view = createStaleView(3);
+        writeRows(id, id + 1, HOT_DRIVER, _ -> version, MANIFEST_BYTES);
+        cluster.runFor(Duration.ofSeconds(1));
+        ReadRequest request = ModelRow.createRequest(view, 0, getPartitionKeys(view), false, 10, false)
+                .withSnapshots(SnapshotRetention.IF_KEYS_REMAIN, List.of());
+
+        CompletableFuture<ReadResult> read =
+                cluster.call(cluster.getMachine(0), node -> node.getDatabase().read(request));
+
+        if (isRefused) {
+            assertThatThrownBy(() -> cluster.waitFor(read))
+                    .hasMessageContaining("have changed since the view snapshot");
+        } else {
+            assertThat(ModelRow.decodeRows(view, cluster.waitFor(read)))
+                    .hasSize(10)
+                    .contains(createRow(id, version, MANIFEST_BYTES));
+        }
     }
 
     @Test
