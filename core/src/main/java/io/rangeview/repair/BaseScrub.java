@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One scan of a base replica's stored rows. They are clean if they match the replica's table digests and its delta
  * chain, which covers every change of those digests, matches another voter's. The scan also yields the segment digests,
- * and on the leader it proposes the purge of expired tombstones.
+ * and on the leader it proposes the purge of expired tombstones. It reads the change log too, so that a
+ * snapshot is not the first to meet its damage.
  */
 final class BaseScrub {
     private final ShardRuntime runtime;
@@ -106,17 +107,20 @@ final class BaseScrub {
         long startBytes = scan.getScannedBytes();
         int chunkBytes = pacer.getChunkBytes();
         runtime.backgroundWorkers()
-                .submit(() -> CheckedRead.run(() -> scan.scanChunk(chunkBytes, visitor)), hasMore -> {
-                    purgeTombstones();
-                    pacer.paceChunk(scan.getScannedBytes() - startBytes, () -> {
-                        if (Boolean.TRUE.equals(hasMore.value()) && !replica.isClosed()) {
-                            readChunk(scan, digests, callback);
-                        } else {
-                            scan.close();
-                            finishScan(scan.getState(), hasMore.driftCause(), callback);
-                        }
-                    });
-                });
+                .submit(
+                        () -> CheckedRead.run(
+                                () -> scan.scanChunk(chunkBytes, visitor) || scan.scanChangeLog(chunkBytes)),
+                        hasMore -> {
+                            purgeTombstones();
+                            pacer.paceChunk(scan.getScannedBytes() - startBytes, () -> {
+                                if (Boolean.TRUE.equals(hasMore.value()) && !replica.isClosed()) {
+                                    readChunk(scan, digests, callback);
+                                } else {
+                                    scan.close();
+                                    finishScan(scan.getState(), hasMore.driftCause(), callback);
+                                }
+                            });
+                        });
     }
 
     private void addViewRows(RangeSchema schema, byte[] key, BaseRow row, ValueLoader loader, SegmentDigests digests) {

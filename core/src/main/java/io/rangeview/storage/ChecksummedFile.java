@@ -33,7 +33,10 @@ public final class ChecksummedFile implements DurableFile {
         } catch (NoSuchFileException _) {
             return null;
         } catch (IOException exception) {
-            throw new StorageException("cannot read " + path + ": " + exception, exception);
+            String message = "cannot read " + path + ": " + exception;
+            throw CorruptionException.isUnreadableSector(exception)
+                    ? new CorruptionException(message, exception)
+                    : new StorageException(message, exception);
         }
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
         int checksumOffset = bytes.length - Integer.BYTES;

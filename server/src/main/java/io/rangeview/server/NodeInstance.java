@@ -19,12 +19,14 @@ import io.rangeview.runtime.netty.FailStop;
 import io.rangeview.runtime.netty.NettyEventLoop;
 import io.rangeview.runtime.netty.NettyRuntime;
 import io.rangeview.runtime.netty.SocketProvider;
+import io.rangeview.schema.RangeLayout;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.ClusterDirectory;
 import io.rangeview.server.directory.DataDirectory;
 import io.rangeview.server.directory.NodeIdentity;
 import io.rangeview.server.directory.OriginalCluster;
+import io.rangeview.server.directory.StoreRecovery;
 import io.rangeview.server.security.NodeNames;
 import io.rangeview.server.security.NodeSecurity;
 import io.rangeview.transport.netty.InternodeServer;
@@ -81,6 +83,9 @@ final class NodeInstance {
             if (reason instanceof StopReason.UntrustedData(String detail)) {
                 LOGGER.error("This node cannot trust its data and stops serving it: {}", detail);
                 directory.markUntrusted(detail);
+            } else if (reason instanceof StopReason.DamagedStore damage) {
+                LOGGER.error("This node restarts to replace a damaged store: {}", damage.detail());
+                StoreRecovery.markDamaged(damage.storeDirectory(), damage.detail());
             }
         } finally {
             closeResources();
@@ -112,6 +117,11 @@ final class NodeInstance {
                 clusterIdentity.clusterName(),
                 configuration.address().getHostAddress(),
                 BuildVersion.readVersion());
+        new StoreRecovery(directory.getPath())
+                .replaceDamagedStores(
+                        new RangeLayout(clusterIdentity.rangeCount()),
+                        configuration.memory().getStoreBytes(),
+                        stopSignal::isDone);
         NodeStorage storage = addResource(NodeStorage.startOpening(directory, configuration.memory()));
         NodeSecurity security = configuration.requiresCredentials() ? createSecurity() : null;
         NettyRuntime runtime = new NettyRuntime(

@@ -12,7 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs one node until it stops for good. It holds the lock of the data directory throughout. When the data cannot be
- * trusted, it sets the data aside and starts a new {@link NodeInstance} with a new id in the same process.
+ * trusted, it sets the data aside and starts a new {@link NodeInstance} with a new id in the same process. After damage to
+ * one store, the new instance keeps the id.
  */
 public final class NodeSupervisor {
     public static final int EXIT_STOPPED = 0;
@@ -62,15 +63,17 @@ public final class NodeSupervisor {
             NodeInstance instance = new NodeInstance(configuration, identity, directory);
             externalStop.thenAccept(instance::requestStop);
             StopReason reason = instance.runUntilStopped();
-            if (!(reason instanceof StopReason.UntrustedData(String detail))) {
+            if (!(reason instanceof StopReason.UntrustedData || reason instanceof StopReason.DamagedStore)) {
                 return reason;
             }
             shortRunCount = System.nanoTime() - startNanos < SHORT_RUN_DURATION.toNanos() ? shortRunCount + 1 : 1;
             if (!instance.isClosedCompletely() || externalStop.isDone() || shortRunCount > MAX_SHORT_RUN_COUNT) {
                 return reason;
             }
-            Path target = directory.setDataAside(detail);
-            LOGGER.warn("Moved the untrusted data to {}; joining the cluster as an empty node", target);
+            if (reason instanceof StopReason.UntrustedData(String detail)) {
+                Path target = directory.setDataAside(detail);
+                LOGGER.warn("Moved the untrusted data to {}; joining the cluster as an empty node", target);
+            }
         }
     }
 
@@ -81,6 +84,8 @@ public final class NodeSupervisor {
                 LOGGER.info("Stopped, because an operator removed this node; empty its data directory to join again");
             case StopReason.UntrustedData(String detail) ->
                 LOGGER.error("Stopped; check the disk. The next start sets the data aside, because {}", detail);
+            case StopReason.DamagedStore damage ->
+                LOGGER.error("Stopped; check the disk. The next start replaces a store, because {}", damage.detail());
             case StopReason.FullDisk(String detail) ->
                 LOGGER.error(
                         "Stopped, because the disk of {} is full. No acknowledged write is lost; free some space and"
@@ -93,7 +98,8 @@ public final class NodeSupervisor {
         return switch (reason) {
             case StopReason.Requested _, StopReason.Removed _ -> EXIT_STOPPED;
             case StopReason.InvalidConfiguration _ -> EXIT_INVALID_CONFIGURATION;
-            case StopReason.UntrustedData _, StopReason.FullDisk _, StopReason.Failure _ -> EXIT_FAILURE;
+            case StopReason.UntrustedData _, StopReason.DamagedStore _, StopReason.FullDisk _, StopReason.Failure _ ->
+                EXIT_FAILURE;
         };
     }
 }

@@ -2,6 +2,7 @@ package io.rangeview.server;
 
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.storage.CorruptionException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,6 +16,9 @@ public sealed interface StopReason {
 
     /** The data is damaged or old, or its node id is no longer a member. Peers must replace it. */
     record UntrustedData(String detail) implements StopReason {}
+
+    /** One store is damaged. The node replaces it, and keeps its id and its other data. */
+    record DamagedStore(Path storeDirectory, String detail) implements StopReason {}
 
     /** The data is intact, and the node can continue when the disk has free space. */
     record FullDisk(String detail) implements StopReason {}
@@ -37,8 +41,10 @@ public sealed interface StopReason {
             }
         }
         for (Throwable cause : causes) {
-            if (cause instanceof CorruptionException) {
-                return new UntrustedData(String.valueOf(cause.getMessage()));
+            if (cause instanceof CorruptionException corruption) {
+                String detail = String.valueOf(cause.getMessage());
+                Path storeDirectory = corruption.getStoreDirectory();
+                return storeDirectory == null ? new UntrustedData(detail) : new DamagedStore(storeDirectory, detail);
             }
             if (cause instanceof ConfigurationException) {
                 return new InvalidConfiguration(String.valueOf(cause.getMessage()));

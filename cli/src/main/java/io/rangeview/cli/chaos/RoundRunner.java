@@ -134,12 +134,21 @@ final class RoundRunner {
             long nodeId = diskFaults.getUntrustedNodeId().getAsLong();
             boolean isReplaced =
                     cluster.createClient().getStatus().nodes().stream().noneMatch(node -> node.id() == nodeId);
+            boolean isStoreReplaced = !DataFiles.listEntries(
+                            context.victim().getDataDirectory(), "set-aside-(base|view)-\\d+")
+                    .isEmpty();
+            boolean isStoreFault =
+                    fault == Fault.CORRUPT_SST || fault == Fault.CORRUPT_BLOB || fault == Fault.DELETE_SST;
             timeline.checkPromise(
-                    Promise.RECOVERY, isReplaced, context.getVictimName() + " has a new identity: " + isReplaced);
+                    Promise.RECOVERY,
+                    isReplaced || (isStoreFault && isStoreReplaced),
+                    context.getVictimName() + " has a new identity: " + isReplaced + ", a new store: "
+                            + isStoreReplaced);
         }
         for (LocalNode node : cluster.getNodes()) {
-            for (Path directory : DataFiles.listEntries(node.getDataDirectory(), "set-aside-\\d+")) {
-                String reason = Files.readString(directory.resolve("untrusted"));
+            for (Path directory : DataFiles.listEntries(node.getDataDirectory(), "set-aside-.*")) {
+                String reason = Files.readString(
+                        DataFiles.listEntries(directory, "untrusted|damaged").getFirst());
                 boolean isDamaged = node.equals(context.victim())
                         && diskFaults.getUntrustedNodeId().isPresent();
                 timeline.checkPromise(

@@ -21,7 +21,8 @@ record BlobFile(int number, Path path, long byteCount, NativeFile content, Shari
         byte[] record = content.readBytes(reference.offset(), reference.length());
         byte[] value = record == null ? null : extractValue(record, key, reference);
         if (value == null) {
-            throw new CorruptionException("the record at offset " + reference.offset() + " of " + path + " is damaged");
+            throw new CorruptionException("the record at offset " + reference.offset() + " of " + path + " is damaged")
+                    .confineToStore(path.getParent());
         }
         return value;
     }

@@ -108,7 +108,7 @@ final class BlobFiles implements AutoCloseable {
     BlobFile getFile(int number) {
         BlobFile file = findFile(number);
         if (file == null) {
-            throw new CorruptionException(getPath(number) + " is missing");
+            throw new CorruptionException(getPath(number) + " is missing").confineToStore(directory);
         }
         return file;
     }

@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.rangeview.runtime.OperatingSystem;
+import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.StorageException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class NativeFile implements AutoCloseable {
     private static final int O_RDONLY = 0;
     private static final int EINTR = 4;
+    private static final int EIO = 5;
     private static final int POSIX_FADV_RANDOM = 1;
     private static final int POSIX_FADV_WILLNEED = 3;
     private static final int SYNC_FILE_RANGE_WAIT_BEFORE = 1;
@@ -78,6 +80,10 @@ final class NativeFile implements AutoCloseable {
                     return null;
                 } else if (byteCount > 0) {
                     rest = rest.asSlice(byteCount);
+                } else if (callState.get(JAVA_INT, ERRNO_OFFSET) == EIO) {
+                    throw new CorruptionException(
+                                    length + " bytes at offset " + offset + " of " + path + " are unreadable")
+                            .confineToStore(path.getParent());
                 } else if (callState.get(JAVA_INT, ERRNO_OFFSET) != EINTR) {
                     throw createFailure("read", callState);
                 }

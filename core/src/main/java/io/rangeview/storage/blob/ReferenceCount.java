@@ -39,7 +39,8 @@ final class ReferenceCount {
             countsByFile.put(reference.fileNumber(), count);
         }
         if ((long) reference.offset() + reference.length() > count.file.byteCount()) {
-            throw new CorruptionException(count.file.path() + " is truncated to " + count.file.byteCount() + " bytes");
+            throw new CorruptionException(count.file.path() + " is truncated to " + count.file.byteCount() + " bytes")
+                    .confineToStore(count.file.path().getParent());
         }
         if (reference.kind() != BlobReference.Kind.FORMAT_2 && count.liveRecords.get(reference.recordIndex())) {
             duplicateBytes += reference.length();

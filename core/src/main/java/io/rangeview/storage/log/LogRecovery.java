@@ -78,7 +78,14 @@ final class LogRecovery {
         if (segment.capacity() < size) {
             segment = ByteBuffer.allocate(size);
         }
-        file.read(0, segment.array(), size);
+        try {
+            file.read(0, segment.array(), size);
+        } catch (IOException exception) {
+            if (CorruptionException.isUnreadableSector(exception)) {
+                throw new CorruptionException("log segment " + sequence + " is unreadable: " + exception, exception);
+            }
+            throw exception;
+        }
         segment.limit(size);
     }
 

@@ -21,8 +21,11 @@ final class RocksErrors {
         boolean isFileMissing = detail.contains("No such file or directory")
                 || detail.contains("does not exist")
                 || detail.contains("Column family not found");
-        if (isFileMissing || (status != null && status.getCode() == Status.Code.Corruption)) {
-            return new CorruptionException("the store in " + directory + " is damaged: " + detail, exception);
+        boolean isUnreadable = (detail.contains("While pread") || detail.contains("While reading"))
+                && CorruptionException.isUnreadableSector(exception);
+        if (isFileMissing || isUnreadable || (status != null && status.getCode() == Status.Code.Corruption)) {
+            return new CorruptionException("the store in " + directory + " is damaged: " + detail, exception)
+                    .confineToStore(directory);
         }
         return new StorageException("the store in " + directory + " failed: " + detail, exception);
     }

@@ -240,6 +240,8 @@ public final class RocksStore implements StoreReader, AutoCloseable {
             return opened;
         } catch (RocksDBException exception) {
             throw RocksErrors.translate(directory, exception);
+        } catch (CorruptionException exception) {
+            throw exception.confineToStore(directory);
         } catch (IOException exception) {
             throw new StorageException("cannot create " + directory + ": " + exception, exception);
         }

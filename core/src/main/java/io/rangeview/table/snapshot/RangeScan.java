@@ -3,10 +3,12 @@ package io.rangeview.table.snapshot;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
+import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.changelog.ChangeLog;
+import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
@@ -33,6 +35,7 @@ public final class RangeScan implements AutoCloseable {
     private byte[] startKey = new byte[0];
     private long tableDigest;
     private long scannedBytes;
+    private long nextChangeLogIndex;
 
     /** Receives each record, deleted rows and partition headers included. {@code loader} is valid only during the call. */
     @FunctionalInterface
@@ -101,6 +104,22 @@ public final class RangeScan implements AutoCloseable {
             }
             closeRows();
             finishTable(tableId);
+        }
+        return false;
+    }
+
+    /** Reads about {@code maxBytes} more of the change log, so that the store checks them, and returns whether more remain. */
+    public boolean scanChangeLog(long maxBytes) {
+        long endBytes = scannedBytes + maxBytes;
+        try (StoreIterator records = getChangeLog().openIterator(nextChangeLogIndex, false)) {
+            while (records.next()) {
+                scannedBytes += records.getValue().length;
+                if (scannedBytes >= endBytes) {
+                    nextChangeLogIndex =
+                            ChangeLogRecord.decode(records.getValue()).getLastIndex() + 1;
+                    return true;
+                }
+            }
         }
         return false;
     }

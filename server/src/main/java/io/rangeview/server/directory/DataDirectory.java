@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * identity      {@link NodeIdentity}
  * metadata      the cluster metadata that this node has published
  * log/          the Raft log
- * base/, view/  the two stores
+ * base/, view/  the two stores; see also {@link StoreRecovery}
  * untrusted     the reason why the entries above must not be used again
  * set-aside-N/  the entries of an earlier identity; only the operator deletes them
  * </pre>
@@ -48,7 +48,7 @@ public final class DataDirectory implements AutoCloseable {
     private static final String METADATA_FILE = "metadata";
     private static final String UNTRUSTED_FILE = "untrusted";
     private static final String LOG_DIRECTORY = "log";
-    private static final List<String> DATA_SUBDIRECTORIES = List.of(LOG_DIRECTORY, "base", "view");
+    private static final List<String> REQUIRED_SUBDIRECTORIES = List.of(LOG_DIRECTORY, "base");
     private static final List<String> NODE_ENTRIES =
             List.of(IDENTITY_FILE, METADATA_FILE, LOG_DIRECTORY, "base", "view");
 
@@ -151,7 +151,8 @@ public final class DataDirectory implements AutoCloseable {
                         + identity.clusterId() + ", but cluster_directory describes cluster " + clusterId);
             }
             if (identity.hasStarted()) {
-                DATA_SUBDIRECTORIES.forEach(this::checkEntryExists);
+                new StoreRecovery(path).installSalvagedStore();
+                REQUIRED_SUBDIRECTORIES.forEach(this::checkEntryExists);
             }
             if (!Arrays.equals(storedBytes, identity.toBytes())) {
                 writeFile(IDENTITY_FILE, identity.toBytes());

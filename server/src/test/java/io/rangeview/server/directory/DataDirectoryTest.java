@@ -109,10 +109,31 @@ class DataDirectoryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"identity", "log", "base", "view"})
+    @ValueSource(strings = {"identity", "log", "base"})
     void distrustsADirectoryWithAMissingEntry(String name) throws IOException {
         Files.delete(path.resolve(name));
         assertThatThrownBy(() -> directory.loadIdentity(CLUSTER_ID)).isInstanceOf(CorruptionException.class);
+    }
+
+    @Test
+    void keepsItsIdentityWithoutAViewStore() throws IOException {
+        Files.delete(path.resolve("view"));
+
+        assertThat(directory.loadIdentity(CLUSTER_ID).nodeId()).isEqualTo(founder.nodeId());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void installsASalvagedBaseStoreAfterACrash(boolean isDamagedStoreMoved) throws IOException {
+        StoreRecovery.markDamaged(path.resolve("base"), "bad checksum");
+        Files.createFile(Files.createDirectory(path.resolve("salvaged-base")).resolve("CURRENT"));
+        if (isDamagedStoreMoved) {
+            Files.move(path.resolve("base"), path.resolve("set-aside-base-1"));
+        }
+
+        assertThat(directory.loadIdentity(CLUSTER_ID).nodeId()).isEqualTo(founder.nodeId());
+        assertThat(path.resolve("base").toFile().list()).containsExactly("CURRENT");
+        assertThat(path.resolve("set-aside-base-1/damaged")).hasContent("bad checksum");
     }
 
     @Test

@@ -1,0 +1,139 @@
+package io.rangeview.table.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.codec.DecodingException;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.storage.CorruptionException;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.Scan;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.StoreReader;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.table.apply.RangeState;
+import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.changelog.RangeKeyspace.StateRecord;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies what is readable of one base range from a damaged store to an empty one. It keeps the change log after its last damaged
+ * record. A range that has lost rows, or the records that its checkpoint needs, gets a restore marker. It blocks on the disk.
+ */
+public final class RangeSalvage {
+    private static final int WRITE_BYTES = 1 << 20;
+
+    private final StoreReader source;
+    private final Consumer<WriteSet> target;
+    private final RangeKeyspace keyspace;
+    private WriteSet writes = new WriteSet();
+    private long copiedRecordCount;
+    private boolean isIntact = true;
+
+    public RangeSalvage(StoreReader source, Consumer<WriteSet> target, RangeKeyspace keyspace) {
+        this.source = source;
+        this.target = target;
+        this.keyspace = keyspace;
+    }
+
+    /**
+     * Returns false if the copy lacks rows or state, so that a snapshot must replace it.
+     *
+     * @throws CorruptionException if a state record is unreadable, without which the replica cannot resume its Raft log
+     */
+    public boolean copyRange() {
+        copyStateRecord(StateRecord.RESTORE_MARKER);
+        byte[] checkpoint = copyStateRecord(StateRecord.CHECKPOINT);
+        byte[] encodedSchema = copyStateRecord(StateRecord.SCHEMA);
+        if (checkpoint != null && encodedSchema != null) {
+            copyContent(RangeState.decode(keyspace, checkpoint, encodedSchema));
+        }
+        target.accept(writes);
+        return isIntact;
+    }
+
+    private void copyContent(RangeState checkpointState) {
+        RangeState state = checkpointState;
+        try {
+            state = requireNonNull(RangeState.load(source, keyspace));
+        } catch (CorruptionException | DecodingException _) {
+            isIntact = false;
+        }
+        if (isIntact) {
+            copyChangeLog();
+        }
+
+        for (int tableId : state.getSchema().listBaseTableIds()) {
+            for (Family family : List.of(Family.ROWS, Family.LARGE_CELLS)) {
+                copyRecords(family, keyspace.getRowKeys(tableId));
+            }
+        }
+        if (!isIntact) {
+            new StoredRange(state.getEpoch(), state.getPosition(), null).writeRestoreMarker(keyspace, writes);
+        }
+    }
+
+    private void copyChangeLog() {
+        KeyRange keys = keyspace.getChangeLogKeys(0);
+        long previousRecordCount = copiedRecordCount;
+        boolean isWhole = copyUntilFailure(Family.CHANGE_LOG, new Scan(keys.start(), keys.end(), true, false)) == null;
+        // Readers take the applied index from the last record.
+        isIntact &= isWhole || copiedRecordCount > previousRecordCount;
+    }
+
+    /** A bulk scan reads ahead, and so fails early. Exact scans then approach the damage from both sides. */
+    private void copyRecords(Family family, KeyRange keys) {
+        Scan remainder = copyUntilFailure(family, new Scan(keys.start(), keys.end(), false, true));
+        for (boolean isReversed : List.of(false, true)) {
+            if (remainder != null) {
+                remainder = copyUntilFailure(family, new Scan(remainder.start(), remainder.end(), isReversed, false));
+            }
+        }
+        isIntact &= remainder == null;
+    }
+
+    /** Returns the part of {@code scan} that was not reached, or null. */
+    private @Nullable Scan copyUntilFailure(Family family, Scan scan) {
+        Scan remainder = scan;
+        try (StoreIterator records =
+                source.openIterator(family, scan.start(), scan.end(), scan.isReversed(), scan.isBulkScan())) {
+            while (records.next()) {
+                byte[] key = records.getKey();
+                byte[] value = scan.isBulkScan() ? records.getValue() : readValueIfIntact(records);
+                addRecord(family, key, value);
+                remainder = scan.continueAfter(key);
+            }
+            return null;
+        } catch (CorruptionException _) {
+            return remainder;
+        }
+    }
+
+    private byte @Nullable [] readValueIfIntact(StoreIterator records) {
+        try {
+            return records.getValue();
+        } catch (CorruptionException _) {
+            isIntact = false;
+            return null;
+        }
+    }
+
+    private byte @Nullable [] copyStateRecord(StateRecord record) {
+        byte[] value = source.get(Family.STATE, keyspace.getStateKey(record));
+        addRecord(Family.STATE, keyspace.getStateKey(record), value);
+        return value;
+    }
+
+    private void addRecord(Family family, byte[] key, byte @Nullable [] value) {
+        if (value == null) {
+            return;
+        }
+        writes.put(family, key, value);
+        copiedRecordCount++;
+        if (writes.getByteCount() >= WRITE_BYTES) {
+            target.accept(writes);
+            writes = new WriteSet();
+        }
+    }
+}

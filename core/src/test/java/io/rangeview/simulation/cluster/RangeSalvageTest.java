@@ -1,0 +1,125 @@
+package io.rangeview.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.simulation.SimulatedStore;
+import io.rangeview.storage.CorruptionException;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.StoreReader;
+import io.rangeview.table.apply.RangeState;
+import io.rangeview.table.changelog.ChangeLog;
+import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.replica.RangeSalvage;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One record of a replica's store is unreadable. */
+final class RangeSalvageTest {
+    private static final int ROW_COUNT = 20;
+
+    private final ShipmentCluster cluster = new ShipmentCluster(1, 3, 1);
+    private final SimulatedStore source = cluster.getMachine(0).getDisk().getBaseStore();
+    private final SimulatedStore target = new SimulatedStore(new SplittableRandom(1));
+    private final RangeKeyspace keyspace =
+            new RangeKeyspace(cluster.getMachine(0).getMetadata().getLayout(), 0);
+
+    @BeforeEach
+    void writeRows() {
+        cluster.writeRows(cluster.getMachine(0), ROW_COUNT, 1, 2_000);
+        cluster.writeRows(cluster.getMachine(0), ROW_COUNT, 2, 2_000);
+        cluster.waitUntilHealthy();
+    }
+
+    @Test
+    void anOldChangeLogRecordCostsOnlyItself() {
+        assertThat(salvageWithout(Family.CHANGE_LOG, 0)).isTrue();
+
+        assertThat(listKeys(target, Family.ROWS)).hasSize(ROW_COUNT);
+        assertThat(RangeState.load(target, keyspace).encodeCheckpoint())
+                .isEqualTo(RangeState.load(source, keyspace).encodeCheckpoint());
+        assertThat(new ChangeLog(target, keyspace).visitEntries(0, (_, _) -> true))
+                .isFalse();
+    }
+
+    @Test
+    void aRecordAfterTheCheckpointKeepsTheRowsAndRequiresASnapshot() {
+        assertThat(salvageWithout(
+                        Family.CHANGE_LOG, listKeys(source, Family.CHANGE_LOG).size() - 1))
+                .isFalse();
+
+        assertThat(listKeys(target, Family.ROWS)).hasSize(ROW_COUNT);
+        assertRestoreMarkerExists();
+    }
+
+    @Test
+    void aRowKeepsThoseOnBothSidesAndRequiresASnapshot() {
+        assertThat(salvageWithout(Family.ROWS, ROW_COUNT / 2)).isFalse();
+
+        assertThat(listKeys(target, Family.ROWS)).hasSize(ROW_COUNT - 1);
+        assertRestoreMarkerExists();
+    }
+
+    private void assertRestoreMarkerExists() {
+        assertThat(target.get(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.RESTORE_MARKER)))
+                .isNotNull();
+    }
+
+    private boolean salvageWithout(Family family, int recordIndex) {
+        StoreReader damaged = new DamagedReader(source, listKeys(source, family).get(recordIndex));
+        return new RangeSalvage(damaged, target::write, keyspace).copyRange();
+    }
+
+    private static List<byte[]> listKeys(StoreReader store, Family family) {
+        List<byte[]> keys = new ArrayList<>();
+        try (StoreIterator records = store.openIterator(family, new byte[0], new byte[] {-1}, false, true)) {
+            while (records.next()) {
+                keys.add(records.getKey());
+            }
+        }
+        return keys;
+    }
+
+    private record DamagedReader(StoreReader store, byte[] damagedKey) implements StoreReader {
+        @Override
+        public byte[] get(Family family, byte[] key) {
+            return store.get(family, key);
+        }
+
+        @Override
+        public StoreIterator openIterator(
+                Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
+            return new DamagedIterator(store.openIterator(family, start, end, isReversed, isBulkScan), damagedKey);
+        }
+    }
+
+    private record DamagedIterator(StoreIterator records, byte[] damagedKey) implements StoreIterator {
+        @Override
+        public boolean next() {
+            boolean hasRecord = records.next();
+            if (hasRecord && Arrays.equals(getKey(), damagedKey)) {
+                throw new CorruptionException("block checksum mismatch");
+            }
+            return hasRecord;
+        }
+
+        @Override
+        public byte[] getKey() {
+            return records.getKey();
+        }
+
+        @Override
+        public byte[] getValue() {
+            return records.getValue();
+        }
+
+        @Override
+        public void close() {
+            records.close();
+        }
+    }
+}
