@@ -24,8 +24,15 @@ final class RefusedRequestAuditTest {
         appender.start();
         logger.setLevel(Level.INFO);
         logger.addAppender(appender);
-        String request = "POST /v1/repair HTTP/1.1\r\nHost: localhost\r\nOrigin: http://example.test\r\n"
-                + "Content-Type: application/json\r\nContent-Length: 0\r\nConnection: close\r\n\r\n";
+        String request = String.join(
+                "\r\n",
+                "POST /v1/repair HTTP/1.1",
+                "Host: localhost",
+                "Origin: http://example.test",
+                "Content-Type: application/json",
+                "Content-Length: 0",
+                "Connection: close",
+                "\r\n");
 
         try (AdminServer server = new AdminServer(new InetSocketAddress("127.0.0.1", 0), new FakeNode(), null, false);
                 Socket socket = new Socket("127.0.0.1", server.getAddress().getPort())) {
