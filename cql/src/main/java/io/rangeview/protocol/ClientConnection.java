@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
 final class ClientConnection extends ChannelInboundHandlerAdapter implements FrameSplitter.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
     private static final int MAX_HANDSHAKE_FRAME_BYTES = 16 * 1024;
+    private static final long IDLE_POLL_INTERVAL_MICROS = 500;
 
     private final ServerContext server;
     private final CqlLimits limits;
@@ -73,6 +74,25 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
                 }
             }
         });
+    }
+
+    /**
+     * Closes the connection at a moment when it has nothing in flight. It polls, because a client often sends its next request
+     * right after a response. Thread-safe.
+     */
+    void closeWhenIdle() {
+        var _ = channel.eventLoop()
+                .schedule(
+                        () -> {
+                            if (usage.getRequestCount() == 0) {
+                                stopReading();
+                                queue.requestClose();
+                            } else if (channel.isActive()) {
+                                closeWhenIdle();
+                            }
+                        },
+                        IDLE_POLL_INTERVAL_MICROS,
+                        TimeUnit.MICROSECONDS);
     }
 
     @Override

@@ -25,6 +25,14 @@ final class ConnectionRegistry {
         }
     }
 
+    void closeConnectionsWhenIdle() {
+        connections.forEach(ClientConnection::closeWhenIdle);
+    }
+
+    boolean isEmpty() {
+        return connections.isEmpty();
+    }
+
     /** Makes every connection refuse further requests. */
     void startShutdown() {
         isShuttingDown = true;

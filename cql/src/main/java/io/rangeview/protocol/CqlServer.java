@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ public final class CqlServer implements AutoCloseable {
     public static final String SHELL_APPLICATION_NAME = "rangeview-shell";
 
     private static final long STATUS_POLL_INTERVAL_MILLIS = 500;
+    private static final long IDLE_TIMEOUT_MILLIS = 1000;
     private static final long DRAIN_TIMEOUT_MILLIS = 2000;
     private static final long DRAIN_POLL_INTERVAL_MILLIS = 10;
 
@@ -121,26 +123,33 @@ public final class CqlServer implements AutoCloseable {
     }
 
     /**
-     * Refuses new requests, waits up to two seconds for those in flight, and closes all connections. It blocks, so do not
-     * call it on a shard loop.
+     * Serves each connection until it is idle, and closes it. A refusal would make the Java driver retry a write with a new
+     * timestamp, and so after its successors. Only connections that stay busy for a second refuse new requests, and get two
+     * more seconds for those in flight. It blocks, so do not call it on a shard loop.
      */
     @Override
     public synchronized void close() {
-        context.connections().startShutdown();
         if (statusTimer != null) {
             statusTimer.cancel(false);
         }
-        if (serverChannel != null) {
-            serverChannel.close().awaitUninterruptibly(DRAIN_TIMEOUT_MILLIS);
-        }
-        waitUntilDrained();
+        startDraining();
+        waitUntil(context.connections()::isEmpty, IDLE_TIMEOUT_MILLIS);
+        context.connections().startShutdown();
+        waitUntil(() -> getInFlightRequestCount() == 0 && getInFlightBytes() == 0, DRAIN_TIMEOUT_MILLIS);
         clientChannels.close().awaitUninterruptibly(DRAIN_TIMEOUT_MILLIS);
         context.authenticator().close();
     }
 
-    private void waitUntilDrained() {
-        for (long elapsed = 0; elapsed < DRAIN_TIMEOUT_MILLIS; elapsed += DRAIN_POLL_INTERVAL_MILLIS) {
-            if (getInFlightRequestCount() == 0 && getInFlightBytes() == 0) {
+    synchronized void startDraining() {
+        if (serverChannel != null) {
+            serverChannel.close().awaitUninterruptibly(DRAIN_TIMEOUT_MILLIS);
+        }
+        context.connections().closeConnectionsWhenIdle();
+    }
+
+    private static void waitUntil(BooleanSupplier condition, long timeoutMillis) {
+        for (long elapsed = 0; elapsed < timeoutMillis; elapsed += DRAIN_POLL_INTERVAL_MILLIS) {
+            if (condition.getAsBoolean()) {
                 return;
             }
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(DRAIN_POLL_INTERVAL_MILLIS));

@@ -53,6 +53,33 @@ class ResendGuardTest {
     }
 
     @Test
+    void resendIsRecognizedAfterATruncation() {
+        fixture.executeQuery("CREATE TABLE u (id int PRIMARY KEY)");
+        String batch =
+                "BEGIN BATCH INSERT INTO t (id) VALUES (" + KEY + "); INSERT INTO u (id) VALUES (1); APPLY BATCH";
+        sendRequest(batch, 1);
+        fixture.executeQuery("TRUNCATE t");
+
+        QueryFixture.assertRefused(() -> sendRequest(batch, 1), QueryException.Kind.WRITE_TIMEOUT, "earlier one");
+        assertThat(fixture.selectRows("SELECT * FROM t")).isEmpty();
+        assertThat(fixture.database.loggedBatches.stream()
+                        .map(parts -> parts.getFirst().resendHash())
+                        .distinct())
+                .hasSize(1);
+    }
+
+    @Test
+    void lateAttemptChangesNoPartitionAfterAnotherOneWasRefused() {
+        String condition = " WHERE id IN (" + KEY + ", " + OTHER_KEY + ")";
+        String deletion = "DELETE stops[0] FROM t" + condition;
+        QueryFixture.assertRefused(() -> sendRequest(deletion, 1), QueryException.Kind.INVALID, "index");
+        sendRequest("UPDATE t SET stops = [1]" + condition, 2);
+
+        QueryFixture.assertRefused(() -> sendRequest(deletion, 1), QueryException.Kind.WRITE_TIMEOUT, "earlier one");
+        assertThat(fixture.selectValues("SELECT stops FROM t")).containsExactly(List.of(1), List.of(1));
+    }
+
+    @Test
     void differentRequestsAndThoseOfOtherDriversAreAllApplied() {
         for (long requestHash : new long[] {1, 2, 0, 0}) {
             sendRequest("UPDATE t SET stops = stops + [1] WHERE id = " + KEY, requestHash);

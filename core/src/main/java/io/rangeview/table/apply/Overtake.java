@@ -5,13 +5,13 @@ import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 
 /**
- * States that the log already has writes of an incoming write's writer, to the same cells, whose timestamps are not lower.
+ * States that the log already has writes of an incoming write's writer, to the same cells, that it does not follow.
  *
  * @param micros a lower bound of the proposal time of the first of them
  * @param hasHigherTimestamp whether one of them has a higher timestamp
  * @param mayBeDuplicate whether one of them may have the same timestamp, and so be another attempt of the incoming write
  * @param hasLaterCondition whether a condition may have read the incoming write's cells since {@code micros}
- * @param isEstimate whether some of them are evicted, and so may concern other rows
+ * @param isEstimate whether the overtake is uncertain, as when evicted writes may concern other rows
  */
 record Overtake(
         long micros, boolean hasHigherTimestamp, boolean mayBeDuplicate, boolean hasLaterCondition, boolean isEstimate)

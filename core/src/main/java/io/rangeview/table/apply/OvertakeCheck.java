@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rangeview.request.BatchRank;
 import io.rangeview.request.Condition;
 import io.rangeview.request.ElementUpdate;
+import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An entry of {@link EntryFormat#FORMAT_3} is never overtaken, and leaves no record.
  */
 final class OvertakeCheck {
+    /** A write that has been in flight for so long may be a speculative execution. */
+    private static final long MIN_SPECULATION_AGE_MICROS = TimeUnit.MILLISECONDS.toMicros(50);
+
     private final RangeState state;
     private final BaseTable table;
     private final PartitionWrite write;
@@ -211,7 +215,7 @@ final class OvertakeCheck {
         // A part cannot be refused, and must not lose on a guess.
         EvictedWrites.Bounds bounds = kind.isBatchPart() ? null : evictedWrites.findOvertakingBounds(incoming);
         if (bounds == null && laterWrites.isEmpty()) {
-            return Overtake.NONE;
+            return findEarlierAttempt();
         }
         long ownMicros = incoming.timestampMicros();
         long micros = bounds == null ? Long.MAX_VALUE : Math.max(0, ownMicros) + bounds.minOffsetMicros();
@@ -238,6 +242,28 @@ final class OvertakeCheck {
                 mayBeDuplicate,
                 hasLaterCondition,
                 bounds != null);
+    }
+
+    /**
+     * The Java driver gives a speculative execution a new timestamp. So an equal write of the same client may be its first
+     * attempt, if it was proposed while this one was in flight.
+     */
+    private Overtake findEarlierAttempt() {
+        long issueMicros = write.timestamp().issueTime().latestMicros();
+        if (kind == WriteKind.CONDITIONAL
+                || kind.isBatchPart()
+                || issueMicros == IssueTime.EARLIEST.latestMicros()
+                || issueMicros > incoming.proposalMicros() - MIN_SPECULATION_AGE_MICROS) {
+            return Overtake.NONE;
+        }
+        return state.getRecentWrites().listWrites(incoming.partitionHash()).stream()
+                .filter(other -> other.hasWriterOf(incoming)
+                        && other.valueHash() == incoming.valueHash()
+                        && other.proposalMicros() >= issueMicros
+                        && other.covers(incoming))
+                .findFirst()
+                .map(attempt -> new Overtake(attempt.proposalMicros(), false, true, false, true))
+                .orElse(Overtake.NONE);
     }
 
     /** Returns false if {@code other} is another writer's, and the incoming part must not replace its values. */

@@ -152,6 +152,30 @@ class OvertakenWriteTest {
     }
 
     @Test
+    void speculativeExecutionWithANewTimestampDoesNotUndoAnotherWriter() {
+        WriteTimestamp secondAttempt = createPipelined(2).withIssueTime(new IssueTime(NOW_MICROS, 0));
+        range.advanceTime(Duration.ofSeconds(1));
+        write(createPipelined(1), update(1, DEPOT, "north"));
+        WriteTimestamp repetition = createPipelined(3).withIssueTime(new IssueTime(range.getNowMicros() + 1, 0));
+        write(createOfOtherWriter(), update(1, DEPOT, "south"));
+        range.advanceTime(Duration.ofMillis(500));
+
+        assertThat(write(secondAttempt, update(1, DEPOT, "north"))).isEqualTo(Kind.TIMEOUT);
+        assertThat(range.readRows(DEPOT)).containsExactly("south");
+        assertThat(write(repetition, update(1, DEPOT, "north"))).isNull();
+        assertThat(range.readRows(DEPOT)).containsExactly("north");
+    }
+
+    @Test
+    @ExpectedFailure(message = "[value after both writes]")
+    void conditionalWriteThatOnlyALaterWriteEnablesDoesNotReplaceIt() {
+        write(createPipelined(2), update(1, DEPOT, "south"));
+        writeIf(createPipelined(1), EXISTS, update(1, DEPOT, "north"));
+
+        assertThat(range.readRows(DEPOT)).as("value after both writes").containsExactly("south");
+    }
+
+    @Test
     void overtakenWriteReplacesWhatAnotherWriterStoredBeforeTheOvertake() {
         write(createOfOtherWriter(), update(1, NOTE, "old"));
         write(createPipelined(2), update(1, DEPOT, "south"));

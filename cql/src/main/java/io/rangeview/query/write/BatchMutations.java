@@ -12,6 +12,7 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,10 +59,16 @@ final class BatchMutations {
         return conditions;
     }
 
-    /** Omits the partitions without operations, unless {@code isConditional}. */
+    /**
+     * Omits the partitions without operations, unless {@code isConditional}. The first one logs the batch and recognizes its
+     * resend, so the order does not depend on table ids, which {@code TRUNCATE} changes.
+     */
     List<PartitionWrite> createWrites(long schemaVersion, WriteTimestamp timestamp, boolean isConditional) {
         List<Partition> partitions = partitionsByPrefix.values().stream()
                 .filter(partition -> isConditional || !partition.operations().isEmpty())
+                .sorted(Comparator.comparing(
+                        partition -> getTable(partition.tableId()),
+                        Comparator.comparing(Table::keyspace).thenComparing(Table::name)))
                 .toList();
         return partitions.stream()
                 .map(partition -> new PartitionWrite(

@@ -12,7 +12,11 @@ import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.ResendHash;
 import io.rangeview.request.WriteTimestamp;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -29,7 +33,17 @@ import org.jspecify.annotations.Nullable;
  * <p>A claim is a write without operations. It records a hash, and times out if the range knows the hash already. A request
  * needs one if its attempts write to different partitions, and if it is refused before any range has seen its hashes.
  */
-record ResendGuard(Execution execution, List<CompiledWrite> statements, IntFunction<Scope> scopes) {
+record ResendGuard(
+        Execution execution,
+        List<CompiledWrite> statements,
+        IntFunction<Scope> scopes,
+        Map<Integer, String> tableNamesById) {
+    ResendGuard(Execution execution, List<CompiledWrite> statements, IntFunction<Scope> scopes) {
+        this(execution, statements, scopes, new HashMap<>());
+        statements.forEach(statement -> tableNamesById.computeIfAbsent(
+                statement.table().id(), _ -> statement.table().getQualifiedName()));
+    }
+
     /** Passes the {@code writes} of the statements to {@code sender}, unchanged for a driver that does not resend. */
     CompletableFuture<QueryResult> sendWrites(
             List<PartitionWrite> writes, Function<List<PartitionWrite>, CompletableFuture<QueryResult>> sender) {
@@ -55,9 +69,13 @@ record ResendGuard(Execution execution, List<CompiledWrite> statements, IntFunct
         if (!isInvalid) {
             return CompletableFuture.failedFuture(failure);
         }
-        PartitionWrite claim =
-                createClaim(writes.getFirst().tableId(), writes.getFirst().partitionKey());
-        return execution.database().write(claim).thenCompose(_ -> CompletableFuture.failedFuture(failure));
+        Map<Long, PartitionWrite> claimsByHash = new LinkedHashMap<>();
+        for (PartitionWrite write : writes) {
+            PartitionWrite claim = createClaim(write.tableId(), write.partitionKey());
+            claimsByHash.put(claim.resendHash(), claim);
+        }
+        return WriteDispatcher.sendWrites(execution.database(), List.copyOf(claimsByHash.values()))
+                .thenCompose(_ -> CompletableFuture.failedFuture(failure));
     }
 
     /**
@@ -92,10 +110,15 @@ record ResendGuard(Execution execution, List<CompiledWrite> statements, IntFunct
 
     private long computeHash(int tableId, List<byte[]> partitionKey) {
         HashStream64 content =
-                Hashing.komihash5_0().hashStream().putLong(getRequestHash()).putInt(tableId);
+                Hashing.komihash5_0().hashStream().putLong(getRequestHash()).putString(getTableName(tableId));
         partitionKey.forEach(content::putByteArray);
         return ResendHash.createHash(
                 execution.client().writerId(), execution.options().timestampMicros(), content.getAsLong());
+    }
+
+    /** Unlike its id, the name of a table outlasts a {@code TRUNCATE} between two attempts. */
+    private String getTableName(int tableId) {
+        return Objects.requireNonNull(tableNamesById.get(tableId));
     }
 
     private long getRequestHash() {

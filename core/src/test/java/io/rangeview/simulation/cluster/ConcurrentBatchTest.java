@@ -1,0 +1,84 @@
+package io.rangeview.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RequestException;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.Values;
+import io.rangeview.simulation.model.Shipments;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The coordinator's and the leader's share in ordering logged batches. A failed batch fails the test. */
+final class ConcurrentBatchTest {
+    private static final List<byte[]> STOP = List.of(Values.encodeInt(0));
+    private static final RowOperation INSERTION = new RowOperation.Upsert(STOP, true, List.of());
+    private static final RowOperation DELETION = new RowOperation.DeleteRow(STOP);
+
+    private final ScriptedCluster cluster = new ScriptedCluster(3, Duration.ofDays(1), List.of(Shipments.TABLE));
+
+    @Test
+    void laterBatchWinsDespiteALowerTimestamp() {
+        cluster.callNode(0, node -> node.getDatabase().writeBatch(createBatch(9, DELETION, DELETION)));
+        cluster.callNode(1, node -> node.getDatabase().writeBatch(createBatch(1, INSERTION, INSERTION)));
+
+        assertThat(cluster.countRows(0, Shipments.TABLE)).isEqualTo(2);
+    }
+
+    @Test
+    void refusedBatchDelaysNoOtherBatch() {
+        List<PartitionWrite> refusedBatch = List.of(
+                createBatch(1, DELETION).getFirst(),
+                new PartitionWrite(99, 1, STOP, List.of(DELETION), WriteTimestamp.NONE, false));
+
+        Throwable failure = cluster.callNode(
+                0, node -> node.getDatabase().writeBatch(refusedBatch).handle((_, cause) -> cause));
+        cluster.callNode(1, node -> node.getDatabase().writeBatch(createBatch(2, INSERTION, INSERTION)));
+
+        assertThat(failure).hasCauseInstanceOf(RequestException.class);
+        assertThat(cluster.countRows(0, Shipments.TABLE)).isEqualTo(2);
+    }
+
+    @Test
+    void batchesThatArriveInReverseOrderAllFinishInRankOrder() {
+        int batchCount = 60;
+        List<RowOperation> operations = IntStream.range(0, batchCount)
+                .<RowOperation>mapToObj(index -> new RowOperation.Upsert(
+                        STOP,
+                        false,
+                        List.of(
+                                new RowOperation.Assignment(
+                                        Shipments.VERSION, index == 0 ? null : Values.encodeInt(index)),
+                                new RowOperation.Assignment(
+                                        index % 2 == 0 ? Shipments.DRIVER : Shipments.DEPOT, null))))
+                .toList();
+
+        cluster.callNode(
+                0,
+                node -> CompletableFuture.allOf(IntStream.range(0, batchCount)
+                        .mapToObj(
+                                index -> createBatch(batchCount - index, operations.get(index), operations.get(index)))
+                        .map(node.getDatabase()::writeBatch)
+                        .toArray(CompletableFuture<?>[]::new)));
+
+        assertThat(cluster.countRows(0, Shipments.TABLE)).isZero();
+    }
+
+    /** Returns a batch with one partition for each operation. Each timestamp has its own writer. */
+    private static List<PartitionWrite> createBatch(long timestampMicros, RowOperation... operations) {
+        return IntStream.range(0, operations.length)
+                .mapToObj(id -> new PartitionWrite(
+                        Shipments.TABLE.id(),
+                        1,
+                        List.of(Values.encodeInt(id)),
+                        List.of(operations[id]),
+                        WriteTimestamp.ofDriver(timestampMicros, timestampMicros),
+                        false))
+                .toList();
+    }
+}

@@ -1,0 +1,67 @@
+package io.rangeview.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.protocol.internal.request.Query;
+import com.datastax.oss.protocol.internal.response.Result;
+import io.rangeview.request.RequestException;
+import io.rangeview.testing.ExpectedFailure;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** The Java driver retries a refused write with a new timestamp, which orders it after its successors. */
+class RetriedWriteOrderTest {
+    private static final String UPDATE = "UPDATE shop.items SET name = '%s' WHERE id = 1 AND position = 1";
+
+    @AutoClose
+    private final TestCluster cluster = new TestCluster(2);
+
+    private final CompletableFuture<Void> firstAttempt = new CompletableFuture<>();
+
+    RetriedWriteOrderTest() {
+        cluster.database.writeHandler = write ->
+                write.equals(cluster.database.writes.getFirst().write())
+                        ? firstAttempt
+                        : CompletableFuture.completedFuture(null);
+    }
+
+    @Test
+    void stoppingServerClosesAnIdleConnectionAndServesABusyOne() throws IOException {
+        try (RawClient idleClient = RawClient.connectAndStart(cluster.getAddress(1));
+                RawClient busyClient = RawClient.connectAndStart(cluster.getAddress(1))) {
+            busyClient.sendRequest(5, new Query(UPDATE.formatted("first")));
+            TestCluster.waitUntil("the write has arrived", () -> !cluster.database.writes.isEmpty());
+            cluster.getServer(1).startDraining();
+            idleClient.assertClosedByServer();
+
+            assertThat(busyClient.exchangeMessage(new Query(UPDATE.formatted("second"))))
+                    .isInstanceOf(Result.class);
+            firstAttempt.complete(null);
+            assertThat(busyClient.readFrame().message).isInstanceOf(Result.class);
+            busyClient.assertClosedByServer();
+        }
+    }
+
+    @Test
+    @ExpectedFailure(message = "[timestamps of the first write]")
+    void retryAfterUnavailableStaysBeforeTheNextWrite() {
+        try (CqlSession session = cluster.createSessionBuilder().build()) {
+            CompletableFuture<?> firstWrite =
+                    session.executeAsync(UPDATE.formatted("first")).toCompletableFuture();
+            TestCluster.waitUntil("the write has arrived", () -> !cluster.database.writes.isEmpty());
+            session.execute(UPDATE.formatted("second"));
+            long secondMicros =
+                    cluster.database.writes.removeLast().write().timestamp().micros();
+
+            firstAttempt.completeExceptionally(new RequestException(RequestException.Kind.UNAVAILABLE, "no leader"));
+            firstWrite.handle((_, _) -> true).join();
+
+            assertThat(cluster.database.writes)
+                    .as("timestamps of the first write")
+                    .allMatch(attempt -> attempt.write().timestamp().micros() < secondMicros);
+        }
+    }
+}
