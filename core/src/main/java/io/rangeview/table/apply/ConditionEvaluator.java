@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** Tests the conditions of one write against its partition, at the leader's time. */
 final class ConditionEvaluator {
     private static final long MAX_READ_BYTES = 32 << 20;
+    private static final long MAX_COMPARED_BYTES = 16 << 20;
     private static final int MAX_RESULT_BYTES = 16 << 20;
     private static final int MAX_KEYS_SEARCHED_FOR_FIRST_ROW = 512;
 
@@ -43,6 +44,7 @@ final class ConditionEvaluator {
     private final NavigableMap<byte[], VisibleRow> rows = new TreeMap<>(Arrays::compareUnsigned);
     private final PendingDeleteMask deleteMask;
     private long readBytes;
+    private long comparedBytes;
 
     ConditionEvaluator(
             RowBuffer buffer,
@@ -121,11 +123,19 @@ final class ConditionEvaluator {
         return index >= 0 && index < elements.size() ? elements.get((int) index) : null;
     }
 
-    private static boolean compareValue(byte @Nullable [] value, CqlType type, Condition.ColumnMatches condition) {
+    private boolean compareValue(byte @Nullable [] value, CqlType type, Condition.ColumnMatches condition) {
         Operator operator = condition.operator();
         if (operator != Operator.EQUAL && operator != Operator.NOT_EQUAL && operator != Operator.IN) {
             byte[] operand = requireNonNull(condition.operands().getFirst());
             return new ColumnFilter(condition.columnId(), type, operator, List.of(operand)).matches(value);
+        }
+        if (value != null && format.isAtLeast(EntryFormat.FORMAT_4)) {
+            // A comparison may decode the whole value. The first one is counted as a read.
+            comparedBytes += value.length * Math.max(0, condition.operands().size() - 1L);
+            table.checkLimit(
+                    "the size in bytes of what its conditions compare with further IN values",
+                    comparedBytes,
+                    MAX_COMPARED_BYTES);
         }
         boolean isEqual = false;
         for (byte[] operand : condition.operands()) {
@@ -195,10 +205,10 @@ final class ConditionEvaluator {
         });
     }
 
-    private static byte[] loadMaskedValue(RowMutation deletion, Cell cell, ValueLoader storedValues) {
+    private byte[] loadMaskedValue(RowMutation deletion, Cell cell, ValueLoader storedValues) {
         for (RowMutation.LargeValue value : deletion.largeValues()) {
             if (value.columnId() == cell.columnId()) {
-                return value.value();
+                return requireNonNull(countRead(value.value()));
             }
         }
         return storedValues.loadValue(cell);

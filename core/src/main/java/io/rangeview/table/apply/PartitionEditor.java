@@ -49,6 +49,7 @@ final class PartitionEditor {
     private final byte @Nullable [] oldHeaderRecord;
     private PartitionHeader header;
     private WriteKind kind = WriteKind.PLAIN;
+    private WriteOrder.Refusals refusals = WriteOrder.Refusals.NONE;
     private boolean hasUpsert;
     private int deletedRowCount;
     private long deletedBytes;
@@ -76,11 +77,15 @@ final class PartitionEditor {
      */
     void applyWrite(PartitionWrite write, WriteKind writeKind, WriteOrder order) {
         kind = writeKind;
+        refusals = order.refusals();
         for (RowOperation operation : write.operations()) {
             // As in Cassandra, a conditional batch can replace a partition or range: its other writes survive the
             // delete.
             boolean isEarlier = write.conditions() != null && deletesPartitionOrRange(operation);
             applyOperation(write.partitionKey(), operation, isEarlier ? order.toPreviousMicrosecond() : order);
+        }
+        if (!order.isFormat3() && !unfinishedDeletes.isEmpty()) {
+            excludeRewrittenRows();
         }
         long totalBytes = 0;
         for (RowEditor row : rows.values()) {
@@ -128,18 +133,50 @@ final class PartitionEditor {
      */
     boolean conflictsWithDeletes(List<PendingDelete.Remainder> remainders, boolean areOfThisWrite) {
         for (PendingDelete.Remainder remainder : remainders) {
-            Stamp tombstone = remainder.order().createTombstoneStamp();
+
             for (UpsertedRow upsert : upsertedRows) {
-                if (remainder.keys().contains(upsert.row().getKey())
-                        && remainder
-                                .order()
-                                .overrides(upsert.order().createValueStamp(0).toStored())
-                        && upsert.order().withoutRefusal().beats(areOfThisWrite ? tombstone : tombstone.toStored())) {
+                if (conflictsWithDelete(upsert, remainder, areOfThisWrite)) {
                     return true;
                 }
             }
         }
         return false;
+    }
+
+    private static boolean conflictsWithDelete(
+            UpsertedRow upsert, PendingDelete.Remainder remainder, boolean isOfThisWrite) {
+        if (!remainder.keys().contains(upsert.row().getKey())) {
+            return false;
+        }
+        Stamp tombstone = remainder.order().createTombstoneStamp();
+        return remainder.order().overrides(upsert.order().createValueStamp(0).toStored())
+                && upsert.order().withoutRefusal().beats(isOfThisWrite ? tombstone : tombstone.toStored());
+    }
+
+    /** Splits the write's unfinished deletes around the rows in which it stores later cells. This entry deletes their old ones. */
+    private void excludeRewrittenRows() {
+        List<PendingDelete.Remainder> remainders = List.copyOf(unfinishedDeletes);
+        unfinishedDeletes.clear();
+        for (PendingDelete.Remainder remainder : remainders) {
+            List<byte[]> rewrittenKeys = upsertedRows.stream()
+                    .filter(upsert -> conflictsWithDelete(upsert, remainder, true))
+                    .map(upsert -> upsert.row().getKey())
+                    .sorted(Arrays::compareUnsigned)
+                    .toList();
+            KeyRange keys = remainder.keys();
+            for (byte[] rowKey : rewrittenKeys) {
+                addRemainder(keys.withEnd(rowKey), remainder.order());
+                keys = keys.withStart(KeyRange.getSuccessor(rowKey));
+            }
+            addRemainder(keys, remainder.order());
+        }
+    }
+
+    private void addRemainder(KeyRange keys, WriteOrder order) {
+        if (!keys.isEmpty() && !buffer.listKeys(keys, 1).isEmpty()) {
+            unfinishedDeletes.add(new PendingDelete.Remainder(keys, order));
+            buffer.getBudget().chargeBytes(MemoryCosts.estimateLoggedKey(keys.start()));
+        }
     }
 
     /** Rewrites the row or header at {@code key} without what has expired or was dropped, and returns its size. */
@@ -236,6 +273,11 @@ final class PartitionEditor {
         }
         upsertedRows.add(new UpsertedRow(row, order));
         hasUpsert = true;
+        for (PendingDelete.Remainder remainder : unfinishedDeletes) {
+            if (!order.isFormat3() && conflictsWithDelete(upsertedRows.getLast(), remainder, true)) {
+                row.applyRangeDelete(remainder.order().withRefusals(refusals));
+            }
+        }
         if (!kind.isBatchPart()) {
             row.checkListIndexes(upsert.elementUpdates());
         }

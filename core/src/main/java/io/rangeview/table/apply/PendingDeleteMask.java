@@ -27,6 +27,7 @@ final class PendingDeleteMask {
     private final RowBuffer buffer;
     private final BaseTable table;
     private final Collection<PendingDelete> deletes;
+    private @Nullable RemainderIndex index;
 
     PendingDeleteMask(RowBuffer buffer, BaseTable table, Collection<PendingDelete> deletes) {
         this.buffer = buffer;
@@ -91,11 +92,10 @@ final class PendingDeleteMask {
         if (deletes.isEmpty()) {
             return List.of();
         }
-        return deletes.stream()
-                .flatMap(delete -> delete.remainders().stream())
-                .filter(remainder -> remainder.keys().contains(key))
-                .map(PendingDelete.Remainder::order)
-                .toList();
+        if (index == null) {
+            index = new RemainderIndex(deletes);
+        }
+        return index.listOrders(key);
     }
 
     /** Decides the common case from the record alone, without loading a collection. */

@@ -269,7 +269,7 @@ final class WriteApplier {
         return null;
     }
 
-    private static void checkOwnDeletes(BaseTable table, PartitionEditor partition, WriteKind kind) {
+    private void checkOwnDeletes(BaseTable table, PartitionEditor partition, WriteKind kind) {
         // The deleted range may grow between the check of a part and its delivery.
         if (kind == WriteKind.BATCH_CHECK && partition.conflictsWithDeletes(partition.getRangeDeletes(), true)) {
             throw table.createRefusal(
@@ -277,7 +277,8 @@ final class WriteApplier {
                     "a logged batch of several partitions deletes a range and rewrites some of its rows with USING"
                             + " TIMESTAMP. Give the DELETE a USING TIMESTAMP too");
         }
-        if (partition.conflictsWithDeletes(partition.getUnfinishedDeletes(), true)) {
+        if (!state.getEntryFormat().isAtLeast(EntryFormat.FORMAT_4)
+                && partition.conflictsWithDeletes(partition.getUnfinishedDeletes(), true)) {
             throw table.createRefusal(
                     RequestException.Kind.INVALID,
                     "it deletes more than " + PartitionEditor.MAX_DELETED_ROWS_PER_ENTRY

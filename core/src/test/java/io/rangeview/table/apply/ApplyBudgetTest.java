@@ -17,6 +17,7 @@ import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteKind;
+import io.rangeview.schema.Operator;
 import io.rangeview.schema.Values;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
@@ -271,6 +272,25 @@ class ApplyBudgetTest {
 
         range.applyCommands(Command.encodeExpireRows(range.nowMicros + TimeUnit.SECONDS.toMicros(2)));
         assertThat(range.countLiveRows()).isZero();
+    }
+
+    @Test
+    void limitsTheBytesThatAConditionDecodesForItsOperands() {
+        WideRange range = new WideRange(1, 0);
+        range.writeEachRow(1, _ -> updateList(ElementUpdate.Kind.ADD, 10_000));
+
+        assertThat(compareList(range, 100).currentRows()).isNotNull();
+        assertRefusal(range, compareList(range, 1000), "what its conditions compare");
+    }
+
+    private static WriteOutcome compareList(WideRange range, int operandCount) {
+        List<byte[]> operands = Collections.nCopies(operandCount, Values.encodeElements(List.of(new byte[2])));
+        Condition condition =
+                new Condition.ColumnMatches(List.of(Values.encodeInt(0)), LIST_COLUMN_ID, null, Operator.IN, operands);
+        return range.applyWrite(
+                WriteKind.CONDITIONAL,
+                range.createWrite(List.of(TestRange.deleteRow(0)))
+                        .withConditions(new Conditions(List.of(condition), List.of())));
     }
 
     private static WideRange createRangeWithLongList() {

@@ -99,17 +99,29 @@ final class BatchLogTest {
     }
 
     @Test
-    void refusesAWriteWhoseOwnDeleteWouldLaterRemoveItsNewerRow() {
+    void keepsTheNewerRowOfAWriteFromItsOwnDeleteOrRefusesItInFormat3() {
         int lastStop = PartitionEditor.MAX_DELETED_ROWS_PER_ENTRY + 1;
         range.write(IntStream.rangeClosed(0, lastStop)
                 .mapToObj(ExtendedRange::insert)
                 .toArray(RowOperation[]::new));
 
-        WriteOutcome outcome = range.write(
+        PartitionWrite write = createWrite(
+                WriteTimestamp.NONE,
                 new RowOperation.DeleteRow(List.of()),
                 new RowOperation.Timestamped(range.getNowMicros() + 1, insert(lastStop)));
+        byte[] oldEntry = range.encodeWrite(range.createWriteId(), WriteKind.PLAIN, write);
+        oldEntry[0] = (byte) EntryFormat.FORMAT_3.encodeTag(Command.WRITE_TAG);
 
-        assertThat(outcome.failure()).hasMessageContaining("Give the DELETE a USING TIMESTAMP too");
+        assertThat(range.range.apply(oldEntry).getFirst().failure())
+                .hasMessageContaining("Give the DELETE a USING TIMESTAMP too");
+
+        range.range.apply(range.encodeWrite(range.createWriteId(), WriteKind.PLAIN, write));
+        assertThat(range.range
+                        .apply(Command.encodeContinueDelete(range.getNowMicros()))
+                        .getFirst()
+                        .failure())
+                .isNull();
+        assertThat(range.readRows(STOP)).containsExactly(String.valueOf(lastStop));
     }
 
     @Test

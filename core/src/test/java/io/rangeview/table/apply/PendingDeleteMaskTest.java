@@ -28,6 +28,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PendingDeleteMaskTest {
     private static final int LAST_STOP = 1199;
@@ -117,6 +119,33 @@ class PendingDeleteMaskTest {
                 LAST_STOP, WAYPOINTS, ElementUpdate.Kind.SET, Values.encodeInt(0), Values.encodeText("new")));
 
         assertThat(outcome.failure()).extracting(RequestException::getKind).isEqualTo(RequestException.Kind.OVERLOADED);
+    }
+
+    @ParameterizedTest(name = "delete first: {0}")
+    @ValueSource(booleans = {true, false})
+    void conditionalBatchReplacesARangeThatTakesSeveralSteps(boolean isDeleteFirst) {
+        List<RowOperation> operations = List.of(
+                TestRange.deleteStops(0, LAST_STOP + 1),
+                appendWaypoint(5, "new"),
+                appendWaypoint(700, "new"),
+                appendWaypoint(701, "new"),
+                appendWaypoint(LAST_STOP, "new"));
+        Condition condition = new Condition.RowExists(List.of(Values.encodeInt(0)), true);
+        PartitionWrite write = createWrite(
+                        WriteTimestamp.NONE,
+                        (isDeleteFirst ? operations : operations.reversed()).toArray(RowOperation[]::new))
+                .withConditions(new Conditions(List.of(condition), List.of()));
+        List<String> expectedRows = List.of("5 [new]", "700 [new]", "701 [new]", "1199 [new]");
+
+        applyCommand(range.encodeWrite(range.createWriteId(), WriteKind.CONDITIONAL, write));
+
+        while (range.getPendingWork().hasDeletes()) {
+            assertThat(readRows(range.range.baseStore, tracker.getVersion(), STOP, WAYPOINTS))
+                    .isEqualTo(expectedRows);
+            continueDelete();
+        }
+        assertThat(range.readRows(STOP, WAYPOINTS)).isEqualTo(expectedRows);
+        range.checkDigestsAndView();
     }
 
     private static RowOperation appendWaypoint(int stop, String waypoint) {
