@@ -88,7 +88,8 @@ final class PendingCalls {
                         switch (failure.getKind()) {
                             case OVERLOADED -> Counters.Counter.OVERLOADED_REQUESTS;
                             case TIMEOUT -> Counters.Counter.TIMED_OUT_REQUESTS;
-                            case UNAVAILABLE, INVALID, STALE_SCHEMA -> Counters.Counter.UNAVAILABLE_REQUESTS;
+                            case UNAVAILABLE, INVALID, STALE_SCHEMA, UNPROVEN_EXPIRY ->
+                                Counters.Counter.UNAVAILABLE_REQUESTS;
                         });
         if (failure.getKind() == RequestException.Kind.TIMEOUT) {
             call.recordLatency(false, environment.runtime().getNowNanos());

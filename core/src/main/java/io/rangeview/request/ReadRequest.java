@@ -20,6 +20,8 @@ import java.util.List;
  * @param includesStaticOnlyRows whether a partition with static cells and no live row yields one row, whose clustering
  *     and regular columns are null, if {@code keys} includes the partition's start
  * @param nowSeconds the Unix time at which values are tested for expiry; the coordinator sets it
+ * @param provenSeconds the Unix time up to which the rows include every acknowledged write. A view replica sets it, and
+ *     it is not encoded
  * @param retention after which results a view read keeps its snapshots
  * @param snapshotIds the {@link ReadResult#snapshotIds} of the read that this one continues, or empty for new snapshots
  */
@@ -34,6 +36,7 @@ public record ReadRequest(
         int bucketCount,
         boolean includesStaticOnlyRows,
         long nowSeconds,
+        long provenSeconds,
         SnapshotRetention retention,
         List<SnapshotId> snapshotIds)
         implements Encodable {
@@ -59,6 +62,7 @@ public record ReadRequest(
                 1,
                 false,
                 0,
+                Long.MAX_VALUE,
                 SnapshotRetention.NEVER,
                 List.of());
     }
@@ -122,6 +126,23 @@ public record ReadRequest(
         return copyRequest(keys, rowLimit, bucketCount, includesStaticOnlyRows, newNowSeconds);
     }
 
+    public ReadRequest withProvenSeconds(long newProvenSeconds) {
+        return new ReadRequest(
+                tableId,
+                schemaVersion,
+                keys,
+                isReversed,
+                selectors,
+                rowLimit,
+                isSerial,
+                bucketCount,
+                includesStaticOnlyRows,
+                nowSeconds,
+                newProvenSeconds,
+                retention,
+                snapshotIds);
+    }
+
     public ReadRequest withSnapshots(SnapshotRetention newRetention, List<SnapshotId> newSnapshotIds) {
         return new ReadRequest(
                 tableId,
@@ -134,6 +155,7 @@ public record ReadRequest(
                 bucketCount,
                 includesStaticOnlyRows,
                 nowSeconds,
+                provenSeconds,
                 newRetention,
                 newSnapshotIds);
     }
@@ -170,6 +192,7 @@ public record ReadRequest(
                 reader.readVarInt(),
                 reader.readBoolean(),
                 reader.readVarLong(),
+                Long.MAX_VALUE,
                 reader.readEnum(RETENTIONS),
                 reader.readList(SnapshotId::readFrom));
     }
@@ -187,6 +210,7 @@ public record ReadRequest(
                 newBucketCount,
                 hasStaticOnlyRows,
                 newNowSeconds,
+                provenSeconds,
                 retention,
                 snapshotIds);
     }

@@ -19,7 +19,9 @@ public final class RequestException extends RuntimeException {
         /** Admission control refused the request. */
         OVERLOADED,
         /** No answer arrived in time. A write may or may not be applied. */
-        TIMEOUT
+        TIMEOUT,
+        /** A retained view snapshot is older than the expiry of one of its values. Start the page again as a serial read. */
+        UNPROVEN_EXPIRY
     }
 
     private final Kind kind;

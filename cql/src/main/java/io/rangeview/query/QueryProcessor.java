@@ -270,7 +270,7 @@ public final class QueryProcessor {
         }
         Kind kind = switch (exception.getKind()) {
             case INVALID -> Kind.INVALID;
-            case STALE_SCHEMA, UNAVAILABLE -> Kind.UNAVAILABLE;
+            case STALE_SCHEMA, UNAVAILABLE, UNPROVEN_EXPIRY -> Kind.UNAVAILABLE;
             case OVERLOADED -> Kind.OVERLOADED;
             case TIMEOUT -> isRead ? Kind.READ_TIMEOUT : Kind.WRITE_TIMEOUT;
         };

@@ -79,6 +79,19 @@ final class MovingViewRowTest {
     }
 
     @Test
+    void readsThePageAgainAsSerialIfItsSnapshotIsOlderThanAnExpiry() {
+        database.failureRule = request ->
+                request instanceof ReadRequest read && !read.snapshotIds().isEmpty() && !read.isSerial()
+                        ? RequestException.Kind.UNPROVEN_EXPIRY
+                        : null;
+
+        assertThat(fixture.selectValues("SELECT id FROM by_eta WHERE depot = 0"))
+                .hasSize(ROW_COUNT)
+                .doesNotHaveDuplicates();
+        assertThat(database.reads.getLast().isSerial()).isTrue();
+    }
+
+    @Test
     void failsIfTheSnapshotIsLost() {
         database.failureRule = request ->
                 request instanceof ReadRequest read && !read.snapshotIds().isEmpty()

@@ -41,7 +41,7 @@ public final class ReferencingRow {
     ReferencingRow(Table baseTable, ReadRequest request, ByteReader reader) {
         this.request = request;
         this.key = reader.readBytes();
-        this.row = new VisibleRow(reader.readBytes(), this::getValue, request.nowSeconds());
+        this.row = new VisibleRow(reader.readBytes(), this::getValue, reader.readVarLong());
         this.baseKey = RowKeys.encodeRowKey(
                 baseTable, getKeyValues(baseTable.partitionKey()), getKeyValues(baseTable.clusteringKey()));
         BitSet columnIds = new BitSet();
@@ -55,9 +55,12 @@ public final class ReferencingRow {
         }
     }
 
-    /** @throws DecodingException if {@code record} is malformed, so that its replica learns of the damage */
-    static void appendRecord(byte[] key, byte[] record, ByteWriter output) {
-        output.writeBytes(key).writeBytes(ViewRow.decode(key, record).record());
+    /**
+     * @param nowSeconds the time at which the replica has found the row live, which a retained snapshot fixes
+     * @throws DecodingException if {@code record} is malformed, so that its replica learns of the damage
+     */
+    static void appendRecord(byte[] key, byte[] record, long nowSeconds, ByteWriter output) {
+        output.writeBytes(key).writeBytes(ViewRow.decode(key, record).record()).writeVarLong(nowSeconds);
     }
 
     /**

@@ -1,5 +1,7 @@
 package io.rangeview.table.read;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.request.ReadRequest;
@@ -62,6 +64,7 @@ public final class RowProjector {
         }
         if (CellSection.isStatic(header)) {
             if (OmittedRow.isOmitted(header)) {
+                checkExpiryIsProven(iterator.getValue());
                 OmittedRow.refuseIfVisible(iterator.getValue(), request.nowSeconds());
                 return false;
             }
@@ -133,6 +136,7 @@ public final class RowProjector {
     }
 
     private boolean appendDecodedRow(byte[] key, byte[] record, ByteWriter output) {
+        checkExpiryIsProven(record);
         VisibleRow row = decodeRow(key, record);
         if (!row.isLive()) {
             return false;
@@ -146,6 +150,20 @@ public final class RowProjector {
             }
         }
         return true;
+    }
+
+    private void checkExpiryIsProven(byte[] record) {
+        if (request.provenSeconds() >= request.nowSeconds()) {
+            return;
+        }
+        ByteReader reader = new ByteReader(record);
+        if (CellSection.skipExpiry(reader.readVarInt(), reader) <= request.nowSeconds()) {
+            requireNonNull(CellSection.readFrom(new ByteReader(record)).expiry())
+                    .checkIsProven(
+                            request.provenSeconds(),
+                            request.nowSeconds(),
+                            columnId -> Arrays.stream(columnIds).anyMatch(selectedId -> selectedId == columnId));
+        }
     }
 
     /** Returns the cell whose value {@code selector} needs, or null. */

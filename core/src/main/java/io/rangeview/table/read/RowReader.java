@@ -77,7 +77,8 @@ public final class RowReader {
                     rowCount++;
                     if (returnsRecords) {
                         output.truncate(rowOffset);
-                        ReferencingRow.appendRecord(iterator.getKey(), iterator.getValue(), output);
+                        ReferencingRow.appendRecord(
+                                iterator.getKey(), iterator.getValue(), request.nowSeconds(), output);
                     } else if (projector.getReferencedBytes() != 0) {
                         return scanRows(snapshot, request, warnings, output, true, null);
                     } else if (request.bucketCount() > 1) {

@@ -4,9 +4,11 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +95,30 @@ public final class RowExpiry implements Encodable {
 
     boolean isRowVisible(long nowSeconds) {
         return (rowStartSeconds == 0 || rowStartSeconds <= nowSeconds) && !isDue(rowExpirySeconds, nowSeconds);
+    }
+
+    /**
+     * Requires that the row and its selected cells are the same at {@code nowSeconds} as at {@code provenSeconds}.
+     *
+     * @throws UnprovenExpiryException if they differ
+     */
+    public void checkIsProven(long provenSeconds, long nowSeconds, IntPredicate isSelected) {
+        LongConsumer checker = seconds -> {
+            if (seconds > provenSeconds && isDue(seconds, nowSeconds)) {
+                throw new UnprovenExpiryException(seconds);
+            }
+        };
+        checker.accept(rowExpirySeconds);
+        checker.accept(rowStartSeconds);
+        if (!isRowVisible(nowSeconds)) {
+            return;
+        }
+        for (CellExpiry cell : cells) {
+            if (isSelected.test(cell.columnId())) {
+                checker.accept(cell.expiresAtSeconds());
+                Arrays.stream(cell.elementExpirySeconds()).forEach(checker);
+            }
+        }
     }
 
     boolean isRowEverVisible() {

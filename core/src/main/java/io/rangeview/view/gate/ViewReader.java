@@ -11,6 +11,7 @@ import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.SnapshotId;
 import io.rangeview.runtime.Clock;
+import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.KeyRange;
@@ -22,6 +23,7 @@ import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.table.replica.CheckedRead;
 import io.rangeview.table.row.OmittedRowException;
+import io.rangeview.table.row.UnprovenExpiryException;
 import io.rangeview.view.segment.ViewGenerations;
 import io.rangeview.view.stream.ProbeStamp;
 import java.util.ArrayDeque;
@@ -44,6 +46,7 @@ public final class ViewReader {
     private final MetadataService metadataService;
     private final ReadThrottle readThrottle;
     private final Clock clock;
+    private final ClusterClock clusterClock;
     private final Store store;
     private final ViewGate gate;
     private final ViewReplicaControl control;
@@ -52,16 +55,31 @@ public final class ViewReader {
     private volatile boolean hasWaitingReads;
     private boolean isExpiryScheduled;
 
+    /** @param expirySeconds the expiry that the replica's oldest proof must follow, or 0 */
     private record GatedRead(
             ReadRequest request,
             int viewRange,
             long maxProofAgeNanos,
             ProbeStamp arrival,
             long deadlineNanos,
-            Consumer<Reply> callback) {}
+            Consumer<Reply> callback,
+            long expirySeconds) {
+        GatedRead withExpirySeconds(long newExpirySeconds) {
+            return new GatedRead(
+                    request, viewRange, maxProofAgeNanos, arrival, deadlineNanos, callback, newExpirySeconds);
+        }
+    }
 
-    /** A worker's reply, and the open snapshot if that must be retained. */
-    private record ReadOutcome(Reply reply, @Nullable ViewSnapshot snapshot) {}
+    /**
+     * A worker's reply, and the open snapshot if that must be retained.
+     *
+     * @param unprovenExpirySeconds unless 0, the read waits for a proof after that time instead of replying
+     */
+    private record ReadOutcome(Reply reply, @Nullable ViewSnapshot snapshot, long unprovenExpirySeconds) {
+        ReadOutcome(Reply reply, @Nullable ViewSnapshot snapshot) {
+            this(reply, snapshot, 0);
+        }
+    }
 
     /** @param shardMetadata returns the metadata that the shard has been told of, on its loop */
     public ViewReader(
@@ -78,6 +96,7 @@ public final class ViewReader {
         this.metadataService = metadataService;
         this.readThrottle = readThrottle;
         this.clock = runtime.clock();
+        this.clusterClock = runtime.clusterClock();
         this.store = store;
         this.gate = gate;
         this.control = control;
@@ -112,7 +131,7 @@ public final class ViewReader {
         long maxAgeNanos = TimeUnit.MILLISECONDS.toNanos(view.view().maxStalenessMillis());
         long requiredAgeNanos = isRecentProofRequired ? Math.min(maxAgeNanos, PREFERRED_PROOF_AGE_NANOS) : maxAgeNanos;
         GatedRead read = new GatedRead(
-                request, viewRange, requiredAgeNanos, ProbeStamp.readClock(clock), deadlineNanos, callback);
+                request, viewRange, requiredAgeNanos, ProbeStamp.readClock(clock), deadlineNanos, callback, 0);
         if (!request.snapshotIds().isEmpty()) {
             ViewSnapshot snapshot = renewSnapshot(request.snapshotIds().getFirst());
             submitRead(
@@ -146,7 +165,9 @@ public final class ViewReader {
         waitingReads.addLast(read);
         hasWaitingReads = true;
         // Periodic probes normally keep a longer limit. If they fail to, more probes only add to the overload.
-        if (read.request().isSerial() || read.maxProofAgeNanos() < PREFERRED_PROOF_AGE_NANOS) {
+        if (read.request().isSerial()
+                || read.maxProofAgeNanos() < PREFERRED_PROOF_AGE_NANOS
+                || (read.expirySeconds() != 0 && getStatus(read).isFresh(clock, PREFERRED_PROOF_AGE_NANOS))) {
             control.requestProofs(read.request().tableId());
         }
     }
@@ -195,10 +216,30 @@ public final class ViewReader {
                 RequestException refusal =
                         omission.createRefusal(schema, read.request().tableId());
                 return new ReadOutcome(new Reply.Failure(refusal), null);
+            } catch (UnprovenExpiryException expiry) {
+                RequestException refusal = new RequestException(
+                        RequestException.Kind.UNPROVEN_EXPIRY,
+                        "A value may have been renewed since the view snapshot of this page; retry the read");
+                boolean canWait = read.request().snapshotIds().isEmpty();
+                return new ReadOutcome(new Reply.Failure(refusal), null, canWait ? expiry.getExpirySeconds() : 0);
             }
         };
-        throttledRead.submit(
-                () -> CheckedRead.run(task), result -> read.callback().accept(finishRead(read, result)));
+        throttledRead.submit(() -> CheckedRead.run(task), result -> {
+            ReadOutcome outcome = result.value();
+            if (outcome != null && outcome.unprovenExpirySeconds() != 0) {
+                repeatOnceProven(read.withExpirySeconds(outcome.unprovenExpirySeconds()));
+            } else {
+                read.callback().accept(finishRead(read, result));
+            }
+        });
+    }
+
+    private void repeatOnceProven(GatedRead read) {
+        if (mayPass(read, getStatus(read))) {
+            startRead(read);
+        } else {
+            awaitNewProofs(read);
+        }
     }
 
     private Reply finishRead(GatedRead read, CheckedRead<ReadOutcome> checkedRead) {
@@ -241,7 +282,6 @@ public final class ViewReader {
     }
 
     private ReadOutcome readNewSnapshot(GatedRead read, ReadThrottle.Read throttledRead) {
-        ReadRequest request = read.request();
         while (true) {
             long closeCount = gate.getCloseCount();
             GateStatus status = getStatus(read);
@@ -249,6 +289,7 @@ public final class ViewReader {
             if (!mayPass(read, status)) {
                 return new ReadOutcome(createRefusal(status), null);
             }
+            ReadRequest request = read.request().withProvenSeconds(computeProvenSeconds(read, status));
             ViewGenerations generations = gate.getGenerations(request.tableId());
             StoreSnapshot snapshot = shouldUseCache(read) ? store.openCachingSnapshot() : store.openSnapshot();
             ViewSnapshot retainedSnapshot = null;
@@ -258,7 +299,7 @@ public final class ViewReader {
                     ReadResult result = throttledRead.readRows(generations.maskHiddenRows(snapshot), request, warnings);
                     if (request.requiresRetention(result)) {
                         retainedSnapshot =
-                                new ViewSnapshot(snapshot, getRangeKeys(read), createPageReader(generations));
+                                new ViewSnapshot(snapshot, getRangeKeys(read), createPageReader(generations, request));
                     }
                     return new ReadOutcome(new Reply.Success(result), retainedSnapshot);
                 }
@@ -270,8 +311,14 @@ public final class ViewReader {
         }
     }
 
-    private static ViewSnapshot.PageReader createPageReader(ViewGenerations generations) {
-        return (snapshot, _, request, read) -> read.readRows(generations.maskHiddenRows(snapshot), request, List.of());
+    /** The values of a snapshot expire at the time of its first read. */
+    private static ViewSnapshot.PageReader createPageReader(ViewGenerations generations, ReadRequest firstRequest) {
+        long nowSeconds = firstRequest.nowSeconds();
+        long provenSeconds = firstRequest.provenSeconds();
+        return (snapshot, _, request, read) -> read.readRows(
+                generations.maskHiddenRows(snapshot),
+                request.withNowSeconds(nowSeconds).withProvenSeconds(provenSeconds),
+                List.of());
     }
 
     /** The reads that another replica sheds for a few seconds would displace this one's rows for minutes. */
@@ -295,7 +342,21 @@ public final class ViewReader {
 
     private boolean mayPass(GatedRead read, GateStatus status) {
         return isProvenAfterArrival(read, status)
-                || (!read.request().isSerial() && status.isFresh(clock, read.maxProofAgeNanos()));
+                || (!read.request().isSerial()
+                        && status.isFresh(clock, read.maxProofAgeNanos())
+                        && (read.expirySeconds() == 0 || read.expirySeconds() <= computeProvenSeconds(read, status)));
+    }
+
+    /** Returns a cluster time before which every acknowledged write is in a replica with the ready {@code status}. */
+    private long computeProvenSeconds(GatedRead read, GateStatus status) {
+        if (isProvenAfterArrival(read, status)) {
+            return Long.MAX_VALUE;
+        }
+        long nowMicros = clusterClock.isSynchronized()
+                ? clusterClock.getTimeMicros()
+                : TimeUnit.SECONDS.toMicros(read.request().nowSeconds());
+        return TimeUnit.MICROSECONDS.toSeconds(
+                nowMicros - TimeUnit.NANOSECONDS.toMicros(status.computeProofAgeNanos(clock)));
     }
 
     private static boolean isProvenAfterArrival(GatedRead read, GateStatus status) {

@@ -36,6 +36,10 @@ public record QueryOptions(
         return new QueryOptions(newValues, valueNames, isSerial, pageSize, pagingState, timestampMicros);
     }
 
+    public QueryOptions withSerialConsistency() {
+        return new QueryOptions(values, valueNames, true, pageSize, pagingState, timestampMicros);
+    }
+
     public QueryOptions withPage(int newPageSize, byte @Nullable [] newPagingState) {
         return new QueryOptions(values, valueNames, isSerial, newPageSize, newPagingState, timestampMicros);
     }

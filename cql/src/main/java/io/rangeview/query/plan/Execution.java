@@ -26,4 +26,9 @@ public record Execution(
         ClientState client,
         ResultMemory resultMemory,
         Executor functionExecutor,
-        @Nullable StatementAttempt attempt) {}
+        @Nullable StatementAttempt attempt) {
+    public Execution withOptions(QueryOptions newOptions) {
+        return new Execution(
+                database, clock, schemaVersion, scope, newOptions, client, resultMemory, functionExecutor, attempt);
+    }
+}

@@ -14,7 +14,10 @@ public final class Failures {
     }
 
     public static boolean isStaleSchema(Throwable failure) {
-        return getCause(failure) instanceof RequestException exception
-                && exception.getKind() == RequestException.Kind.STALE_SCHEMA;
+        return hasKind(failure, RequestException.Kind.STALE_SCHEMA);
+    }
+
+    public static boolean hasKind(Throwable failure, RequestException.Kind kind) {
+        return getCause(failure) instanceof RequestException exception && exception.getKind() == kind;
     }
 }

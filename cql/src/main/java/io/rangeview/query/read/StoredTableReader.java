@@ -3,8 +3,10 @@ package io.rangeview.query.read;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.plan.Execution;
+import io.rangeview.query.plan.Failures;
 import io.rangeview.query.restriction.KeyRestrictions;
 import io.rangeview.query.term.Scope;
+import io.rangeview.request.RequestException;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
@@ -24,6 +26,10 @@ record StoredTableReader(CompiledSelect select) {
 
     private CompletableFuture<QueryResult> readPage(Execution execution, int remainingRestartCount) {
         return startPage(execution).exceptionallyCompose(failure -> {
+            if (Failures.hasKind(failure, RequestException.Kind.UNPROVEN_EXPIRY)
+                    && !execution.options().isSerial()) {
+                return readPage(execution.withOptions(execution.options().withSerialConsistency()));
+            }
             if (!(failure.getCause() instanceof LostSnapshotException loss)) {
                 return CompletableFuture.failedFuture(failure);
             }

@@ -1,0 +1,17 @@
+package io.rangeview.table.row;
+
+/** A read has met a view row that an expiry changes after the replica's oldest proof. The value may have been renewed since. */
+public final class UnprovenExpiryException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final long expirySeconds;
+
+    UnprovenExpiryException(long expirySeconds) {
+        super("no proof covers the expiry at " + expirySeconds, null, false, false);
+        this.expirySeconds = expirySeconds;
+    }
+
+    public long getExpirySeconds() {
+        return expirySeconds;
+    }
+}
