@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.BackupFile;
 import io.rangeview.backup.format.Manifest;
+import io.rangeview.backup.format.OwnerFile;
 import io.rangeview.backup.format.RangeImage;
 import io.rangeview.backup.task.Steps;
 import io.rangeview.backup.task.Task;
 import io.rangeview.cluster.ClusterMetadata;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -21,7 +23,32 @@ record BackupPhases(Driver driver) {
     private static final int MAX_PARALLEL_LISTINGS = 16;
 
     CompletableFuture<?> runPhase() {
-        return driver.job().phase() == 0 ? copyRanges() : copyCut();
+        return runUnlessComplete(driver.job().phase() == 0 ? this::copyRanges : this::copyCut);
+    }
+
+    /**
+     * Checks the location, and runs {@code step} unless the backup has its manifest. The check that accepted the job may have seen an
+     * unmounted directory. A copy of the cluster's disks also has the job, and resumes it after the original has finished it.
+     */
+    private CompletableFuture<?> runUnlessComplete(Supplier<CompletableFuture<?>> step) {
+        String backupName = driver.getOptions().backupName();
+        var ownerFile = new OwnerFile(driver.getMetadata().identity().clusterId());
+        return driver.steps()
+                .awaitResult(ownerFile.reserveLocation(driver.getStorage(), getLocation()))
+                .thenCompose(sizesByName -> {
+                    if (sizesByName.containsKey(Manifest.getFileName(backupName))) {
+                        return CompletableFuture.completedFuture(true);
+                    }
+                    checkIsNewest(backupName, Manifest.listBackupNames(sizesByName));
+                    return step.get().thenApply(_ -> true);
+                });
+    }
+
+    private void checkIsNewest(String backupName, List<String> existingNames) {
+        if (!existingNames.isEmpty() && existingNames.getLast().compareTo(backupName) > 0) {
+            throw BackupException.createInvalid("backup " + backupName + " would sort before " + existingNames.getLast()
+                    + ", which " + getLocation() + " did not list when the job started; start another backup");
+        }
     }
 
     private CompletableFuture<?> copyRanges() {
@@ -67,7 +94,7 @@ record BackupPhases(Driver driver) {
         String name = Manifest.getFileName(driver.getOptions().backupName());
         return checkFiles(manifest, 0)
                 .thenCompose(_ -> driver.steps().runOnWorker(() -> BackupFile.encodeJson(name, manifest)))
-                .thenCompose(file -> driver.getStorage().writeFile(getLocation(), name, file));
+                .thenCompose(file -> runUnlessComplete(() -> driver.getStorage().writeFile(getLocation(), name, file)));
     }
 
     /** A path that names another directory on each machine would otherwise give a backup that nobody can restore. */

@@ -12,6 +12,7 @@ import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.StagedTables;
 import io.rangeview.schema.Table;
+import io.rangeview.schema.TypeRules;
 import io.rangeview.schema.UserType;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -92,8 +93,10 @@ public final class RestorePlan {
         for (Table sourceTable : sourceTables) {
             Table table = renameTable(sourceTable).withId(requireNonNull(stagedIds.get(sourceTable.id())));
             tables.add(checkName(table, schema));
-            for (Table view : options.skipsViews() ? List.<Table>of() : source.getViewsOf(sourceTable.id())) {
-                String name = table.name().equals(sourceTable.name()) ? view.name() : table.name() + "_" + view.name();
+            for (Table view : listSourceViews(sourceTable)) {
+                String name = table.getQualifiedName().equals(sourceTable.getQualifiedName())
+                        ? view.name()
+                        : table.name() + "_" + view.name();
                 Table newView = view.withId(nextId++)
                         .withName(table.keyspace(), name)
                         .withFormatVersion(Table.FORMAT_VERSION)
@@ -146,6 +149,9 @@ public final class RestorePlan {
                     types.add(type);
                 } else {
                     existingTypes.add(checkFields(existingType, type));
+                    if (existingType.fieldTypes().size() > type.fieldTypes().size()) {
+                        checkAddedFields(existingType, restored);
+                    }
                 }
             }
             keyspaces.put(keyspace.name(), keyspace.withUserTypes(types));
@@ -155,6 +161,21 @@ public final class RestorePlan {
             newSchema = newSchema.withUserType(type);
         }
         return newSchema;
+    }
+
+    /** Applies the checks of the {@code ALTER TYPE} that would give the restored tables and types {@code existingType}. */
+    private void checkAddedFields(UserType existingType, Keyspace restored) {
+        TypeRules rules = new TypeRules(cause -> createInvalid(
+                "type " + existingType.getQualifiedName() + " has more fields than in the backup: " + cause));
+        restored.userTypes().forEach(type -> rules.checkType(type.withUserType(existingType)));
+        for (Table table : sourceTables) {
+            rules.checkAddedFields(table, existingType);
+            listSourceViews(table).forEach(view -> rules.checkAddedFields(view, existingType));
+        }
+    }
+
+    private List<Table> listSourceViews(Table sourceTable) {
+        return options.skipsViews() ? List.of() : source.getViewsOf(sourceTable.id());
     }
 
     private List<Keyspace> listRestoredKeyspaces() {

@@ -16,7 +16,7 @@ import java.util.zip.CRC32C;
  */
 public final class BackupFile {
     private static final int MAGIC_NUMBER = 0x5256_424B;
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
     private BackupFile() {}
@@ -43,9 +43,9 @@ public final class BackupFile {
             throw createDamageFailure(name);
         }
         int version = header.readInt();
-        if (version != FORMAT_VERSION) {
+        if (version < 1 || version > FORMAT_VERSION) {
             throw BackupException.createInvalid(
-                    name + " has format version " + version + ", and this release reads " + FORMAT_VERSION);
+                    name + " has format version " + version + ", and this release reads 1 to " + FORMAT_VERSION);
         }
         if (new ByteReader(file, checkedBytes, Integer.BYTES).readInt() != computeChecksum(name, file, checkedBytes)) {
             throw createDamageFailure(name);

@@ -55,6 +55,10 @@ public record Layer(
         return entry == null ? fileCount : entry.getValue();
     }
 
+    public boolean mayContainTable(int tableId) {
+        return findFirstFile(tableId) < fileCount;
+    }
+
     /** Returns whether a directory listing has all files, with their total size. */
     boolean isListed(Map<String, Long> sizesByName) {
         long listedBytes = 0;

@@ -1,8 +1,8 @@
 package io.rangeview.backup.format;
 
-import java.util.Collection;
-import java.util.Optional;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Reserves a location for one cluster, so that its newest backup is never that of another. The cluster id is in the file's
@@ -19,10 +19,30 @@ public record OwnerFile(UUID clusterId) {
         return BackupFile.encodeJson(getFileName(), clusterId);
     }
 
-    /** Returns the name of another cluster's file among the {@code fileNames} of {@link Manifest#DIRECTORY}. */
-    public Optional<String> findConflictingFile(Collection<String> fileNames) {
-        return fileNames.stream()
-                .filter(name -> name.endsWith(SUFFIX) && !name.equals(getFileName()))
-                .findAny();
+    /**
+     * Writes this file unless it exists, and returns the listing of {@link Manifest#DIRECTORY}. It fails if the location has the
+     * file of another cluster.
+     */
+    public CompletableFuture<Map<String, Long>> reserveLocation(BackupStorage storage, String location) {
+        return listOwnFiles(storage, location).thenCompose(sizesByName -> {
+            if (sizesByName.containsKey(getFileName())) {
+                return CompletableFuture.completedFuture(sizesByName);
+            }
+            // Of two clusters that passed the first check concurrently, at least one fails the second.
+            return storage.writeFile(location, getFileName(), encodeFile())
+                    .thenCompose(_ -> listOwnFiles(storage, location));
+        });
+    }
+
+    private CompletableFuture<Map<String, Long>> listOwnFiles(BackupStorage storage, String location) {
+        return storage.listFiles(location, Manifest.DIRECTORY).thenApply(sizesByName -> {
+            for (String name : sizesByName.keySet()) {
+                if (name.endsWith(SUFFIX) && !name.equals(getFileName())) {
+                    throw BackupException.createInvalid(
+                            "%s belongs to another cluster (%s); back up to a new location".formatted(location, name));
+                }
+            }
+            return sizesByName;
+        });
     }
 }

@@ -14,6 +14,7 @@ import java.util.UUID;
  * @param tableDigests by the id of each base table
  * @param pendingDeletes the range deletes that had not reached all their rows, which a restore finishes
  * @param layers oldest first. A row's record is that of its newest layer, and a large cell is in the newest that has it
+ * @param isChecked whether every layer was checked against the digests. It is absent, and so false, in format 1
  */
 public record RangeImage(
         int epoch,
@@ -22,7 +23,8 @@ public record RangeImage(
         long schemaVersion,
         Map<Integer, Long> tableDigests,
         byte[] pendingDeletes,
-        List<Layer> layers) {
+        List<Layer> layers,
+        boolean isChecked) {
     public static String getDirectory(UUID clusterId, int range) {
         return "data/" + clusterId + "/" + range;
     }
@@ -31,7 +33,7 @@ public record RangeImage(
     public RangeImage selectTables(Collection<Integer> tableIds) {
         Map<Integer, Long> digests = new TreeMap<>(tableDigests);
         digests.keySet().retainAll(tableIds);
-        return new RangeImage(epoch, index, chain, schemaVersion, digests, pendingDeletes, layers);
+        return new RangeImage(epoch, index, chain, schemaVersion, digests, pendingDeletes, layers, isChecked);
     }
 
     /** Returns whether the listing of the range's directory has every file. */

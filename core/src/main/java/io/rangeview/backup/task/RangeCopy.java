@@ -17,7 +17,6 @@ import io.rangeview.table.snapshot.RangeScan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -89,17 +88,18 @@ final class RangeCopy {
     private CompletableFuture<TaskResult> updateImage(
             @Nullable RangeImage image, Set<String> fileNames, boolean isCut) {
         // The first phase replaces an image with many layers, so that the snapshots of the cut are not held that long.
-        if (image == null || image.layers().size() >= (isCut ? 2 : 1) * MAX_LAYER_COUNT) {
+        if (image == null || image.layers().size() >= (isCut ? 2 : 1) * MAX_LAYER_COUNT || reusesTableId(image)) {
             return replaceImage();
         }
-        return steps.runOnWorker(() -> isInChangeLog(image)).thenCompose(isInChangeLog -> {
-            if (!isInChangeLog) {
-                return extendByComparison(image, fileNames);
-            }
-            return isCut
-                    ? addLayer(image.layers(), new ChangedRows(scan, image.index()))
-                    : completedFuture(TaskResult.EMPTY);
-        });
+        return steps.runOnWorker(() -> image.isChecked() && ChangedRows.canExtendImage(scan, image, getTableDigests()))
+                .thenCompose(isInChangeLog -> {
+                    if (!isInChangeLog) {
+                        return extendByComparison(image, fileNames);
+                    }
+                    return isCut
+                            ? addLayer(image.layers(), new ChangedRows(scan, image.index()))
+                            : completedFuture(TaskResult.EMPTY);
+                });
     }
 
     private CompletableFuture<TaskResult> replaceImage() {
@@ -112,13 +112,17 @@ final class RangeCopy {
                 }));
     }
 
-    /** An image that turns out to be damaged is replaced. */
+    /** An image that was never checked is read whole. One that turns out to be damaged is replaced. */
     private CompletableFuture<TaskResult> extendByComparison(RangeImage image, Set<String> fileNames) {
         List<Integer> changedTableIds = getTableDigests().entrySet().stream()
-                .filter(entry -> !entry.getValue().equals(image.tableDigests().get(entry.getKey())))
+                .filter(entry -> !image.isChecked()
+                        || !entry.getValue().equals(image.tableDigests().get(entry.getKey())))
                 .map(Map.Entry::getKey)
                 .toList();
-        LayerMerger merger = LayerMerger.createForRecords(image.selectTables(changedTableIds), fileNames);
+        RangeImage changedPart = image.selectTables(changedTableIds);
+        LayerMerger merger = image.isChecked()
+                ? LayerMerger.createForRecords(changedPart, fileNames)
+                : LayerMerger.createForRows(changedPart);
         var source = new ComparedRows(scan, changedTableIds, new ImageReader(environment, steps, location, merger));
         return addLayer(image.layers(), source)
                 .whenComplete((_, _) -> source.close())
@@ -132,10 +136,14 @@ final class RangeCopy {
                 });
     }
 
-    private boolean isInChangeLog(RangeImage image) {
-        return image.epoch() == state.getEpoch()
-                && image.index() <= state.getPosition().index()
-                && Objects.equals(scan.getChangeLog().findChain(image.index()), image.chain());
+    /**
+     * Layers keep the rows of dropped tables, which would become rows of a new table with the same id. A cluster reuses ids after it
+     * has returned to a copy of its disks.
+     */
+    private boolean reusesTableId(RangeImage image) {
+        return getTableDigests().keySet().stream()
+                .filter(tableId -> !image.tableDigests().containsKey(tableId))
+                .anyMatch(tableId -> image.layers().stream().anyMatch(layer -> layer.mayContainTable(tableId)));
     }
 
     private CompletableFuture<TaskResult> addLayer(List<Layer> oldLayers, RowSource source) {
@@ -157,7 +165,8 @@ final class RangeCopy {
                 state.getSchema().getSchema().version(),
                 getTableDigests(),
                 RowRestorer.encodePendingDeletes(state),
-                layers);
+                layers,
+                true);
         byte[] file = BackupFile.encodeJson(checkpointName, image);
         return steps.awaitResult(environment.storage().writeFile(location, checkpointName, file))
                 .thenApply(_ -> new TaskResult(image, List.of(), newLayer.byteCount(), newLayer.rowCount()));

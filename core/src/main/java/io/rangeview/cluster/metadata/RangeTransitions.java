@@ -133,6 +133,7 @@ record RangeTransitions(MetadataDraft draft) {
         if (!placement.isHeldBy(survivorId) || isCopying || !draft.isReachable(survivorId)) {
             return CommandResult.createRefusal("node " + survivorId + " is not a reachable replica of range " + range);
         }
+        new RestoreTransitions(draft).failLoadedRestores(range);
         List<Long> replicas = List.of(survivorId);
         return setPlacement(
                 range, new RangePlacement(placement.version() + 1, placement.epoch() + 1, replicas, replicas, null));

@@ -206,8 +206,9 @@ final class ChangeRecorder {
             RowMutation mutation, byte @Nullable [] oldRecord, List<SegmentChange> segmentChanges) {
 
         byte[] key = mutation.key();
-        long digestDelta = Hashes.hashRow(key, mutation.record()) - Hashes.hashRow(key, oldRecord);
-        return new RowChange(key, digestDelta, ColumnMask.fromMutation(mutation), segmentChanges);
+        long rowHash = Hashes.hashRow(key, mutation.record());
+        long digestDelta = rowHash - Hashes.hashRow(key, oldRecord);
+        return new RowChange(key, digestDelta, rowHash, ColumnMask.fromMutation(mutation), segmentChanges);
     }
 
     private void recordMutation(RowMutation mutation, RowChange rowChange) {

@@ -26,7 +26,7 @@ public record ChangeLogRecord(
         long byteOffset,
         List<EntryChanges> entries)
         implements Encodable {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     private static final int ESTIMATED_ENTRY_BYTES = 96;
     private static final int ESTIMATED_CHANGE_BYTES = 24;
@@ -67,7 +67,7 @@ public record ChangeLogRecord(
         int byteCount = ESTIMATED_ENTRY_BYTES * (entries.size() + 1);
         for (EntryChanges entry : entries) {
             for (RowChange rowChange : entry.rowChanges()) {
-                byteCount += ESTIMATED_CHANGE_BYTES + rowChange.rowKey().length;
+                byteCount += ESTIMATED_CHANGE_BYTES + Long.BYTES + rowChange.rowKey().length;
                 for (SegmentChange change : rowChange.segmentChanges()) {
                     byteCount +=
                             ESTIMATED_CHANGE_BYTES + (change.removedKey() == null ? 0 : change.removedKey().length);
@@ -92,8 +92,9 @@ public record ChangeLogRecord(
     private static int readFormatVersion(ByteReader reader) {
         reader.readByte();
         int formatVersion = reader.readByte();
-        if (formatVersion != FORMAT_VERSION) {
-            throw new DecodingException("a change log record must have format 1 or 2, got " + formatVersion);
+        if (formatVersion < 2 || formatVersion > FORMAT_VERSION) {
+            throw new DecodingException(
+                    "a change log record must have a format from 1 to " + FORMAT_VERSION + ", got " + formatVersion);
         }
         return formatVersion;
     }

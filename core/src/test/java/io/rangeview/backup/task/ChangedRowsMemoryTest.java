@@ -6,13 +6,11 @@ import io.rangeview.simulation.RetainedBytes;
 import io.rangeview.table.apply.LongKeyRange;
 import io.rangeview.table.apply.TestRange;
 import io.rangeview.table.snapshot.RangeScan;
-import io.rangeview.testing.ExpectedFailure;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 final class ChangedRowsMemoryTest {
     @Test
-    @ExpectedFailure(message = "[bytes that one task retains]")
     void retainsABoundedPartOfLongChangedKeys() {
         try (RangeScan scan = RangeScan.open(LongKeyRange.createRange().baseStore, TestRange.KEYSPACE)
                 .orElseThrow()) {

@@ -1,13 +1,16 @@
 package io.rangeview.simulation.cluster;
 
 import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.backup.format.Manifest;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
+import io.rangeview.cluster.job.JobState;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.Schema;
@@ -22,6 +25,8 @@ import java.util.Map;
 /** Starts backups and restores in a {@link ShipmentCluster}, and reads their results. */
 final class BackupFixtures {
     static final BackupOptions WHOLE_BACKUP = new BackupOptions("/backups", "first", null, null, false);
+    static final BackupOptions TABLE_COPY =
+            new BackupOptions("/backups", "first", "freight.shipments", "freight.copy", false);
 
     private BackupFixtures() {}
 
@@ -49,7 +54,11 @@ final class BackupFixtures {
         cluster.runFor(Duration.ofSeconds(8));
     }
 
+    /** A backup never overwrites a manifest, so this removes an earlier one of the same name. */
     static long startJob(ShipmentCluster cluster, JobKind kind, BackupOptions options) {
+        if (kind == JobKind.BACKUP) {
+            getFiles(cluster).remove(Manifest.getFileName(options.backupName()));
+        }
         return submitCommand(
                 cluster,
                 new MetadataCommand.StartJob(
@@ -60,6 +69,13 @@ final class BackupFixtures {
         return cluster.waitFor(cluster.call(
                         cluster.getMachine(0), node -> node.getMetadataService().submit(command)))
                 .jobId();
+    }
+
+    /** Runs a job, and requires that it succeeds. */
+    static Job completeJob(ShipmentCluster cluster, JobKind kind, BackupOptions options) {
+        Job job = awaitJob(cluster, startJob(cluster, kind, options));
+        assertThat(job.state()).as(job.failure()).isEqualTo(JobState.DONE);
+        return job;
     }
 
     static Job awaitJob(ShipmentCluster cluster, long jobId) {

@@ -1,5 +1,6 @@
 package io.rangeview.simulation.cluster;
 
+import static io.rangeview.simulation.cluster.BackupFixtures.TABLE_COPY;
 import static io.rangeview.simulation.cluster.BackupFixtures.WHOLE_BACKUP;
 import static io.rangeview.simulation.cluster.BackupFixtures.awaitJob;
 import static io.rangeview.simulation.cluster.BackupFixtures.createWrite;
@@ -43,9 +44,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
     private static final Duration CHANGE_LOG_RETENTION = Duration.ofSeconds(3);
-    private static final BackupOptions TABLE_COPY =
-            new BackupOptions("/backups", "first", "freight.shipments", "freight.copy", false);
-
     private static final int ROW_COUNT = 200;
     private static final int MANIFEST_BYTES = 4000;
 
@@ -209,11 +207,11 @@ class BackupTest {
     @Test
     void refusesBackupOfLaterFormat() {
         ShipmentCluster cluster = createBackedUpCluster();
-        ByteBuffer.wrap(getFiles(cluster).get(Manifest.getFileName("first"))).putInt(Integer.BYTES, 2);
+        ByteBuffer.wrap(getFiles(cluster).get(Manifest.getFileName("first"))).putInt(Integer.BYTES, 3);
 
         Job restore = awaitJob(cluster, startJob(cluster, JobKind.RESTORE, TABLE_COPY));
 
-        assertThat(restore.failure()).contains("has format version 2, and this release reads 1");
+        assertThat(restore.failure()).contains("has format version 3, and this release reads 1 to 2");
     }
 
     @Test

@@ -1,10 +1,12 @@
 package io.rangeview.query.api;
 
+import io.rangeview.schema.TypeRules;
+
 /** The limits on statements and results. {@code docs/cql.md} lists them for users. */
 public final class QueryLimits {
     public static final int MAX_STATEMENT_LENGTH = 1 << 20;
     public static final int MAX_TOKEN_COUNT = 65_535;
-    public static final int MAX_NESTING_DEPTH = 16;
+    public static final int MAX_NESTING_DEPTH = TypeRules.MAX_NESTING_DEPTH;
     public static final int MAX_OPERATOR_COUNT = 32;
     public static final int MAX_IDENTIFIER_LENGTH = 255;
     public static final int MAX_NUMBER_LENGTH = 4096;
@@ -44,9 +46,6 @@ public final class QueryLimits {
 
     /** The most columns in a table or a result. */
     public static final int MAX_COLUMN_COUNT = 1024;
-
-    /** The most types in a type, counting each use of a user type with its fields. */
-    public static final int MAX_NESTED_TYPE_COUNT = 4096;
 
     public static final int MAX_BATCH_STATEMENT_COUNT = 10_000;
 

@@ -7,18 +7,13 @@ import io.rangeview.query.parse.SchemaStatement;
 import io.rangeview.query.parse.SchemaStatement.Alteration;
 import io.rangeview.query.parse.TableName;
 import io.rangeview.query.plan.SchemaLookup;
-import io.rangeview.query.restriction.FilterTypes;
 import io.rangeview.query.term.TypeResolver;
-import io.rangeview.schema.CollectionType;
-import io.rangeview.schema.Column;
-import io.rangeview.schema.ColumnFilter;
-import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
+import io.rangeview.schema.TypeRules;
 import io.rangeview.schema.UserType;
-import io.rangeview.schema.ViewDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,10 +54,10 @@ final class TypeChanges {
         if (newType.equals(type)) {
             return schema;
         }
-        keyspace.userTypes().forEach(other -> checkType(other.withUserType(newType)));
+        keyspace.userTypes().forEach(other -> TypeResolver.RULES.checkType(other.withUserType(newType)));
         for (Table table : schema.tables()) {
             if (statement.alteration() instanceof Alteration.Add) {
-                checkAddedFields(table, newType);
+                TypeResolver.RULES.checkAddedFields(table, newType);
             } else {
                 checkRenamedFields(table, newType);
             }
@@ -84,7 +79,7 @@ final class TypeChanges {
             }
         }
         for (Table table : schema.tables()) {
-            if (!listColumnsOfType(table, type).isEmpty()) {
+            if (!TypeRules.listColumnsOfType(table, type).isEmpty()) {
                 throw createInvalid("cannot drop type " + statement.type() + ", which table " + table.name() + " uses");
             }
         }
@@ -119,7 +114,7 @@ final class TypeChanges {
             QueryLimits.checkLimit("the number of fields", names.size(), QueryLimits.MAX_COLUMN_COUNT);
         }
         UserType newType = new UserType(type.keyspace(), type.name(), names, fieldTypes, false);
-        checkType(newType);
+        TypeResolver.RULES.checkType(newType);
         return newType;
     }
 
@@ -143,63 +138,11 @@ final class TypeChanges {
         }
     }
 
-    /** Refuses {@code newType} unless {@code table} could have been created with it, and keeps its partitions. */
-    private static void checkAddedFields(Table table, UserType newType) {
-        for (Column oldColumn : listColumnsOfType(table, newType)) {
-            Column column = oldColumn.withType(checkType(oldColumn.type().withUserType(newType)));
-            String subject = "column " + column.name() + " of " + table.name();
-            if (column.kind() == ColumnKind.PARTITION_KEY) {
-                // A driver would encode the same key with one more field, and so with another token.
-                throw createInvalid("cannot add a field to type " + newType.name() + " in partition key " + subject);
-            }
-            if (column.isPrimaryKey()) {
-                ColumnLayout.checkKeyType(column);
-            }
-            if (column.type().isMultiCell()
-                    && column.type().getSubtypes().stream().anyMatch(CqlType::isMultiCell)) {
-                throw createInvalid(subject + " is not frozen, so a collection in its type must be frozen");
-            }
-        }
-        for (ColumnFilter filter : listFiltersOfType(table, newType)) {
-            String subject = "a column that view " + table.name() + " filters";
-            FilterTypes.getOperandType(subject, filter.type().withUserType(newType), filter.operator());
-        }
-    }
-
     /** The text of a view's {@code WHERE} clause may name the fields. */
     private static void checkRenamedFields(Table table, UserType newType) {
-        if (!listFiltersOfType(table, newType).isEmpty()) {
+        if (!TypeRules.listFiltersOfType(table, newType).isEmpty()) {
             throw createInvalid(
                     "cannot rename a field of type " + newType.name() + ", which view " + table.name() + " compares");
         }
-    }
-
-    private static CqlType checkType(CqlType type) {
-        if (TypeResolver.checkSize(type).containsType(TypeChanges::hasUnorderedKeys)) {
-            throw createInvalid(
-                    type.getCqlName() + " would hold a duration in a set or a map key, which need an order");
-        }
-        return type;
-    }
-
-    private static boolean hasUnorderedKeys(CqlType type) {
-        return type instanceof CollectionType collection
-                && collection.kind() != CollectionType.Kind.LIST
-                && !collection.getKeyType().isOrdered();
-    }
-
-    private static List<Column> listColumnsOfType(Table table, UserType type) {
-        return table.getColumns().stream()
-                .filter(column -> column.type().containsType(type::hasSameName))
-                .toList();
-    }
-
-    /** Returns the filters of a view that have a literal for a column that uses {@code type}. */
-    private static List<ColumnFilter> listFiltersOfType(Table table, UserType type) {
-        ViewDefinition view = table.view();
-        List<ColumnFilter> filters = view == null ? List.of() : view.filters();
-        return filters.stream()
-                .filter(filter -> !filter.operands().isEmpty() && filter.type().containsType(type::hasSameName))
-                .toList();
     }
 }

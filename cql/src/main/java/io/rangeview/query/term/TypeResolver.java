@@ -4,7 +4,6 @@ import static io.rangeview.query.api.QueryException.createInvalid;
 import static io.rangeview.query.api.QueryException.createUnsupported;
 
 import io.rangeview.query.api.QueryException;
-import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.parse.TypeName;
 import io.rangeview.query.parse.UnsupportedFeatures;
 import io.rangeview.schema.CollectionType;
@@ -14,6 +13,7 @@ import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.TupleType;
+import io.rangeview.schema.TypeRules;
 import io.rangeview.schema.UserType;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +26,8 @@ import java.util.Map;
  * @param userTypes the user types of {@code keyspace}
  */
 public record TypeResolver(String keyspace, List<UserType> userTypes) {
+    public static final TypeRules RULES = new TypeRules(QueryException::createInvalid);
+
     public static TypeResolver ofKeyspace(Keyspace keyspace) {
         return new TypeResolver(keyspace.name(), keyspace.userTypes());
     }
@@ -46,8 +48,7 @@ public record TypeResolver(String keyspace, List<UserType> userTypes) {
 
     /** Refuses a type that is too deep or too large. A change to a user type must check every type that uses it. */
     public static CqlType checkSize(CqlType type) {
-        countTypes(type, 1, 0);
-        return type;
+        return RULES.checkSize(type);
     }
 
     public CqlType resolveColumnType(TypeName name) {
@@ -138,16 +139,6 @@ public record TypeResolver(String keyspace, List<UserType> userTypes) {
             throw createInvalid("frozen takes a collection, tuple or user type, got " + type.getCqlName());
         }
         return type.toFrozen();
-    }
-
-    private static int countTypes(CqlType type, int depth, int earlierCount) {
-        int typeCount = earlierCount + 1;
-        QueryLimits.checkLimit("the nesting depth of a type", depth, QueryLimits.MAX_NESTING_DEPTH);
-        QueryLimits.checkLimit("the number of types nested in a type", typeCount, QueryLimits.MAX_NESTED_TYPE_COUNT);
-        for (CqlType subtype : type.getSubtypes()) {
-            typeCount = countTypes(subtype, depth + 1, typeCount);
-        }
-        return typeCount;
     }
 
     private static void collectUserTypes(CqlType type, Map<String, UserType> userTypes) {

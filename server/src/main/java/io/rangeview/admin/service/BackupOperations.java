@@ -18,12 +18,13 @@ import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.codec.Json;
+import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryLimits;
+import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -53,7 +54,8 @@ final class BackupOperations {
         if (!request.equals(BackupRequest.ofLocation(request.location()))) {
             throw new AdminException(HTTP_BAD_REQUEST, "a backup takes only the field location");
         }
-        reserveLocation(location);
+        awaitStorage(
+                new OwnerFile(metadataAccess.getLocalCopy().identity().clusterId()).reserveLocation(storage, location));
         // A backup that is still running has a name, and no manifest yet.
         Stream<String> startedNames = metadataAccess.readLatest().jobs().stream()
                 .filter(job -> !job.state().isTerminal())
@@ -78,35 +80,31 @@ final class BackupOperations {
             Manifest manifest = BackupFile.decodeJson(fileName, file, Manifest.class);
             RestorePlan plan = new RestorePlan(manifest.schema(), options);
             if (!request.verifyOnly()) {
-                checkLimits(plan.checkConflicts(metadataAccess.readLatest().schema()));
+                Schema schema = metadataAccess.readLatest().schema();
+                checkLimits(schema, plan.checkConflicts(schema));
             }
-        } catch (BackupException exception) {
+        } catch (BackupException | QueryException exception) {
             throw new AdminException(HTTP_CONFLICT, String.valueOf(exception.getMessage()));
         }
         return startJob(JobKind.RESTORE, options, request.verifyOnly());
     }
 
-    private void reserveLocation(String location) {
-        var ownerFile = new OwnerFile(metadataAccess.getLocalCopy().identity().clusterId());
-        checkOwner(location, ownerFile);
-        awaitStorage(storage.writeFile(location, ownerFile.getFileName(), ownerFile.encodeFile()));
-        // Of two clusters that passed the first check concurrently, at least one fails the second.
-        checkOwner(location, ownerFile);
-    }
-
-    private void checkOwner(String location, OwnerFile ownerFile) {
-        Set<String> fileNames =
-                awaitStorage(storage.listFiles(location, Manifest.DIRECTORY)).keySet();
-        Optional<String> conflictingFile = ownerFile.findConflictingFile(fileNames);
-        if (conflictingFile.isPresent()) {
-            throw new AdminException(
-                    HTTP_CONFLICT,
-                    "%s belongs to another cluster (%s); back up to a new location"
-                            .formatted(location, conflictingFile.get()));
+    private static void checkLimits(Schema oldSchema, Schema schema) {
+        QueryLimits.checkLimit("the number of keyspaces", schema.keyspaces().size(), QueryLimits.MAX_KEYSPACE_COUNT);
+        for (Keyspace keyspace : schema.keyspaces()) {
+            QueryLimits.checkLimit(
+                    "the number of types in keyspace " + keyspace.name(),
+                    keyspace.userTypes().size(),
+                    QueryLimits.MAX_USER_TYPE_COUNT);
         }
-    }
-
-    private static void checkLimits(Schema schema) {
+        for (Table view : schema.getViews()) {
+            if (oldSchema.findTable(view.id()) == null) {
+                QueryLimits.checkLimit(
+                        "the length of the view name " + view.name(),
+                        view.name().length(),
+                        QueryLimits.MAX_TABLE_NAME_LENGTH);
+            }
+        }
         int byteCount = Json.encode(schema).length;
         if (schema.tables().size() > QueryLimits.MAX_TABLE_COUNT || byteCount > QueryLimits.MAX_SCHEMA_BYTES) {
             throw new AdminException(

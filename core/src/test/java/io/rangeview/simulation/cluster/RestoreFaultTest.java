@@ -1,0 +1,40 @@
+package io.rangeview.simulation.cluster;
+
+import static io.rangeview.simulation.cluster.BackupFixtures.TABLE_COPY;
+import static io.rangeview.simulation.cluster.BackupFixtures.WHOLE_BACKUP;
+import static io.rangeview.simulation.cluster.BackupFixtures.awaitJob;
+import static io.rangeview.simulation.cluster.BackupFixtures.completeJob;
+import static io.rangeview.simulation.cluster.BackupFixtures.describeRows;
+import static io.rangeview.simulation.cluster.BackupFixtures.findJob;
+import static io.rangeview.simulation.cluster.BackupFixtures.getMetadata;
+import static io.rangeview.simulation.cluster.BackupFixtures.startJob;
+import static io.rangeview.simulation.cluster.BackupFixtures.submitCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.simulation.model.Shipments;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+final class RestoreFaultTest {
+    @Test
+    void overrideOfLoadedRangeFailsTheRestoreAndLeavesNoTable() {
+        ShipmentCluster cluster = new ShipmentCluster(1, 3, 1);
+        cluster.writeRows(cluster.getMachine(0), 20, 1, 10);
+        completeJob(cluster, JobKind.BACKUP, WHOLE_BACKUP);
+        cluster.getCluster().getBackupStorage().setLatency(Duration.ofSeconds(1));
+        long jobId = startJob(cluster, JobKind.RESTORE, TABLE_COPY);
+        cluster.waitUntil("the rows are loaded", () -> findJob(cluster, jobId).phase() == 2);
+
+        submitCommand(
+                cluster,
+                new MetadataCommand.OverrideRange(
+                        0, 0, cluster.getMachine(0).getDisk().getNodeId(), true));
+
+        assertThat(awaitJob(cluster, jobId).failure()).endsWith("restored rows of range 0; restore again");
+        assertThat(getMetadata(cluster).schema().tables()).containsExactly(Shipments.TABLE);
+        completeJob(cluster, JobKind.RESTORE, TABLE_COPY);
+        assertThat(describeRows(cluster, "copy")).hasSize(20);
+    }
+}
