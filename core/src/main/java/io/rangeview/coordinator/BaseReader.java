@@ -42,6 +42,10 @@ record BaseReader(EventLoop loop, ReadThrottle readThrottle, ViewReader viewRead
 
     /** Reads from a new snapshot, which includes every acknowledged write. */
     void readBase(BaseReplica replica, ReadRequest request, long deadlineNanos, Consumer<Reply> callback) {
+        if (replica.getDamagedTables().containsTable(request.tableId())) {
+            callback.accept(Reply.createUnavailable(replica.describeDamage()));
+            return;
+        }
         replica.confirmFreshness(isConfirmed -> {
             if (!isConfirmed) {
                 callback.accept(Reply.createUnavailable("no majority of its replicas confirmed the read"));

@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Scrubs each of this node's base replicas until it is clean. A drifted one is replaced between two attempts. */
 public record BaseRepairPhase(
@@ -20,6 +21,8 @@ public record BaseRepairPhase(
         JobSpecification specification,
         RepairFindings findings)
         implements RepairPhase {
+    /** An error that outlasts this many replacements is no drift. */
+    private static final int MAX_REPLACEMENT_COUNT = 5;
 
     @Override
     public List<Long> listUnitIds(ClusterMetadata current) {
@@ -44,7 +47,10 @@ public record BaseRepairPhase(
                         case CLEAN -> callback.accept(new Attempt(unitIds, null));
                         case DRIFTED -> {
                             findings.addDriftedBaseRange(range);
-                            callback.accept(specification.isDryRun() ? new Attempt(unitIds, null) : Attempt.WAITING);
+                            callback.accept(
+                                    specification.isDryRun()
+                                            ? new Attempt(unitIds, null)
+                                            : awaitReplacement(range, result.unreplacedDamage()));
                         }
                         case UNCONFIRMED -> callback.accept(createStall(range));
                         case NOT_SERVING -> checkOtherReplicas(range, callback);
@@ -56,6 +62,21 @@ public record BaseRepairPhase(
     @Override
     public void makeDurable(Runnable callback) {
         callback.run();
+    }
+
+    private Attempt awaitReplacement(int range, @Nullable String unreplacedDamage) {
+        if (unreplacedDamage == null) {
+            if (findings.countReplacement(range) > MAX_REPLACEMENT_COUNT) {
+                findings.failJob("the scan of base range " + range + " still fails after " + MAX_REPLACEMENT_COUNT
+                        + " replacements of its replica; the node's log names the error");
+            }
+            return Attempt.WAITING;
+        }
+        String cause = "in base range " + range + ", " + unreplacedDamage;
+        if (metadata.get().getReplicas(range).size() == 1) {
+            findings.failJob(cause);
+        }
+        return new Attempt(List.of(), cause);
     }
 
     /** The replica is being restored, which can end only if another one serves. Any that does can state an empty change. */

@@ -50,7 +50,13 @@ final class BaseScrub {
         NOT_SERVING
     }
 
-    record Result(Outcome outcome, long scannedBytes) {}
+    /** @param unreplacedDamage null, or the known damage of a drifted replica that has found no source */
+    record Result(
+            Outcome outcome, long scannedBytes, @Nullable String unreplacedDamage) {
+        Result(Outcome outcome, long scannedBytes) {
+            this(outcome, scannedBytes, null);
+        }
+    }
 
     BaseScrub(
             ShardRuntime runtime,
@@ -68,6 +74,11 @@ final class BaseScrub {
     }
 
     void start(Consumer<Result> callback) {
+        if (replica.isDamaged()) {
+            Result result = new Result(Outcome.DRIFTED, 0, replica.describeDamage());
+            runtime.loop().execute(() -> callback.accept(result));
+            return;
+        }
         runtime.backgroundWorkers().submit(() -> RangeScan.open(replica.getStore(), replica.getKeyspace()), scan -> {
             if (scan.isEmpty()) {
                 callback.accept(new Result(Outcome.NOT_SERVING, 0));

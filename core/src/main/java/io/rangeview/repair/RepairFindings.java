@@ -5,7 +5,9 @@ import io.rangeview.cluster.MetadataService;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobProgress;
 import io.rangeview.metrics.Counters;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ public final class RepairFindings {
     private long rebuiltRowCount;
     private long scannedBytes;
     private @Nullable String failure;
+    private final Map<Integer, Integer> replacementCountsByRange = new HashMap<>();
 
     /** Continues from this node's last report of the job's current phase, if there is one. */
     public RepairFindings(long nodeId, MetadataService metadataService, Counters counters, Job job) {
@@ -42,6 +45,11 @@ public final class RepairFindings {
 
     void addDriftedBaseRange(int range) {
         driftedBaseRanges.add(range);
+    }
+
+    /** Returns how often a scrub has closed the replica of {@code range}, this time included. */
+    int countReplacement(int range) {
+        return replacementCountsByRange.merge(range, 1, Integer::sum);
     }
 
     void addSegments(long segmentCount, long rowCount) {

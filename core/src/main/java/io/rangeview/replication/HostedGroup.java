@@ -11,6 +11,7 @@ import io.rangeview.raft.RaftNode;
 import io.rangeview.raft.RaftOutput;
 import io.rangeview.raft.RecoveredState;
 import io.rangeview.raft.SyncPoint;
+import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.runtime.ShardRuntime;
 import java.util.List;
 import java.util.Objects;
@@ -108,8 +109,8 @@ final class HostedGroup implements RaftGroup {
     }
 
     @Override
-    public void reportSnapshotWait(List<Long> voterIds) {
-        quorumWait.reportSnapshotWait(voterIds);
+    public void reportWait(WaitCause cause, List<Long> nodeIds) {
+        quorumWait.reportWait(cause, nodeIds);
     }
 
     @Override

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param groupId a range, or a negative number for the metadata group
  * @param suspendedNodeIds the voters that the log has taken out of majorities
- * @param waitCause null unless the replica has been without a leader for 2 s for one of these causes, or refuses a snapshot
+ * @param waitCause null unless the replica has been without a leader for 2 s for one of these causes, or its state machine waits
  * @param awaitedNodeIds the unreachable voters that the wait is for
  */
 public record QuorumStatus(
@@ -26,6 +26,8 @@ public record QuorumStatus(
         /** This replica is the only voter in its log, which may be an old copy from before the group had others. */
         SOLE_VOTER,
         /** A replica needs a snapshot, and only an unreachable voter can show that its source has missed no update. */
-        UNCONFIRMED_SOURCE
+        UNCONFIRMED_SOURCE,
+        /** This replica refuses the requests for a damaged table, and no other replica can replace it. */
+        DAMAGED_ROWS
     }
 }

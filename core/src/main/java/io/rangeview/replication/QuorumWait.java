@@ -19,7 +19,7 @@ final class QuorumWait {
     private static final int REPORT_DELAY_TICKS = 40;
 
     /** Longer than the interval between two refusals of a snapshot. */
-    private static final int SNAPSHOT_WAIT_TICKS = 200;
+    private static final int REPORTED_WAIT_TICKS = 200;
 
     private final int groupId;
     private final boolean isFirstOpen;
@@ -32,8 +32,9 @@ final class QuorumWait {
     /** The voters that were unreachable at an operator's confirmation. Each stays until it is reachable. */
     private final LongHashSet waivedNodeIds = new LongHashSet();
 
-    private List<Long> snapshotVoterIds = List.of();
-    private int remainingSnapshotWaitTicks;
+    private List<Long> reportedNodeIds = List.of();
+    private @Nullable WaitCause reportedCause;
+    private int remainingReportTicks;
     private long leaderlessTicks;
 
     QuorumWait(int groupId, boolean isFirstOpen, Transport transport, Supplier<DiskEvidence> evidence) {
@@ -52,9 +53,10 @@ final class QuorumWait {
         return waivedNodeIds.contains(nodeId);
     }
 
-    void reportSnapshotWait(List<Long> voterIds) {
-        snapshotVoterIds = voterIds;
-        remainingSnapshotWaitTicks = SNAPSHOT_WAIT_TICKS;
+    void reportWait(WaitCause cause, List<Long> nodeIds) {
+        reportedCause = cause;
+        reportedNodeIds = nodeIds;
+        remainingReportTicks = REPORTED_WAIT_TICKS;
     }
 
     void handleConnection(long nodeId) {
@@ -70,7 +72,7 @@ final class QuorumWait {
 
     void handleTick(RaftNode node) {
         leaderlessTicks = node.getLeaderId() == ShardRuntime.NO_NODE ? leaderlessTicks + 1 : 0;
-        remainingSnapshotWaitTicks = Math.max(0, remainingSnapshotWaitTicks - 1);
+        remainingReportTicks = Math.max(0, remainingReportTicks - 1);
         verifySoleVoter(node);
         if (!excusedNodeIds.isEmpty() && node.isMembershipCommitted()) {
             excusedNodeIds.removeAll(node.getMembership().excludedVoters());
@@ -92,8 +94,8 @@ final class QuorumWait {
     QuorumStatus findStatus(RaftNode node) {
         Membership membership = node.getMembership();
         WaitCause cause = leaderlessTicks >= REPORT_DELAY_TICKS ? findWaitCause(node) : null;
-        if (cause == null && isSnapshotWaiting()) {
-            cause = WaitCause.UNCONFIRMED_SOURCE;
+        if (cause == null && isReportCurrent()) {
+            cause = reportedCause;
         }
         if (cause == null && node.isVerified() && membership.suspendedVoters().isEmpty()) {
             return null;
@@ -101,17 +103,18 @@ final class QuorumWait {
         List<Long> awaitedNodeIds = switch (cause) {
             case NO_MAJORITY -> listUnreachableVoters(membership);
             case UNREACHABLE_VOTER -> listAwaitedVoters(membership);
-            case UNCONFIRMED_SOURCE -> snapshotVoterIds;
+            case UNCONFIRMED_SOURCE, DAMAGED_ROWS -> reportedNodeIds;
             case SOLE_VOTER -> List.of();
             case null -> List.of();
         };
         return new QuorumStatus(groupId, node.isVerified(), membership.suspendedVoters(), cause, awaitedNodeIds);
     }
 
-    private boolean isSnapshotWaiting() {
-        return remainingSnapshotWaitTicks > 0
-                && snapshotVoterIds.stream()
-                        .noneMatch(nodeId -> transport.isReachable(nodeId) || isConfirmationWaived(nodeId));
+    private boolean isReportCurrent() {
+        boolean isResolved = reportedCause == WaitCause.UNCONFIRMED_SOURCE
+                && reportedNodeIds.stream()
+                        .anyMatch(nodeId -> transport.isReachable(nodeId) || isConfirmationWaived(nodeId));
+        return remainingReportTicks > 0 && !isResolved;
     }
 
     private @Nullable WaitCause findWaitCause(RaftNode node) {

@@ -3,6 +3,7 @@ package io.rangeview.replication;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.Membership;
+import io.rangeview.replication.QuorumStatus.WaitCause;
 import java.util.List;
 import java.util.function.LongConsumer;
 
@@ -26,8 +27,8 @@ public interface RaftGroup {
     /** Returns whether this replica counts in majorities. After a start it does not, until its disk proves current. */
     boolean isVerified();
 
-    /** Shows in the status, for some seconds, that this replica sends no snapshot until one of {@code voterIds} confirms it. */
-    void reportSnapshotWait(List<Long> voterIds);
+    /** Shows in the status, for some seconds, a wait of the state machine that concerns {@code nodeIds}. */
+    void reportWait(WaitCause cause, List<Long> nodeIds);
 
     /** Returns whether the voter has been unreachable since an operator confirmed the other disks. */
     boolean isConfirmationWaived(long nodeId);

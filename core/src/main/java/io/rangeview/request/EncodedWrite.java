@@ -3,6 +3,7 @@ package io.rangeview.request;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
+import java.util.OptionalInt;
 
 /**
  * A write on its way from a coordinator to a range's log.
@@ -13,6 +14,12 @@ import io.rangeview.codec.Encodable;
 public record EncodedWrite(WriteKind kind, long schemaVersion, byte[] payload) implements Encodable {
     public static EncodedWrite create(WriteKind kind, PartitionWrite write) {
         return new EncodedWrite(kind, write.schemaVersion(), write.toBytes());
+    }
+
+    /** Returns the table of a {@link PartitionWrite}; empty for any other payload. */
+    public OptionalInt findTableId() {
+        boolean isPartitionWrite = kind != WriteKind.BATCH_LOG && kind != WriteKind.RESTORE;
+        return isPartitionWrite ? OptionalInt.of(new ByteReader(payload).readVarInt()) : OptionalInt.empty();
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.rangeview.cluster;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.Membership;
+import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.replication.RaftGroup;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +33,7 @@ final class FakeLeader implements RaftGroup, LocalReplica {
     }
 
     @Override
-    public void reportSnapshotWait(List<Long> voterIds) {}
+    public void reportWait(WaitCause cause, List<Long> nodeIds) {}
 
     @Override
     public boolean isConfirmationWaived(long nodeId) {

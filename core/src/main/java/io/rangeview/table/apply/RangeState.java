@@ -218,6 +218,11 @@ public final class RangeState {
         return largeColumns;
     }
 
+    void setTableDigest(int tableId, long digest) {
+        tableDigests.addDelta(tableId, digest - getTableDigest(tableId));
+        needsCheckpoint = true;
+    }
+
     void addLargeColumn(int tableId, int columnId) {
         needsCheckpoint |= largeColumns.addColumn(tableId, columnId);
     }

@@ -1,5 +1,6 @@
 package io.rangeview.table.replica;
 
+import io.rangeview.codec.DecodingException;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.replication.RaftGroup;
@@ -10,6 +11,7 @@ import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.apply.AppliedBatch;
 import io.rangeview.table.apply.BatchApplier;
+import io.rangeview.table.apply.Command;
 import io.rangeview.table.apply.PendingDeleteTracker;
 import io.rangeview.table.apply.PendingWork;
 import io.rangeview.table.apply.RangeSchema;
@@ -19,6 +21,7 @@ import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.read.DeletedSpans;
+import io.rangeview.table.row.DriftException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -57,6 +60,10 @@ public final class BaseReplica {
     private RangeSchema schema;
     private ChangeLogExtent changeLogExtent;
     private PendingWork.Summary pendingWork;
+    private DamagedTables damagedTables = DamagedTables.NONE;
+    private long skippedIndex;
+    private boolean hasSkippedCleanup;
+    private volatile long failedIndex;
     private long requestedIndex;
     private boolean isClosed;
 
@@ -144,6 +151,18 @@ public final class BaseReplica {
 
     public boolean isClosed() {
         return isClosed;
+    }
+
+    public DamagedTables getDamagedTables() {
+        return damagedTables;
+    }
+
+    public boolean isDamaged() {
+        return !damagedTables.isEmpty();
+    }
+
+    public String describeDamage() {
+        return damagedTables.describeDamage(schema.getSchema());
     }
 
     public WriteProposer getProposer() {
@@ -237,15 +256,18 @@ public final class BaseReplica {
 
     /**
      * Runs {@code reader} on a store snapshot on {@code workers}. The callback gets null if the replica closed meanwhile,
-     * or if the reader found drift, which closes it.
+     * if the reader reached a damaged table, or if it found drift, which closes the replica.
      */
     public <T> void readSnapshot(WorkerPool workers, Function<StoreReader, T> reader, Consumer<@Nullable T> callback) {
-        workers.submit(
-                () -> CheckedRead.run(() -> {
+        DamagedTables guardedTables = damagedTables;
+        workers.<CheckedRead<T>>submit(
+                () -> {
                     try (StoreSnapshot snapshot = store.openSnapshot()) {
-                        return reader.apply(snapshot);
+                        return CheckedRead.run(() -> reader.apply(guardedTables.guardReader(snapshot)));
+                    } catch (DamagedTables.AccessException _) {
+                        return new CheckedRead<>(null, null);
                     }
-                }),
+                },
                 read -> {
                     if (read.driftCause() != null) {
                         reportDrift(read.driftCause());
@@ -269,6 +291,22 @@ public final class BaseReplica {
                 result -> verifier.awaitVerified(
                         result == null ? 0 : indexExtractor.applyAsLong(result),
                         isVerified -> callback.accept(isVerified ? result : null)));
+    }
+
+    /** Call this before the first batch. {@code newSkippedIndex} is 0, or an entry that {@link ApplyFailures} has selected. */
+    void restrictAfterSelfCheck(DamagedTables newDamagedTables, long newSkippedIndex) {
+        damagedTables = newDamagedTables;
+        skippedIndex = newSkippedIndex;
+    }
+
+    /** Returns the index of the entry that could not be applied, or 0. */
+    long getFailedIndex() {
+        return failedIndex;
+    }
+
+    /** Returns whether a step of expiry or of a sweep is likely to fail, and so to close this replica again. */
+    boolean isCleanupSuspended() {
+        return isDamaged() || hasSkippedCleanup;
     }
 
     RaftGroup getRaftGroup() {
@@ -303,16 +341,26 @@ public final class BaseReplica {
     /** Returns the next entries to apply; empty if there are none now. */
     List<Entry> fetchCommittedEntries() {
         List<Entry> entries = getRaftGroup().getCommittedEntries(getAppliedIndex(), MAX_BATCH_BYTES);
+        if (skippedIndex > getAppliedIndex()) {
+            entries = entries.stream()
+                    .map(entry -> entry.index() == skippedIndex ? skipEntry(entry) : entry)
+                    .toList();
+        }
         return entries.size() > MAX_BATCH_ENTRIES ? entries.subList(0, MAX_BATCH_ENTRIES) : entries;
     }
 
     /** Applies entries on a worker. At most one batch is between this call and {@link #publishBatch}. */
     AppliedBatch applyEntries(List<Entry> entries, WriteSet writes, BooleanSupplier isTimeUp, LargeEntryPermit permit) {
-        AppliedBatch batch = new BatchApplier(
-                        store, state, environment.faults(), environment.counters(), permit::acquirePermit)
-                .applyEntries(entries, writes, isTimeUp);
-        pendingDeletes.prepareStoreWrite();
-        return batch;
+        try {
+            AppliedBatch batch = new BatchApplier(
+                            store, state, environment.faults(), environment.counters(), permit::acquirePermit)
+                    .applyEntries(entries, writes, isTimeUp);
+            pendingDeletes.prepareStoreWrite();
+            return batch;
+        } catch (DriftException | DecodingException failure) {
+            failedIndex = state.getPosition().index() + 1;
+            throw failure;
+        }
     }
 
     void publishBatch(AppliedBatch batch) {
@@ -325,6 +373,9 @@ public final class BaseReplica {
         schema = state.getSchema();
         changeLogExtent = new ChangeLogExtent(state.getCheckpointIndex(), state.getChangeLogBytes());
         pendingWork = state.getPendingWork().getSummary();
+        if (isDamaged()) {
+            damagedTables = damagedTables.withoutDroppedTables(schema.getSchema());
+        }
         getRaftGroup().setAppliedIndex(position.index());
         observer.handleBatch(this, batch);
         proposer.handleBatch(batch);
@@ -347,6 +398,13 @@ public final class BaseReplica {
         appliedWaiters.failAll();
         verifier.close();
         proposer.abandonProposals();
+    }
+
+    /** Keeps a schema change, because the later writes were planned for it. */
+    private Entry skipEntry(Entry entry) {
+        Command command = Command.decode(entry.payload(), getSchemaCache());
+        hasSkippedCleanup = command instanceof Command.ExpireRows || command instanceof Command.ContinueSweep;
+        return command instanceof Command.SetSchema ? entry : ApplyFailures.removeCommand(entry);
     }
 
     private static int getHistorySlot(long index) {

@@ -4,8 +4,13 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 
-/** A message on the CHAIN channel: the sender's delta chain of {@code range} at {@code index}. */
-record ChainReport(Kind kind, int range, int epoch, long index, long chain) implements Encodable {
+/**
+ * A message on the CHAIN channel: the sender's delta chain of {@code range} at {@code index}.
+ *
+ * @param isSenderDamaged whether the sender has {@link DamagedTables}
+ */
+record ChainReport(Kind kind, int range, int epoch, long index, long chain, boolean isSenderDamaged)
+        implements Encodable {
     private static final Kind[] KINDS = Kind.values();
 
     enum Kind {
@@ -17,7 +22,9 @@ record ChainReport(Kind kind, int range, int epoch, long index, long chain) impl
         /** Asks the receiver to keep its change log after the index. The chain is unused. */
         PIN,
         /** Answers a check, or an announcement to a leader that has withheld its own. */
-        REPLY
+        REPLY,
+        /** The sender cannot apply the entry at the index. The chain is unused. */
+        APPLY_FAILURE
     }
 
     @Override
@@ -26,7 +33,8 @@ record ChainReport(Kind kind, int range, int epoch, long index, long chain) impl
                 .writeVarLong(range)
                 .writeVarLong(epoch)
                 .writeVarLong(index)
-                .writeLong(chain);
+                .writeLong(chain)
+                .writeBoolean(isSenderDamaged);
     }
 
     static ChainReport readFrom(ByteReader reader) {
@@ -35,6 +43,7 @@ record ChainReport(Kind kind, int range, int epoch, long index, long chain) impl
                 reader.readVarInt(),
                 reader.readVarInt(),
                 reader.readVarLong(),
-                reader.readLong());
+                reader.readLong(),
+                reader.readBoolean());
     }
 }

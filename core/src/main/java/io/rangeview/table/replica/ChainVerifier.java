@@ -3,7 +3,9 @@ package io.rangeview.table.replica;
 import io.rangeview.raft.Membership;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.runtime.ShardRuntime;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,10 @@ public final class ChainVerifier {
     private final ReplicaObserver observer;
     private final IndexWaiters waiters = new IndexWaiters();
     private final FollowerLag followerLag = new FollowerLag();
+
+    /** Whether the latest report of each node said that it is damaged. */
+    private final Map<Long, Boolean> damageByNodeId = new HashMap<>();
+
     private final long openingIndex;
     private long verifiedIndex;
     private long verifiedChain;
@@ -76,6 +82,15 @@ public final class ChainVerifier {
         return verifiedIndex >= openingIndex;
     }
 
+    boolean hasUndamagedPeer() {
+        return damageByNodeId.containsValue(false);
+    }
+
+    boolean areOtherVotersDamaged() {
+        return listVoters().stream()
+                .allMatch(nodeId -> nodeId == runtime.nodeId() || Boolean.TRUE.equals(damageByNodeId.get(nodeId)));
+    }
+
     long getVerifiedIndex() {
         return verifiedIndex;
     }
@@ -113,12 +128,15 @@ public final class ChainVerifier {
     void handleTick() {
         long nowNanos = runtime.getNowNanos();
         waiters.failExpired(nowNanos);
-        if (replica.getAppliedIndex() > verifiedIndex && nowNanos - lastCheckNanos >= CHECK_INTERVAL_NANOS) {
+        // The reply to a damaged replica shows whether another one can replace it.
+        if ((replica.getAppliedIndex() > verifiedIndex || replica.isDamaged())
+                && nowNanos - lastCheckNanos >= CHECK_INTERVAL_NANOS) {
             startCheck(listVoters());
         }
     }
 
     void handleReport(long senderId, ChainReport report) {
+        damageByNodeId.put(senderId, report.isSenderDamaged());
         if (report.kind() == ChainReport.Kind.CHECK || report.kind() == ChainReport.Kind.MAJORITY) {
             replica.requestApply(report.index());
         } else if (report.index() <= verifiedIndex && !isAnnouncementAwaitingReply(report)) {
@@ -215,7 +233,7 @@ public final class ChainVerifier {
             }
         } else if (report.chain() == ownChain) {
             markVerified(report.index(), ownChain);
-        } else if (report.kind() == ChainReport.Kind.MAJORITY) {
+        } else if (report.kind() == ChainReport.Kind.MAJORITY && !report.isSenderDamaged()) {
             replica.reportDrift("its delta chain differs from the majority's at index " + report.index());
         } else {
             recordMismatch(senderId, report.index());
@@ -262,6 +280,6 @@ public final class ChainVerifier {
     }
 
     private ChainReport createReport(ChainReport.Kind kind, long index, long chain) {
-        return new ChainReport(kind, replica.getRange(), replica.getEpoch(), index, chain);
+        return new ChainReport(kind, replica.getRange(), replica.getEpoch(), index, chain, replica.isDamaged());
     }
 }

@@ -4,6 +4,9 @@ import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.EntryChanges;
 import io.rangeview.table.changelog.WriteOutcome;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
 import org.agrona.collections.MutableBoolean;
 
 /**
@@ -11,16 +14,28 @@ import org.agrona.collections.MutableBoolean;
  * voter's delta chain shows whether such a write should have changed any.
  */
 final class MissedUpdates {
-    private MissedUpdates() {}
+    /** Those of the latest batch, and the last one before it. */
+    private final NavigableSet<Long> candidateIndexes = new TreeSet<>();
 
-    /** Returns the index of the last such entry in {@code record}, or 0. */
-    static long findLastCandidate(ChangeLogRecord record) {
-        for (long index = record.getLastIndex(); index >= record.firstIndex(); index--) {
+    /** Nothing is known of the entries up to {@code openingIndex}, so that is the first candidate. */
+    MissedUpdates(long openingIndex) {
+        candidateIndexes.add(openingIndex);
+    }
+
+    void addRecord(ChangeLogRecord record) {
+        while (candidateIndexes.size() > 1) {
+            candidateIndexes.removeFirst();
+        }
+        for (long index = record.firstIndex(); index <= record.getLastIndex(); index++) {
             if (isCandidate(record.getEntry(index))) {
-                return index;
+                candidateIndexes.add(index);
             }
         }
-        return 0;
+    }
+
+    /** Returns the last candidate below {@code index}, or an upper bound of it for an entry before the latest batch. */
+    long findCandidateBefore(long index) {
+        return Objects.requireNonNullElse(candidateIndexes.lower(index), index - 1);
     }
 
     /** Returns whether such an entry follows {@code index}, or may have been trimmed. It blocks on the disk. */

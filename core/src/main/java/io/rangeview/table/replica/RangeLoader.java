@@ -1,6 +1,9 @@
 package io.rangeview.table.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.cluster.RangePlacement;
+import io.rangeview.codec.DecodingException;
 import io.rangeview.metrics.Counters;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
@@ -10,9 +13,13 @@ import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.log.RaftLog;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.apply.BatchApplier;
+import io.rangeview.table.apply.DigestRebuilder;
 import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.row.DriftException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +46,9 @@ record RangeLoader(Store store, RaftLog raftLog, RangeKeyspace keyspace, RangePl
             state = new RangeState(keyspace, epoch, placement.getInitialPosition(nodeId));
             flushCheckpoint(state);
         } else {
+            if (state != null && stored != null && stored.state() == null) {
+                new DigestRebuilder(store, state).rebuildDigests();
+            }
             state = startEpoch(state);
         }
         return new StoredRange(epoch, state.getPosition(), state);
@@ -53,7 +63,7 @@ record RangeLoader(Store store, RaftLog raftLog, RangeKeyspace keyspace, RangePl
             store.write(StoredRange.planDeletion(store, keyspace));
             state = new RangeState(keyspace, placement.epoch() - 1, AppliedPosition.EMPTY);
         }
-        applyRemainingEntries(state);
+        state = applyRemainingEntries(state);
         LOGGER.warn(
                 "Range {}: starting epoch {} from index {}",
                 keyspace.range(),
@@ -62,6 +72,12 @@ record RangeLoader(Store store, RaftLog raftLog, RangeKeyspace keyspace, RangePl
         state.startEpoch(placement.epoch(), placement.getInitialPosition(nodeId).membership());
         flushCheckpoint(state);
         return state;
+    }
+
+    private void storeCheckpoint(RangeState state) {
+        WriteSet writes = new WriteSet();
+        state.writeCheckpointIfDue(writes);
+        store.write(writes);
     }
 
     private void flushCheckpoint(RangeState state) {
@@ -74,20 +90,35 @@ record RangeLoader(Store store, RaftLog raftLog, RangeKeyspace keyspace, RangePl
 
     /**
      * Applies the rest of the survivor's log before the new epoch discards it. Without a majority the survivor cannot learn
-     * which entries were committed, and after a restart that may be all since the store's last flush.
+     * which entries were committed, and after a restart that may be all since the store's last flush. An entry that cannot be applied
+     * is skipped, and the state is then loaded again.
      */
-    private void applyRemainingEntries(RangeState state) {
+    private RangeState applyRemainingEntries(RangeState initialState) {
+        RangeState state = initialState;
+        storeCheckpoint(state);
         long lastIndex = raftLog.getGroup(keyspace.range()).lastIndex();
+        Set<Long> skippedIndexes = new HashSet<>();
         while (state.getPosition().index() < lastIndex) {
             AppliedPosition position = state.getPosition();
             List<Entry> entries =
-                    raftLog.readEntries(keyspace.range(), position.index() + 1, lastIndex, REPLAY_BATCH_BYTES);
+                    raftLog.readEntries(keyspace.range(), position.index() + 1, lastIndex, REPLAY_BATCH_BYTES).stream()
+                            .map(entry ->
+                                    skippedIndexes.contains(entry.index()) ? ApplyFailures.removeCommand(entry) : entry)
+                            .toList();
             if (entries.isEmpty() || entries.getFirst().term() < position.term()) {
-                return;
+                break;
             }
-            WriteSet writes = new WriteSet();
-            new BatchApplier(store, state, new FaultInjector(), new Counters()).applyEntries(entries, writes);
-            store.write(writes);
+            try {
+                WriteSet writes = new WriteSet();
+                new BatchApplier(store, state, new FaultInjector(), new Counters()).applyEntries(entries, writes);
+                store.write(writes);
+            } catch (DriftException | DecodingException failure) {
+                long failedIndex = state.getPosition().index() + 1;
+                LOGGER.error("Range {}: skipping entry {}: {}", keyspace.range(), failedIndex, failure.getMessage());
+                skippedIndexes.add(failedIndex);
+                state = requireNonNull(RangeState.load(store, keyspace));
+            }
         }
+        return state;
     }
 }

@@ -5,12 +5,19 @@ import static java.util.Objects.requireNonNull;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.metrics.Counters;
 import io.rangeview.raft.AppliedPosition;
+import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.replication.StateMachine;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.WriteSet;
 import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.snapshot.SnapshotBase;
+import io.rangeview.transport.Channel;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +27,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>serving, with a {@link BaseReplica}; drift, a long absence or a log that no longer reaches back makes it restore;
- *   <li>restoring, with a {@link SnapshotReceiver}; a flushed snapshot makes it serve.
+ *   <li>restoring, with a {@link SnapshotReceiver}; a flushed snapshot makes it serve. If no other replica sends one, a
+ *       {@link SelfCheck} does: the drift may be an error that all replicas meet, or affect only some tables.
  * </ul>
  *
  * In both states the group appends and votes, so replacing the rows never takes back a promise made to a leader.
@@ -31,6 +39,9 @@ public final class RangeMember implements StateMachine {
     /** Up to this many missed entries cost less to apply than the flush and the round trips of a snapshot. */
     private static final int MAX_REPLAYED_ENTRIES = 2048;
 
+    private static final long MIN_SOURCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long MAX_SOURCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(40);
+
     private final ReplicaEnvironment environment;
     private final ReplicaHost host;
     private final RangeKeyspace keyspace;
@@ -38,10 +49,22 @@ public final class RangeMember implements StateMachine {
     private final WriteBarrier barrier;
     private final ChangeLogTrimmer trimmer;
     private final AbsenceDetector absenceDetector;
+    private final ApplyFailures applyFailures = new ApplyFailures();
     private final RaftGroup group;
     private @Nullable BaseReplica replica;
     private @Nullable SnapshotReceiver receiver;
     private boolean isClosed;
+
+    /** Set from a report of drift until a snapshot is installed, or a clean self-check and another voter have confirmed the rows. */
+    private boolean isSuspect;
+
+    /** The position of the stored rows while this member is restoring and could return to them; otherwise null. */
+    private @Nullable AppliedPosition fallbackPosition;
+
+    /** How long the member seeks a source before a self-check, and then serves with damage before it seeks one again. */
+    private long sourceTimeoutNanos = MIN_SOURCE_TIMEOUT_NANOS;
+
+    private long servingStartNanos;
 
     RangeMember(
             ReplicaEnvironment environment,
@@ -58,7 +81,8 @@ public final class RangeMember implements StateMachine {
         this.absenceDetector = new AbsenceDetector(environment.runtime().getNowNanos());
         this.group = host.getRaftHost().openGroup(keyspace.range(), epoch, stored.position(), this);
         if (stored.state() == null) {
-            startRestoring(stored.position(), null, false);
+            isSuspect = stored.position().index() > 0;
+            startRestoring(stored.position(), null, isSuspect);
         } else {
             startServing(stored.state());
         }
@@ -101,13 +125,16 @@ public final class RangeMember implements StateMachine {
                     replica.getAppliedIndex());
             startRestoring(
                     replica.getPosition(),
-                    SnapshotBase.ofIntactReplica(replica.getAppliedIndex(), replica.getAppliedChain()),
-                    false);
+                    isSuspect
+                            ? null
+                            : SnapshotBase.ofIntactReplica(replica.getAppliedIndex(), replica.getAppliedChain()),
+                    isSuspect);
             // A worker may still be applying a batch, and the snapshot must cover the rows that it changes.
             requireNonNull(receiver).requireIndex(group.getCommitIndex());
         }
         if (receiver != null) {
             receiver.requireIndex(minIndex);
+            fallbackPosition = isSuspect ? fallbackPosition : null;
         }
     }
 
@@ -122,6 +149,18 @@ public final class RangeMember implements StateMachine {
 
     int getEpoch() {
         return epoch;
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    boolean isSuspect() {
+        return isSuspect;
+    }
+
+    ApplyFailures getApplyFailures() {
+        return applyFailures;
     }
 
     WriteBarrier getBarrier() {
@@ -139,7 +178,7 @@ public final class RangeMember implements StateMachine {
 
     /**
      * Skips the entries that a long absence has left. Applying one reads its row and derives its view rows, which a busy node
-     * does hardly faster than new ones arrive. An incremental snapshot writes each changed row once, and reads nothing.
+     * does hardly faster than new ones arrive. An incremental snapshot handles each changed row once.
      */
     void handleAppliedIndex(long nodeId, long appliedIndex) {
         if (!group.getMembership().isVoter(nodeId)) {
@@ -150,7 +189,9 @@ public final class RangeMember implements StateMachine {
         if (reachedIndex.isPresent() && replica != null && !group.isLeader()) {
             long missedEntryCount = reachedIndex.getAsLong() - replica.getAppliedIndex();
             if (missedEntryCount > environment.faults().getChunkSize(MAX_REPLAYED_ENTRIES)) {
-                handleSnapshotRequired(replica.getAppliedIndex() + 1);
+                AppliedPosition position = replica.getPosition();
+                handleSnapshotRequired(position.index() + 1);
+                fallbackPosition = position;
             }
         }
     }
@@ -158,24 +199,46 @@ public final class RangeMember implements StateMachine {
     void handleDrift(String cause) {
         LOGGER.warn("Range {}: this replica has drifted and will be replaced: {}", keyspace.range(), cause);
         environment.counters().increment(Counters.Counter.DRIFTED_BASE_REPLICAS);
-        environment
-                .metadataService()
-                .submit(new MetadataCommand.ReportDriftedReplica(
-                        environment.runtime().nodeId(), keyspace.range()));
-        startRestoring(requireNonNull(replica).getPosition(), null, true);
+        // The report rebuilds the range's view rows, for which a sole replica has no better source.
+        if (getReplicaIds().size() > 1) {
+            environment
+                    .metadataService()
+                    .submit(new MetadataCommand.ReportDriftedReplica(getNodeId(), keyspace.range()));
+        }
+        BaseReplica driftedReplica = requireNonNull(replica);
+        if (driftedReplica.getFailedIndex() != 0) {
+            applyFailures.recordFailure(getNodeId(), driftedReplica.getFailedIndex());
+        }
+        setSuspect(true, driftedReplica.getPosition());
+        startRestoring(driftedReplica.getPosition(), null, true);
+    }
+
+    void handleTick() {
+        if (replica != null) {
+            replica.handleTick();
+        }
+        if (replica != null && isSuspect) {
+            reviewSuspectReplica(replica);
+        } else if (receiver != null && fallbackPosition != null) {
+            announceApplyFailure(fallbackPosition);
+            if (receiver.hasFailedFor(selectSourceTimeoutNanos())) {
+                receiver.close();
+                AppliedPosition position = fallbackPosition;
+                new SelfCheck(environment, host.getStore(), this, result -> handleSelfCheck(position, result))
+                        .startCheck(isSuspect);
+            }
+        }
     }
 
     void handleSnapshotStored(RangeState state) {
         host.startSnapshotTransfers();
-        host.getFlusher().flushStore(() -> {
-            if (!isClosed) {
-                LOGGER.info(
-                        "Range {}: restored from a snapshot at index {}",
-                        keyspace.range(),
-                        state.getPosition().index());
-                group.restoreFromSnapshot(state.getPosition());
-                startServing(state);
-            }
+        serveAfterFlush(state, _ -> {
+            LOGGER.info(
+                    "Range {}: restored from a snapshot at index {}",
+                    keyspace.range(),
+                    state.getPosition().index());
+            isSuspect = false;
+            sourceTimeoutNanos = MIN_SOURCE_TIMEOUT_NANOS;
         });
     }
 
@@ -188,6 +251,100 @@ public final class RangeMember implements StateMachine {
         closeReplica();
     }
 
+    /** The restore marker keeps the suspicion through a restart. */
+    private void setSuspect(boolean isNowSuspect, AppliedPosition position) {
+        isSuspect = isNowSuspect;
+        WriteSet writes = new WriteSet();
+        if (isSuspect) {
+            new StoredRange(epoch, position, null).writeRestoreMarker(keyspace, writes);
+        } else {
+            writes.delete(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.RESTORE_MARKER));
+        }
+        barrier.runExclusively(
+                environment.runtime().foregroundWorkers(),
+                () -> host.getStore().write(writes),
+                () -> host.getFlusher().flushStore(() -> {}));
+    }
+
+    private void reviewSuspectReplica(BaseReplica suspectReplica) {
+        if (suspectReplica.isDamaged()) {
+            if (!suspectReplica.getVerifier().hasUndamagedPeer()) {
+                group.reportWait(WaitCause.DAMAGED_ROWS, List.of(getNodeId()));
+            } else if (environment.runtime().getNowNanos() - servingStartNanos >= sourceTimeoutNanos) {
+                startRestoring(suspectReplica.getPosition(), null, true);
+            }
+        } else if (suspectReplica.getVerifier().wasVerifiedSinceOpening()
+                && suspectReplica.getAppliedIndex() >= applyFailures.getFailedIndex(getNodeId())) {
+            setSuspect(false, suspectReplica.getPosition());
+            sourceTimeoutNanos = MIN_SOURCE_TIMEOUT_NANOS;
+        }
+    }
+
+    /** Applying the log is slower than a snapshot, so an intact replica waits longer while all the others are reachable. */
+    private long selectSourceTimeoutNanos() {
+        if (getReplicaIds().size() == 1) {
+            return 0;
+        }
+        boolean isSnapshotPreferred =
+                !isSuspect && getReplicaIds().stream().allMatch(environment.transport()::isReachable);
+        return isSnapshotPreferred ? MAX_SOURCE_TIMEOUT_NANOS : sourceTimeoutNanos;
+    }
+
+    private void announceApplyFailure(AppliedPosition position) {
+        long failedIndex = applyFailures.getFailedIndex(getNodeId());
+        if (failedIndex > position.index()) {
+            var report =
+                    new ChainReport(ChainReport.Kind.APPLY_FAILURE, keyspace.range(), epoch, failedIndex, 0, false);
+            getReplicaIds().stream()
+                    .filter(nodeId -> nodeId != getNodeId())
+                    .forEach(nodeId -> environment.transport().send(nodeId, Channel.CHAIN, report));
+        }
+    }
+
+    private void handleSelfCheck(AppliedPosition position, SelfCheck.@Nullable Result result) {
+        if (result == null) {
+            startRestoring(position, null, false);
+            return;
+        }
+        sourceTimeoutNanos = Math.min(2 * sourceTimeoutNanos, MAX_SOURCE_TIMEOUT_NANOS);
+        serveAfterFlush(result.state(), reopened -> {
+            long skippedIndex = applyFailures.findSkippedIndex(
+                    getNodeId(), getReplicaIds(), result.damagedTables().isEmpty());
+            reopened.restrictAfterSelfCheck(result.damagedTables(), skippedIndex);
+            LOGGER.warn(
+                    "Range {}: no replica sends a snapshot, so this one continues from its own rows", keyspace.range());
+            if (reopened.isDamaged()) {
+                LOGGER.error(
+                        "Range {}: refusing some requests, because {}", keyspace.range(), reopened.describeDamage());
+            }
+            if (skippedIndex > reopened.getAppliedIndex()) {
+                LOGGER.error(
+                        "Range {}: no replica can apply entry {}, so it has no effect unless it changes the schema",
+                        keyspace.range(),
+                        skippedIndex);
+            }
+        });
+    }
+
+    /** {@code initializer} runs before the replica applies an entry or gets a request. */
+    private void serveAfterFlush(RangeState state, Consumer<BaseReplica> initializer) {
+        host.getFlusher().flushStore(() -> {
+            if (!isClosed) {
+                group.restoreFromSnapshot(state.getPosition());
+                startServing(state);
+                initializer.accept(requireNonNull(replica));
+            }
+        });
+    }
+
+    private List<Long> getReplicaIds() {
+        return environment.getMetadata().getReplicas(keyspace.range());
+    }
+
+    private long getNodeId() {
+        return environment.runtime().nodeId();
+    }
+
     private void startServing(RangeState state) {
         receiver = null;
         replica = host.createReplica(this, state);
@@ -197,6 +354,7 @@ public final class RangeMember implements StateMachine {
 
     private void startRestoring(AppliedPosition position, @Nullable SnapshotBase base, boolean isDrifted) {
         closeReplica();
+        fallbackPosition = isDrifted ? position : null;
         receiver = new SnapshotReceiver(environment, host.getStore(), this, position, base, isDrifted);
         group.setEligibleForLeadership(false);
     }

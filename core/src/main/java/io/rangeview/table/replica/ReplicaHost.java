@@ -235,11 +235,7 @@ public final class ReplicaHost {
     }
 
     private void handleTick() {
-        for (RangeMember member : listMembers()) {
-            if (member.getReplica() != null) {
-                member.getReplica().handleTick();
-            }
-        }
+        listMembers().forEach(RangeMember::handleTick);
         durabilityTracker.handleTick();
         snapshotSender.handleTick();
         startSnapshotTransfers();
@@ -248,7 +244,14 @@ public final class ReplicaHost {
     private void handleChainReport(long senderId, ByteReader reader) {
         ChainReport report = ChainReport.readFrom(reader);
         RangeMember member = members.get(report.range());
-        if (member != null && member.getEpoch() == report.epoch() && report.kind() != ChainReport.Kind.PIN) {
+        if (member == null || member.getEpoch() != report.epoch()) {
+            return;
+        }
+        if (report.kind() == ChainReport.Kind.APPLY_FAILURE) {
+            member.getApplyFailures().recordFailure(senderId, report.index());
+            return;
+        }
+        if (report.kind() != ChainReport.Kind.PIN) {
             member.handleAppliedIndex(senderId, report.index());
         }
         BaseReplica replica = findReplica(report.range());

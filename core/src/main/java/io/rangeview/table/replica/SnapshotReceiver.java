@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * IDLE         -> TRANSFERRING  the host starts an attempt
  * TRANSFERRING -> IDLE          the transfer fails, or the rows of a resumed one do not match their digests
  * TRANSFERRING -> ENDED         the snapshot is installed
- * any          -> ENDED         the member closes
+ * any          -> ENDED         the member closes, or returns to its stored rows
  * </pre>
  */
 final class SnapshotReceiver {
@@ -41,7 +41,12 @@ final class SnapshotReceiver {
     private final RangeMember member;
     private final StoredRange marker;
     private final boolean isDrifted;
-    private final @Nullable SnapshotBase intactBase;
+    private @Nullable SnapshotBase intactBase;
+    private boolean isSourceCheckRequired;
+
+    /** The time of the first failed attempt since a source was last busy. */
+    private @Nullable Long firstFailureNanos;
+
     private Stage stage = Stage.IDLE;
     private long minIndex;
     private int nextSlot;
@@ -68,6 +73,7 @@ final class SnapshotReceiver {
         this.marker = new StoredRange(member.getEpoch(), position, null);
         this.intactBase = intactBase;
         this.isDrifted = isDrifted;
+        this.isSourceCheckRequired = isDrifted;
         this.minIndex = Math.max(1, position.index());
         this.nextSlot = environment.runtime().random().nextInt(RangePlacement.REPLICA_COUNT);
     }
@@ -84,9 +90,17 @@ final class SnapshotReceiver {
         return stage == Stage.IDLE;
     }
 
+    /** Returns whether no transfer is running, and all attempts have failed for {@code timeoutNanos}. */
+    boolean hasFailedFor(long timeoutNanos) {
+        return needsTransfer()
+                && firstFailureNanos != null
+                && environment.runtime().getNowNanos() - firstFailureNanos >= timeoutNanos;
+    }
+
     void startTransfer(TransferEndpoint endpoint) {
         long sourceId = findNextSource();
         if (sourceId == ShardRuntime.NO_NODE) {
+            recordFailure();
             return;
         }
         nextSlot = getReplicas().indexOf(sourceId) + 1;
@@ -95,7 +109,8 @@ final class SnapshotReceiver {
         runOnWorker(writer::loadProgress, progress -> {
             SnapshotBase base = progress.orElse(intactBase);
             requireIndex(base == null ? 0 : base.highWaterMark());
-            var request = new SnapshotRequest(member.getKeyspace().range(), marker.epoch(), minIndex, isDrifted, base);
+            var request = new SnapshotRequest(
+                    member.getKeyspace().range(), marker.epoch(), minIndex, isSourceCheckRequired, base);
             transfer = endpoint.startTransfer(sourceId, request, new Sink(writer));
             long alternativeId = findNextSource();
             if (mayChangeSource() && alternativeId != ShardRuntime.NO_NODE) {
@@ -126,6 +141,24 @@ final class SnapshotReceiver {
     /** A staged snapshot cannot be resumed. Any other repeats its change log, so it changes its source for speed only once. */
     private boolean mayChangeSource() {
         return marker.position().index() == 0 && !hasReceivedChunk;
+    }
+
+    private void recordFailure() {
+        if (firstFailureNanos == null) {
+            firstFailureNanos = environment.runtime().getNowNanos();
+        }
+    }
+
+    /** Asks the same source for all rows, which it checks first, so that the damage is found on whichever side it is. */
+    private void rejectChangedRows(@Nullable String cause) {
+        LOGGER.warn(
+                "Range {}: copying all rows instead of the changed ones: {}",
+                member.getKeyspace().range(),
+                cause);
+        intactBase = null;
+        isSourceCheckRequired = true;
+        nextSlot--;
+        stage = Stage.IDLE;
     }
 
     private List<Long> getReplicas() {
@@ -187,7 +220,13 @@ final class SnapshotReceiver {
             if (state != null) {
                 closeTransfer();
             }
-            runOnWorker(() -> writer.storeChunk(chunk), byteCount -> {
+            runOnWorker(() -> CheckedRead.run(() -> writer.storeChunk(chunk)), result -> {
+                Long byteCount = result.value();
+                if (byteCount == null) {
+                    closeTransfer();
+                    rejectChangedRows(result.driftCause());
+                    return;
+                }
                 environment.counters().add(Counters.Counter.RESTORED_BYTES, byteCount);
                 paceWrite(
                         byteCount,
@@ -198,6 +237,11 @@ final class SnapshotReceiver {
 
         @Override
         public void handleFailure(boolean isSourceBusy) {
+            if (isSourceBusy) {
+                firstFailureNanos = null;
+            } else {
+                recordFailure();
+            }
             transfer = null;
             stage = Stage.IDLE;
         }

@@ -4,6 +4,7 @@ import io.rangeview.cluster.Member;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.raft.Membership;
+import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.table.snapshot.RangeScan;
 import io.rangeview.table.snapshot.SnapshotChunk;
 import io.rangeview.table.snapshot.SnapshotChunker;
@@ -46,6 +47,7 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
                 environment.runtime().getNowNanos());
         BaseReplica replica = replicaFinder.apply(request.range());
         if (replica == null
+                || replica.isDamaged()
                 || replica.getEpoch() != request.epoch()
                 || replica.getAppliedIndex() < request.minIndex()) {
             return null;
@@ -112,8 +114,11 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
             };
             ChainVerifier verifier = replica.getVerifier();
             verifier.awaitVerified(openedScan.getState().getPosition().index(), isVerified -> {
-                if (isVerified || verifier.hasUnresolvedMismatch()) {
-                    decision.accept(isVerified);
+                if (isVerified || verifier.areOtherVotersDamaged()) {
+                    decision.accept(true);
+                } else if (verifier.hasUnresolvedMismatch()
+                        || replica.getMember().isSuspect()) {
+                    decision.accept(false);
                 } else {
                     checkUnverifiedEntries(openedScan, decision);
                 }
@@ -137,7 +142,7 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
                             read -> {
                                 boolean isTrusted = Boolean.TRUE.equals(read.value());
                                 if (!isTrusted) {
-                                    replica.getRaftGroup().reportSnapshotWait(thirdVoterIds);
+                                    replica.getRaftGroup().reportWait(WaitCause.UNCONFIRMED_SOURCE, thirdVoterIds);
                                 }
                                 decision.accept(isTrusted);
                             });

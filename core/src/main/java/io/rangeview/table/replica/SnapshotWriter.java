@@ -15,6 +15,7 @@ import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.row.DriftException;
 import io.rangeview.table.row.RowStorage;
+import io.rangeview.table.snapshot.ChangedRowCheck;
 import io.rangeview.table.snapshot.RowDigestCheck;
 import io.rangeview.table.snapshot.SnapshotBase;
 import io.rangeview.table.snapshot.SnapshotChunk;
@@ -48,6 +49,9 @@ final class SnapshotWriter {
     private int stagedChunkCount;
     private int nextInstalledSequence;
 
+    /** Set by the first chunk of an incremental transfer. */
+    private @Nullable ChangedRowCheck changedRowCheck;
+
     /** Set by the last chunk of a resumed transfer. */
     private @Nullable PendingState pendingState;
 
@@ -73,7 +77,11 @@ final class SnapshotWriter {
                 .map(SnapshotBase::readFrom);
     }
 
-    /** Stores the next chunk, and returns its size. After the last one, {@link #installNextPart} makes the snapshot the range. */
+    /**
+     * Stores the next chunk, and returns its size. After the last one, {@link #installNextPart} makes the snapshot the range.
+     *
+     * @throws DriftException if an incremental snapshot does not match its digests; the old rows are then unchanged
+     */
     long storeChunk(SnapshotChunk chunk) {
         if (chunk.isEmpty()) {
             return 0;
@@ -81,6 +89,9 @@ final class SnapshotWriter {
         WriteSet writes = new WriteSet();
         if (!hasStarted) {
             startTransfer(chunk, writes);
+        }
+        if (changedRowCheck != null) {
+            changedRowCheck.checkChunk(chunk);
         }
         if (isStaging) {
             stageChunk(chunk, writes);
@@ -142,6 +153,8 @@ final class SnapshotWriter {
         hasStarted = true;
         isStaging = store.get(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.CHECKPOINT)) != null;
         deleteStagedChunks(store, keyspace, writes);
+        RangeState oldState = chunk.mode() == SnapshotChunk.Mode.INCREMENTAL ? RangeState.load(store, keyspace) : null;
+        changedRowCheck = oldState == null ? null : new ChangedRowCheck(store, oldState);
         if (!isStaging) {
             discardOldRange(chunk, writes);
         } else if (isDrifted) {

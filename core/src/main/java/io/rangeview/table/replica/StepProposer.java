@@ -23,7 +23,7 @@ final class StepProposer {
         if (replica.getPendingWork().hasDeletes()) {
             deleteSteps.requestStep(deleteStep);
         }
-        if (replica.getPendingWork().hasSweeps() || isExpiryDue()) {
+        if (!replica.isCleanupSuspended() && (replica.getPendingWork().hasSweeps() || isExpiryDue())) {
             cleanupSteps.requestStep(cleanupStep);
         }
     }

@@ -39,14 +39,12 @@ public final class WriteProposer {
     private final ProposerEnvironment environment;
     private final BaseReplica replica;
     private final SequencedMap<WriteKey, PendingWrite> pendingWrites = new LinkedHashMap<>();
+    private final MissedUpdates missedUpdates;
     private final StepProposer stepProposer;
     private final BatchDelivery batchDelivery;
     private final DeferredParts deferredParts;
     private long pendingBytes;
     private long proposedSchemaVersion;
-
-    /** No later applied entry is a candidate of {@link MissedUpdates}. */
-    private long possiblyMissedIndex;
 
     private record WriteKey(long sessionId, long sequence) {
         static WriteKey fromId(WriteId id) {
@@ -63,7 +61,7 @@ public final class WriteProposer {
     WriteProposer(ProposerEnvironment environment, BaseReplica replica) {
         this.environment = environment;
         this.replica = replica;
-        this.possiblyMissedIndex = replica.getAppliedIndex();
+        this.missedUpdates = new MissedUpdates(replica.getAppliedIndex());
         this.stepProposer = new StepProposer(environment.deleteSteps(), environment.cleanupSteps(), replica);
         this.batchDelivery = new BatchDelivery(environment.runtime(), environment.partSender(), replica);
         this.deferredParts =
@@ -87,6 +85,11 @@ public final class WriteProposer {
             return;
         }
         Reply refusal = findRefusal(write.schemaVersion());
+        if (refusal == null
+                && replica.isDamaged()
+                && write.findTableId().stream().anyMatch(replica.getDamagedTables()::containsTable)) {
+            refusal = createRetry(RequestException.Kind.UNAVAILABLE, replica.describeDamage());
+        }
         if (refusal != null) {
             callback.accept(refusal);
             return;
@@ -137,7 +140,7 @@ public final class WriteProposer {
     }
 
     void handleBatch(AppliedBatch batch) {
-        possiblyMissedIndex = Math.max(possiblyMissedIndex, MissedUpdates.findLastCandidate(batch.record()));
+        missedUpdates.addRecord(batch.record());
         List<WriteOutcome> outcomes = batch.outcomes();
         for (int index = 0; index < outcomes.size() && !pendingWrites.isEmpty(); index++) {
             WriteOutcome outcome = outcomes.get(index);
@@ -188,7 +191,7 @@ public final class WriteProposer {
         } else {
             // An earlier write that this replica has missed can make the others refuse this one.
             answerWhenVerified(
-                    Math.min(possiblyMissedIndex, pending.index() - 1), outcome.toReply(), pending.callback());
+                    missedUpdates.findCandidateBefore(pending.index()), outcome.toReply(), pending.callback());
         }
     }
 

@@ -67,8 +67,14 @@ public final class LargeCells {
 
     /** Returns whether {@code value}, which was stored with the large {@code cell}, is intact. */
     public static boolean isValueOf(Cell cell, byte[] value) {
-        return Arrays.equals(
-                cell.payload(), 0, SHORT_REFERENCE_BYTES, createShortReference(value), 0, SHORT_REFERENCE_BYTES);
+        return isReferenceLength(cell.payload().length)
+                && Arrays.equals(
+                        cell.payload(),
+                        0,
+                        SHORT_REFERENCE_BYTES,
+                        createShortReference(value),
+                        0,
+                        SHORT_REFERENCE_BYTES);
     }
 
     /** Returns whether {@code value}, which may belong to another version of the row, is the one that {@code cell} refers to. */

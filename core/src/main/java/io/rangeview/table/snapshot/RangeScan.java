@@ -131,6 +131,13 @@ public final class RangeScan implements AutoCloseable {
                 state.getKeyspace().getRowKeys(tableId).withStart(key).isEmpty());
     }
 
+    /** Continues after the table in which {@link #scanChunk} has failed, and returns its id. */
+    public int skipTable() {
+        closeRows();
+        tableDigest = 0;
+        return remainingTableIds.removeFirst();
+    }
+
     /** Starts again at the first row. */
     void rewind() {
         remainingTableIds.addAll(state.getSchema().listBaseTableIds());

@@ -45,6 +45,9 @@ public final class SnapshotChunker {
     private long nextChangeLogIndex;
     private long changedRowBytes;
 
+    /** Runs before rows are sent in several rounds, which the {@link ChangedRowCheck} cannot check. Null afterwards. */
+    private @Nullable RowDigestCheck pendingCheck;
+
     private enum Stage {
         CHECKING,
         ROWS,
@@ -70,6 +73,7 @@ public final class SnapshotChunker {
             mode = SnapshotChunk.Mode.INCREMENTAL;
             stage = Stage.CHANGE_LOG;
             nextChangeLogIndex = base.index() + 1;
+            pendingCheck = new RowDigestCheck(scan.getSnapshot(), scan.getState());
         } else {
             mode = SnapshotChunk.Mode.RESUMED;
             stage = Stage.ROWS;
@@ -85,7 +89,9 @@ public final class SnapshotChunker {
             case CHECKING -> checkRows();
             case ROWS -> readRows(rows);
             case CHANGE_LOG -> {
-                if (changedRowBytes > maxChangedRowBytes) {
+                if (changedRowBytes > maxChangedRowBytes && pendingCheck != null) {
+                    pendingCheck = pendingCheck.checkChunk(CHECKED_BYTES_PER_CHUNK) ? pendingCheck : null;
+                } else if (changedRowBytes > maxChangedRowBytes) {
                     readChangedRows(rows);
                 } else if (!readChangeLog(records)) {
                     stage = Stage.LAST_CHANGED_ROWS;

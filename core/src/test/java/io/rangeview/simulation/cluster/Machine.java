@@ -38,6 +38,7 @@ final class Machine {
     private boolean isOldDiskDetectionRequired;
     private boolean isRetired;
     private boolean isSkipInjected;
+    private boolean isJobFailureAllowed;
     private long wallClockOffsetMicros;
 
     Machine(SimulatedCluster cluster, int index, SimulatedDisk disk) {
@@ -158,6 +159,10 @@ final class Machine {
         return isOldDiskDetectionRequired;
     }
 
+    void allowJobFailures() {
+        isJobFailureAllowed = true;
+    }
+
     boolean isRetired() {
         return isRetired;
     }
@@ -211,7 +216,9 @@ final class Machine {
     private void pollNode() {
         for (Job job : getMetadata().jobs()) {
             // A backup or restore can fail because of its location, so its test states the expected outcome.
-            if (job.state() == JobState.FAILED && !job.getKind().hasDriver()) {
+            if (job.state() == JobState.FAILED
+                    && !isJobFailureAllowed
+                    && !job.getKind().hasDriver()) {
                 throw new AssertionError("a job failed: " + job);
             }
         }

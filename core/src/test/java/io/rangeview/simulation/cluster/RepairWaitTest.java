@@ -72,11 +72,10 @@ final class RepairWaitTest {
         injectDrift(cluster.getMachine(0), TestRange.TABLE);
 
         cluster.callNode(0, node -> node.getMetadataService().submit(START_REPAIR));
-        cluster.runFor(Duration.ofSeconds(115));
 
         // The simulation's checker of jobs reports the failure, because no node is down.
         assertThatThrownBy(() -> cluster.runFor(Duration.ofSeconds(10)))
-                .hasMessageContainingAll("state=FAILED", "base range 0 has no majority");
+                .hasMessageContainingAll("state=FAILED", "base range 0", "fleet.stops are damaged");
     }
 
     private static ShipmentCluster createCluster() {

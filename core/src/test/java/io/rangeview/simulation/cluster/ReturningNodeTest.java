@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,6 +48,20 @@ final class ReturningNodeTest {
         cluster.assertConvergence(ROW_COUNT);
         assertThat(cluster.getCounter(returning, Counter.APPLIED_ENTRIES)).isLessThan(ROW_COUNT * MOVE_COUNT / 4);
         assertThat(cluster.getCounter(returning, Counter.CATCH_UP_ROWS)).isBetween(2L * ROW_COUNT, 3L * ROW_COUNT);
+    }
+
+    @Test
+    void appliesTheLogIfNoVoterSendsASnapshot() {
+        for (Machine source : cluster.getMachines().subList(0, 2)) {
+            source.callNode(node -> node.getFaultInjector().dropMessages(Channel.SNAPSHOT, Integer.MAX_VALUE));
+        }
+        returning.start();
+        for (int driver = 0; driver < 5; driver++) {
+            cluster.writeRows(cluster.getMachine(0), ROW_COUNT, driver, MANIFEST_BYTES);
+        }
+
+        cluster.assertConvergence(ROW_COUNT);
+        assertThat(cluster.getCounter(returning, Counter.RESTORED_BYTES)).isZero();
     }
 
     @Test

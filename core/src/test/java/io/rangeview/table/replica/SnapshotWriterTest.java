@@ -11,6 +11,7 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.apply.TestRange;
+import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.row.DriftException;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.RowStorage;
@@ -28,6 +29,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SnapshotWriterTest {
     private static final int SHARED_WRITE_COUNT = 30;
@@ -105,6 +107,37 @@ final class SnapshotWriterTest {
         assertThat(StoredRange.load(store, TestRange.KEYSPACE).state()).isNull();
         installSnapshot(storeChunks(source, store, Integer.MAX_VALUE));
         assertThat(dumpRows(store)).isEqualTo(dumpRows(source));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, Long.MAX_VALUE})
+    void installsNoDamagedRowOfAnIncrementalSnapshot(long maxChangedRowBytes) {
+        SimulatedStore store = createStore(SHARED_WRITE_COUNT);
+        SimulatedStore source = createStore(3 * SHARED_WRITE_COUNT);
+        RangeState oldState = RangeState.load(store, TestRange.KEYSPACE);
+        SnapshotBase base = SnapshotBase.ofIntactReplica(oldState.getPosition().index(), oldState.getChain());
+        WriteSet damage = new WriteSet();
+        new ChangeLog(source, TestRange.KEYSPACE).visitEntries(base.index(), (_, changes) -> {
+            changes.rowChanges().forEach(change -> damage.delete(Family.ROWS, change.rowKey()));
+            return true;
+        });
+        source.write(damage);
+        List<?> oldRows = dumpRows(store);
+        SnapshotWriter writer = createWriter(store);
+
+        try (RangeScan scan = RangeScan.open(source, TestRange.KEYSPACE).orElseThrow()) {
+            var chunker = new SnapshotChunker(scan, new SnapshotRequest(0, 0, 1, false, base), 1, maxChangedRowBytes);
+            assertThatThrownBy(() -> {
+                        SnapshotChunk chunk;
+                        do {
+                            chunk = chunker.readChunk();
+                            writer.storeChunk(chunk);
+                        } while (!chunk.isLast());
+                    })
+                    .isInstanceOf(DriftException.class);
+        }
+        assertThat(dumpRows(store).getFirst()).isEqualTo(oldRows.getFirst());
+        assertThat(StoredRange.load(store, TestRange.KEYSPACE).position()).isEqualTo(oldState.getPosition());
     }
 
     @Test

@@ -34,7 +34,9 @@ final class QuorumSummary {
         statuses.forEach((nodeId, status) -> {
             for (QuorumStatus quorum : status.quorums()) {
                 addExclusions(nodeId, quorum);
-                if (!hasLeader.test(quorum.groupId()) || quorum.waitCause() == WaitCause.UNCONFIRMED_SOURCE) {
+                if (!hasLeader.test(quorum.groupId())
+                        || quorum.waitCause() == WaitCause.UNCONFIRMED_SOURCE
+                        || quorum.waitCause() == WaitCause.DAMAGED_ROWS) {
                     addWait(nodeId, quorum);
                 }
             }
@@ -78,6 +80,11 @@ final class QuorumSummary {
                 "waiting for " + nodes + " to confirm the rows that another replica must copy. Start it; or, if it"
                         + " cannot return, run '" + wait.command()
                         + "', which loses any update that those rows have missed";
+            case DAMAGED_ROWS ->
+                "the log of " + nodes
+                        + " names a table with damaged rows, which no running replica can replace. Start the other"
+                        + " replicas; or drop or truncate the table; or, to continue with the rows that are left, run '"
+                        + wait.command() + " " + nodes + "'";
             case SOLE_VOTER ->
                 "waiting because " + nodes
                         + " is the only voter, and its data directory may be a copy from before other"
@@ -114,6 +121,9 @@ final class QuorumSummary {
     }
 
     private static String selectCommand(WaitKey key) {
+        if (key.cause() == WaitCause.DAMAGED_ROWS) {
+            return "rangeview recover-range --keep";
+        }
         if (key.cause() != WaitCause.NO_MAJORITY) {
             return CONFIRM_COMMAND;
         }

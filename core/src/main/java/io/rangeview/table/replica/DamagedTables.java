@@ -1,0 +1,82 @@
+package io.rangeview.table.replica;
+
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.StoreReader;
+import io.rangeview.table.internal.InternalTables;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The tables of a serving replica whose stored rows do not match their digests. No request reads or writes those rows. */
+public record DamagedTables(Set<Integer> tableIds) {
+    static final DamagedTables NONE = new DamagedTables(Set.of());
+
+    /** A read has reached the rows of a damaged table. */
+    static final class AccessException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        AccessException(int tableId) {
+            super("the stored rows of table " + tableId + " are damaged");
+        }
+    }
+
+    public boolean isEmpty() {
+        return tableIds.isEmpty();
+    }
+
+    public boolean containsTable(int tableId) {
+        return !isEmpty() && tableIds.contains(tableId);
+    }
+
+    /** Returns a clause that names the tables. */
+    public String describeDamage(Schema schema) {
+        return tableIds.stream()
+                .map(tableId -> schema.findTable(tableId % InternalTables.BATCH_LOG_ID))
+                .map(DamagedTables::formatName)
+                .distinct()
+                .sorted()
+                .collect(Collectors.joining(
+                        " and ", "the stored rows of ", " are damaged, and no other replica can replace them"));
+    }
+
+    DamagedTables withoutDroppedTables(Schema schema) {
+        return new DamagedTables(tableIds.stream()
+                .filter(tableId -> InternalTables.isStored(tableId, schema))
+                .collect(Collectors.toUnmodifiableSet()));
+    }
+
+    /** Returns a reader that throws {@link AccessException} instead of reading a damaged table. */
+    StoreReader guardReader(StoreReader store) {
+        return isEmpty() ? store : new GuardedReader(store, this);
+    }
+
+    private static String formatName(@Nullable Table table) {
+        return table == null ? "the batch log" : table.getQualifiedName();
+    }
+
+    private record GuardedReader(StoreReader store, DamagedTables tables) implements StoreReader {
+        @Override
+        public byte @Nullable [] get(Family family, byte[] key) {
+            checkKey(family, key);
+            return store.get(family, key);
+        }
+
+        @Override
+        public StoreIterator openIterator(
+                Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
+            checkKey(family, start);
+            return store.openIterator(family, start, end, isReversed, isBulkScan);
+        }
+
+        private void checkKey(Family family, byte[] key) {
+            if ((family == Family.ROWS || family == Family.LARGE_CELLS)
+                    && tables.containsTable(RowKeys.getTableId(key))) {
+                throw new AccessException(RowKeys.getTableId(key));
+            }
+        }
+    }
+}

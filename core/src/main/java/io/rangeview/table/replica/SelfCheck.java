@@ -1,0 +1,81 @@
+package io.rangeview.table.replica;
+
+import io.rangeview.flow.MaintenancePriority;
+import io.rangeview.storage.Store;
+import io.rangeview.table.apply.RangeState;
+import io.rangeview.table.snapshot.RangeScan;
+import io.rangeview.transport.transfer.ChunkSource;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Loads the state of a closed replica from its store, and compares each table's rows with their digest. */
+final class SelfCheck {
+    private final ReplicaEnvironment environment;
+    private final Store store;
+    private final RangeMember member;
+    private final Consumer<@Nullable Result> callback;
+    private final Set<Integer> damagedTableIds = new TreeSet<>();
+
+    record Result(RangeState state, DamagedTables damagedTables) {}
+
+    /** {@code callback} gets null if the store has no usable state. It is not called once the member has closed. */
+    SelfCheck(ReplicaEnvironment environment, Store store, RangeMember member, Consumer<@Nullable Result> callback) {
+        this.environment = environment;
+        this.store = store;
+        this.member = member;
+        this.callback = callback;
+    }
+
+    /** Without {@code isScanRequired}, it only loads the state. */
+    void startCheck(boolean isScanRequired) {
+        member.getBarrier().submitExclusively(environment.runtime().backgroundWorkers(), this::openScan, opened -> {
+            RangeScan scan = opened.value() == null ? null : opened.value().orElse(null);
+            if (scan != null) {
+                continueScan(scan, isScanRequired);
+            } else if (!member.isClosed()) {
+                callback.accept(null);
+            }
+        });
+    }
+
+    private CheckedRead<Optional<RangeScan>> openScan() {
+        SnapshotWriter.recoverStagedChunks(store, member.getKeyspace());
+        return CheckedRead.run(() -> RangeScan.open(store, member.getKeyspace()));
+    }
+
+    private void continueScan(RangeScan scan, boolean hasMoreRows) {
+        if (hasMoreRows && !member.isClosed()) {
+            long startBytes = scan.getScannedBytes();
+            environment
+                    .runtime()
+                    .backgroundWorkers()
+                    .submit(
+                            () -> scanChunk(scan),
+                            hasMore -> environment
+                                    .maintenanceBudget()
+                                    .paceRead(
+                                            MaintenancePriority.RESTORE,
+                                            scan.getScannedBytes() - startBytes,
+                                            0,
+                                            () -> continueScan(scan, hasMore)));
+            return;
+        }
+        scan.close();
+        if (!member.isClosed()) {
+            callback.accept(new Result(scan.getState(), new DamagedTables(damagedTableIds)));
+        }
+    }
+
+    private boolean scanChunk(RangeScan scan) {
+        Boolean hasMore = CheckedRead.run(() -> scan.scanChunk(ChunkSource.CHUNK_BYTES, (_, _, _, _) -> {}))
+                .value();
+        if (hasMore == null) {
+            damagedTableIds.add(scan.skipTable());
+            return true;
+        }
+        return hasMore;
+    }
+}

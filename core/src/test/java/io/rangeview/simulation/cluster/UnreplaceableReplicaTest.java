@@ -1,0 +1,194 @@
+package io.rangeview.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.job.Job;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobSpecification;
+import io.rangeview.cluster.job.JobState;
+import io.rangeview.replication.QuorumStatus;
+import io.rangeview.replication.QuorumStatus.WaitCause;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
+import io.rangeview.simulation.model.Shipments;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.Store;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.transport.Channel;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Replicas report drift while no other one can send a snapshot. */
+final class UnreplaceableReplicaTest {
+    private static final int ROW_COUNT = 5;
+    private static final byte[] MALFORMED_RECORD = {-1, -1, -1};
+    private static final Table TABLE = Shipments.TABLE;
+    private static final Table OTHER_TABLE = new Table(
+            2,
+            Shipments.KEYSPACE,
+            "returns",
+            TABLE.partitionKey(),
+            TABLE.clusteringKey(),
+            TABLE.regularColumns(),
+            Map.of(),
+            null);
+    private static final byte[] ROW_KEY =
+            RowKeys.encodeRowKey(TABLE, List.of(Values.encodeInt(0)), List.of(Values.encodeInt(0)));
+
+    private ScriptedCluster cluster;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void damageOnAllReplicasRefusesOnlyItsTableAndFailsTheRepair(int nodeCount) {
+        startCluster(nodeCount);
+        replaceRecord(nodeCount, null);
+
+        Job repair = runRepair();
+
+        assertThat(repair.state()).isEqualTo(JobState.FAILED);
+        assertThat(repair.toString()).contains("base range 0", "freight.shipments");
+        assertThat(cluster.getMachine(0).getStatus().quorums())
+                .extracting(QuorumStatus::waitCause)
+                .contains(WaitCause.DAMAGED_ROWS);
+        assertOnlyTheDamagedTableIsRefused();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void anOverrideContinuesWithTheRemainingRows(int nodeCount) {
+        startCluster(nodeCount);
+        replaceRecord(nodeCount, MALFORMED_RECORD);
+        runRepair();
+
+        var override = new MetadataCommand.OverrideRange(
+                0, 0, cluster.getMachine(0).getDisk().getNodeId(), true);
+        cluster.callNode(0, node -> node.getMetadataService().submit(override));
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(runRepair().state()).isEqualTo(JobState.DONE);
+        assertThat(cluster.countRows(0, TABLE)).isEqualTo(ROW_COUNT - 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void anEntryThatNoReplicaCanApplyDoesNotBlockTheLog(int nodeCount) {
+        startCluster(nodeCount);
+        replaceRecord(nodeCount, MALFORMED_RECORD);
+
+        assertThatThrownBy(() -> writeRow(TABLE, 0)).hasMessageContaining("may or may not have applied");
+        cluster.runFor(Duration.ofSeconds(60));
+
+        assertOnlyTheDamagedTableIsRefused();
+    }
+
+    @Test
+    void replicasThatAllMetAnErrorServeAgainIfTheirRowsAreIntact() {
+        startCluster(3);
+        byte[] record = cluster.getMachine(0).getDisk().getBaseStore().get(Family.ROWS, ROW_KEY);
+        replaceRecord(3, MALFORMED_RECORD);
+        startRepair();
+        cluster.runFor(Duration.ofSeconds(3));
+        assertThat(IntStream.range(0, 3))
+                .allMatch(index -> cluster.getMachine(index)
+                        .getStatus()
+                        .replicas()
+                        .getFirst()
+                        .isRestoring());
+
+        replaceRecord(3, record);
+        cluster.waitUntilServing();
+
+        assertThat(cluster.countRows(0, TABLE)).isEqualTo(ROW_COUNT);
+    }
+
+    @Test
+    void anIntactReplicaReplacesTheDamagedPairThatOutvotedIt() {
+        startCluster(3);
+        replaceRecord(2, null);
+        writeRow(TABLE, 0);
+
+        cluster.runFor(Duration.ofSeconds(90));
+
+        assertThat(cluster.countRows(0, TABLE)).isEqualTo(ROW_COUNT);
+        assertThat(runRepair().state()).isEqualTo(JobState.DONE);
+    }
+
+    @Test
+    void aRestartDoesNotForgetDrift() {
+        startCluster(3);
+        replaceRecord(1, null);
+        for (int index = 1; index < 3; index++) {
+            cluster.getMachine(index)
+                    .callNode(node -> node.getFaultInjector().dropMessages(Channel.SNAPSHOT, Integer.MAX_VALUE));
+        }
+        var cancellation = new MetadataCommand.SetJobState(startRepair(), JobState.CANCELLED);
+        cluster.runFor(Duration.ofSeconds(2));
+        cluster.callNode(0, node -> node.getMetadataService().submit(cancellation));
+
+        cluster.getMachine(0).getProcess().kill();
+        cluster.startMachine(cluster.getMachine(0));
+
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(cluster.countRows(0, TABLE)).isEqualTo(ROW_COUNT);
+    }
+
+    private void startCluster(int nodeCount) {
+        cluster = new ScriptedCluster(nodeCount, Duration.ofDays(1), List.of(TABLE, OTHER_TABLE));
+        cluster.allowDrift();
+        IntStream.range(0, nodeCount).mapToObj(cluster::getMachine).forEach(Machine::allowJobFailures);
+        IntStream.range(0, ROW_COUNT).forEach(id -> writeRow(TABLE, id));
+        cluster.runFor(Duration.ofSeconds(1));
+    }
+
+    private void assertOnlyTheDamagedTableIsRefused() {
+        writeRow(OTHER_TABLE, 0);
+        assertThat(cluster.countRows(0, OTHER_TABLE)).isEqualTo(1);
+        assertThatThrownBy(() -> cluster.countRows(0, TABLE)).hasMessageContaining("are damaged");
+        assertThatThrownBy(() -> writeRow(TABLE, 1)).hasMessageContaining("are damaged");
+    }
+
+    private void writeRow(Table table, int id) {
+        cluster.write(table, List.of(Values.encodeInt(id)), List.of(ShipmentCluster.createUpsert(0, 1, 10)));
+    }
+
+    /** Replaces or deletes the stored record of one row on the first {@code machineCount} machines. */
+    private void replaceRecord(int machineCount, byte @Nullable [] record) {
+        for (int index = 0; index < machineCount; index++) {
+            WriteSet writes = new WriteSet();
+            if (record == null) {
+                writes.delete(Family.ROWS, ROW_KEY);
+            } else {
+                writes.put(Family.ROWS, ROW_KEY, record);
+            }
+            Store store = cluster.getMachine(index).getDisk().getBaseStore();
+            store.write(writes);
+            store.flush();
+        }
+    }
+
+    private long startRepair() {
+        var command = new MetadataCommand.StartJob(
+                new JobSpecification(JobKind.REPAIR, JobSpecification.ALL_VIEWS, 0, 0, false));
+        return cluster.callNode(0, node -> node.getMetadataService().submit(command))
+                .jobId();
+    }
+
+    private Job runRepair() {
+        long jobId = startRepair();
+        cluster.waitUntil(
+                "the repair ends",
+                Duration.ofMinutes(5),
+                () -> cluster.getMachine(0).getMetadata().findJob(jobId).state().isTerminal());
+        return cluster.getMachine(0).getMetadata().findJob(jobId);
+    }
+}
