@@ -68,7 +68,13 @@ final class RequestValidator {
     private static void validateWrite(RangeRequest.Write request, int range, RangeLayout layout, Schema schema) {
         EncodedWrite encodedWrite = request.write();
         WriteKind kind = encodedWrite.kind();
-        require(request.id().isBatchPart() == (kind == WriteKind.BATCH_PART), "its id does not suit its kind");
+        // The coordinator of a refused batch cancels a checked part under its own id.
+        boolean isLoggedPart = kind == WriteKind.BATCH_PART
+                && (request.id().isBatchPart()
+                        || !PartitionWrite.readFrom(new ByteReader(encodedWrite.payload()))
+                                .operations()
+                                .isEmpty());
+        require(request.id().isBatchPart() == isLoggedPart, "its id does not suit its kind");
         ByteReader reader = new ByteReader(encodedWrite.payload());
         if (kind == WriteKind.RESTORE) {
             for (RowMutation row : RestoredRows.readFrom(reader).rows()) {

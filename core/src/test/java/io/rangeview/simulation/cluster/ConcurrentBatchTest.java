@@ -13,9 +13,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The coordinator's and the leader's share in ordering logged batches. A failed batch fails the test. */
 final class ConcurrentBatchTest {
+
     private static final List<byte[]> STOP = List.of(Values.encodeInt(0));
     private static final RowOperation INSERTION = new RowOperation.Upsert(STOP, true, List.of());
     private static final RowOperation DELETION = new RowOperation.DeleteRow(STOP);
@@ -30,14 +33,24 @@ final class ConcurrentBatchTest {
         assertThat(cluster.countRows(0, Shipments.TABLE)).isEqualTo(2);
     }
 
-    @Test
-    void refusedBatchDelaysNoOtherBatch() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void refusedBatchDelaysNoOtherBatch(int coordinatorIndex) {
+        List<RowOperation> invalidOperations =
+                List.of(new RowOperation.DeleteRow(List.of()), new RowOperation.Timestamped(Long.MAX_VALUE, INSERTION));
         List<PartitionWrite> refusedBatch = List.of(
                 createBatch(1, DELETION).getFirst(),
-                new PartitionWrite(99, 1, STOP, List.of(DELETION), WriteTimestamp.NONE, false));
+                new PartitionWrite(
+                        Shipments.TABLE.id(),
+                        1,
+                        List.of(Values.encodeInt(1)),
+                        invalidOperations,
+                        WriteTimestamp.NONE,
+                        false));
 
         Throwable failure = cluster.callNode(
-                0, node -> node.getDatabase().writeBatch(refusedBatch).handle((_, cause) -> cause));
+                coordinatorIndex,
+                node -> node.getDatabase().writeBatch(refusedBatch).handle((_, cause) -> cause));
         cluster.callNode(1, node -> node.getDatabase().writeBatch(createBatch(2, INSERTION, INSERTION)));
 
         assertThat(failure).hasCauseInstanceOf(RequestException.class);
