@@ -31,6 +31,9 @@ public final class DriverWorker implements JobWorker {
     /** The same for a job that has copied nothing, whose location is probably misconfigured. */
     private static final int MAX_INITIAL_STORAGE_FAILURES = 3;
 
+    /** The same for calls that the location does not answer. */
+    private static final int MAX_STORAGE_TIMEOUTS = 3;
+
     private final TaskEnvironment environment;
     private final TaskChannel channel;
     private final Job job;
@@ -38,6 +41,7 @@ public final class DriverWorker implements JobWorker {
     private @Nullable Steps attempt;
     private long nextAttemptNanos;
     private int storageFailureCount;
+    private int storageTimeoutCount;
     private int maxFinishedCount;
     private boolean isFinished;
     private @Nullable String failure;
@@ -96,13 +100,18 @@ public final class DriverWorker implements JobWorker {
 
     private void handleFailure(BackupException cause, PhaseProgress currentProgress) {
         int finishedCount = currentProgress.countFinishedRanges();
-        if (cause.getKind() == BackupException.Kind.STORAGE) {
-            storageFailureCount = finishedCount > maxFinishedCount ? 1 : storageFailureCount + 1;
-            maxFinishedCount = Math.max(maxFinishedCount, finishedCount);
+        if (finishedCount > maxFinishedCount) {
+            maxFinishedCount = finishedCount;
+            storageFailureCount = 0;
+            storageTimeoutCount = 0;
         }
+        storageFailureCount += cause.getKind() == BackupException.Kind.STORAGE ? 1 : 0;
+        storageTimeoutCount += cause.getKind() == BackupException.Kind.STORAGE_TIMEOUT ? 1 : 0;
         int maxFailureCount =
                 job.phase() == 0 && finishedCount == 0 ? MAX_INITIAL_STORAGE_FAILURES : MAX_STORAGE_FAILURES;
-        if (cause.getKind() == BackupException.Kind.INVALID || storageFailureCount >= maxFailureCount) {
+        if (cause.getKind() == BackupException.Kind.INVALID
+                || storageFailureCount >= maxFailureCount
+                || storageTimeoutCount >= MAX_STORAGE_TIMEOUTS) {
             failure = cause.getMessage();
         } else {
             LOGGER.warn("Job {} ({}) will continue after a failure: {}", job.id(), job.getKind(), cause.getMessage());

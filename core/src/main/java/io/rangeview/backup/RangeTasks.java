@@ -1,13 +1,17 @@
 package io.rangeview.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.task.Task;
 import io.rangeview.backup.task.TaskResult;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +30,7 @@ final class RangeTasks {
     private final BitSet waitingRanges;
     private final int taskCount;
     private final Map<Long, Integer> taskCountsByNodeId = new HashMap<>();
-    private final Map<Integer, Long> failedNodeIdsByRange = new HashMap<>();
+    private final Map<Integer, Set<Long>> failedNodeIdsByRange = new HashMap<>();
     private final Map<Integer, TaskResult> resultsByRange = new TreeMap<>();
     private final CompletableFuture<Map<Integer, TaskResult>> future = new CompletableFuture<>();
 
@@ -87,11 +91,15 @@ final class RangeTasks {
         return taskCount - resultsByRange.size() - waitingRanges.cardinality();
     }
 
-    /** Returns the least busy candidate, but not the one on which the task last failed, unless it is the only one. */
+    /** Returns the least busy candidate, and none on which the task has failed until it has failed on all. */
     private @Nullable Long chooseNode(int range) {
         List<Long> candidates = candidateFinder.apply(range);
+        Set<Long> failedNodeIds = failedNodeIdsByRange.computeIfAbsent(range, _ -> new HashSet<>());
+        if (failedNodeIds.containsAll(candidates)) {
+            failedNodeIds.clear();
+        }
         return candidates.stream()
-                .filter(nodeId -> candidates.size() == 1 || !nodeId.equals(failedNodeIdsByRange.get(range)))
+                .filter(nodeId -> !failedNodeIds.contains(nodeId))
                 .filter(nodeId -> countTasks(nodeId) < MAX_TASKS_PER_NODE)
                 .min(Comparator.comparingInt(this::countTasks))
                 .orElse(null);
@@ -121,7 +129,7 @@ final class RangeTasks {
             future.completeExceptionally(failure);
             return;
         }
-        failedNodeIdsByRange.put(range, nodeId);
+        requireNonNull(failedNodeIdsByRange.get(range)).add(nodeId);
         var _ = driver.steps().awaitDelay(RETRY_DELAY_NANOS).thenRun(() -> {
             taskCountsByNodeId.merge(nodeId, -1, Integer::sum);
             waitingRanges.set(range);

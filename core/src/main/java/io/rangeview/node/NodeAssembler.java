@@ -4,6 +4,8 @@ import io.rangeview.backup.task.LocalReplicas;
 import io.rangeview.backup.task.TaskChannel;
 import io.rangeview.backup.task.TaskEnvironment;
 import io.rangeview.backup.task.TaskExecutor;
+import io.rangeview.backup.task.TaskMemory;
+import io.rangeview.backup.task.TimedStorage;
 import io.rangeview.cluster.metadata.ReplicatedMetadataService;
 import io.rangeview.cluster.time.ClockSynchronizer;
 import io.rangeview.coordinator.ClusterDatabase;
@@ -119,8 +121,11 @@ final class NodeAssembler implements ViewReplicaControl {
                 metadataService, shards.stream().map(Shard::getCoordinator).toList());
         var backupEnvironment = new TaskEnvironment(
                 firstShard.getRuntime(),
-                environment.backupStorage(),
+                new TimedStorage(environment.backupStorage(), firstShard.getRuntime()),
                 firstShard.getMaintenanceBudget(),
+                new TaskMemory(shards.size()
+                        * (2 * environment.options().queueBytes()
+                                + environment.options().stagingBytes())),
                 environment.baseStore(),
                 database);
         var backupTasks = new TaskExecutor(

@@ -17,6 +17,8 @@ public final class BackupException extends RuntimeException {
         UNAVAILABLE,
         /** The location failed. The step is repeated a few times. */
         STORAGE,
+        /** The location did not answer. That took long, so the step is repeated less often. */
+        STORAGE_TIMEOUT,
         /** The backup is damaged or conflicts with the cluster. The job fails. */
         INVALID
     }

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Rows of one range in key order, as {@link RowMutation}s in numbered files that never change. A file of mostly large cells
@@ -61,10 +63,15 @@ public record Layer(
 
     /** Returns whether a directory listing has all files, with their total size. */
     boolean isListed(Map<String, Long> sizesByName) {
-        long listedBytes = 0;
-        for (int fileIndex = 0; fileIndex < fileCount; fileIndex++) {
-            listedBytes += sizesByName.getOrDefault(getFileName(fileIndex), 0L);
-        }
-        return listedBytes == byteCount;
+        return listFileSizes(sizesByName).sum() == byteCount;
+    }
+
+    LongStream listFileSizes(Map<String, Long> sizesByName) {
+        return IntStream.range(0, fileCount)
+                .mapToLong(fileIndex -> sizesByName.getOrDefault(getFileName(fileIndex), 0L));
+    }
+
+    public String getDirectory() {
+        return prefix.substring(0, prefix.lastIndexOf('/'));
     }
 }

@@ -5,17 +5,16 @@ import static java.util.Objects.requireNonNull;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.apply.RestoredRows;
-import io.rangeview.table.row.BaseRow;
-import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.Hashes;
-import io.rangeview.table.row.LargeCells;
 import io.rangeview.table.row.RowMutation;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +25,15 @@ import org.jspecify.annotations.Nullable;
  * uses it at a time.
  */
 public final class LayerMerger {
+    /** The most that each layer but the first keeps in memory. */
+    private static final int MAX_RETAINED_FILE_BYTES = 640 << 10;
+
+    /** The first layer's target size, and a row at the size limit. */
+    private static final int MAX_CHUNK_BYTES = 20 << 20;
+
+    /** A chunk is in memory as a file, as rows and as log entries, beside the entries of the previous one. */
+    private static final int CHUNK_COPY_COUNT = 4;
+
     private final RangeImage image;
     private final NavigableSet<Integer> tableIds;
     private final @Nullable Set<String> listedFileNames;
@@ -34,14 +42,29 @@ public final class LayerMerger {
     /** Newest layer first. */
     private final List<Cursor> cursors;
 
+    /** The cursors that are at the key being merged, newest layer first. */
+    private final Queue<Cursor> mergingCursors = new ArrayDeque<>();
+
+    private @Nullable MergedRow mergedRow;
+
+    /** The last row of a file, which is read again if the merge needs more than its key. */
+    private record EvictedRow(byte[] key, int offset) {}
+
     private final class Cursor {
         final Layer layer;
         int nextFileIndex;
         int lastTableId;
         ByteReader reader = new ByteReader(new byte[0]);
 
+        /** It follows the rows of {@link #reader}. */
+        @Nullable
+        EvictedRow evictedRow;
+
+        /** It has only its key if {@link #isAtEvictedRow}. */
         @Nullable
         RowMutation row;
+
+        boolean isAtEvictedRow;
 
         Cursor(Layer layer) {
             this.layer = layer;
@@ -59,18 +82,57 @@ public final class LayerMerger {
             return row == null && nextFileIndex < layer.fileCount();
         }
 
+        void requireFileAgain() {
+            row = null;
+            nextFileIndex--;
+        }
+
+        void addFile(byte[] file) {
+            reader = BackupFile.openFile(getNextFileName(), file);
+            nextFileIndex++;
+            if (isAtEvictedRow) {
+                reader.skip(requireNonNull(evictedRow).offset() - reader.getPosition());
+            } else if (file.length > MAX_RETAINED_FILE_BYTES
+                    && !layer.equals(image.layers().getFirst())) {
+                evictLastRow();
+            }
+            readRow();
+        }
+
         void readRow() {
-            while (reader.hasRemaining()) {
-                row = RowMutation.readFrom(reader);
+            for (row = pollRow(); row != null; row = pollRow()) {
                 lastTableId = RowKeys.getTableId(row.key());
                 if (tableIds.contains(lastTableId)) {
                     return;
                 }
             }
-            row = null;
             Integer nextTableId = tableIds.ceiling(lastTableId);
             nextFileIndex =
                     nextTableId == null ? layer.fileCount() : Math.max(nextFileIndex, layer.findFirstFile(nextTableId));
+        }
+
+        private @Nullable RowMutation pollRow() {
+            if (isAtEvictedRow) {
+                isAtEvictedRow = false;
+                evictedRow = null;
+            }
+            if (reader.hasRemaining()) {
+                RowMutation nextRow = RowMutation.readFrom(reader);
+                reader = reader.hasRemaining() ? reader : new ByteReader(new byte[0]);
+                return nextRow;
+            }
+            isAtEvictedRow = evictedRow != null;
+            return evictedRow == null ? null : RowMutation.createDelete(evictedRow.key(), List.of());
+        }
+
+        /** A file ends with the row that takes it to its target size, so no other row makes it large. */
+        private void evictLastRow() {
+            int startOffset = reader.getPosition();
+            do {
+                int offset = reader.getPosition();
+                evictedRow = new EvictedRow(RowMutation.readFrom(reader).key(), offset);
+            } while (reader.hasRemaining());
+            reader = new ByteReader(Arrays.copyOfRange(reader.getArray(), startOffset, evictedRow.offset()));
         }
     }
 
@@ -90,6 +152,18 @@ public final class LayerMerger {
         return new LayerMerger(image, listedFileNames);
     }
 
+    /** Estimates the heap that a task needs to read {@code image}, from the listing of its directory. */
+    public static long estimateHeapBytes(RangeImage image, Map<String, Long> sizesByName) {
+        long retainedBytes = 0;
+        long chunkBytes = 0;
+        for (Layer layer : image.layers()) {
+            long fileBytes = layer.listFileSizes(sizesByName).max().orElse(0);
+            retainedBytes += Math.min(fileBytes, MAX_RETAINED_FILE_BYTES);
+            chunkBytes += fileBytes;
+        }
+        return retainedBytes + CHUNK_COPY_COUNT * Math.min(chunkBytes, MAX_CHUNK_BYTES);
+    }
+
     /** Returns the name of the file that {@link #addFile} must get before the merge can continue, or null. */
     public @Nullable String findRequiredFile() {
         Cursor cursor = findEmptyCursor();
@@ -98,10 +172,7 @@ public final class LayerMerger {
 
     /** @throws BackupException if {@code file} is damaged */
     public void addFile(byte[] file) {
-        Cursor cursor = requireNonNull(findEmptyCursor());
-        cursor.reader = BackupFile.openFile(cursor.getNextFileName(), file);
-        cursor.nextFileIndex++;
-        cursor.readRow();
+        requireNonNull(findEmptyCursor()).addFile(file);
     }
 
     public boolean isFinished() {
@@ -117,17 +188,15 @@ public final class LayerMerger {
         List<RowMutation> rows = new ArrayList<>();
         long byteCount = 0;
         while (byteCount < maxBytes && findEmptyCursor() == null) {
-            List<RowMutation> versions = pollVersions();
-            if (versions.isEmpty()) {
+            if (mergingCursors.isEmpty() && !selectLowestKey()) {
                 break;
             }
-            RowMutation newest = versions.getFirst();
-            int tableId = RowKeys.getTableId(newest.key());
-            if (newest.record() != null) {
-                tableDigests.merge(tableId, Hashes.hashRow(newest.key(), newest.record()), Long::sum);
-                RestoredRows.checkRow(newest);
-                rows.add(listedFileNames == null ? mergeVersions(versions) : newest);
-                byteCount += rows.getLast().getByteCount();
+            RowMutation row = mergeVersions();
+            if (row != null && row.record() != null) {
+                tableDigests.merge(RowKeys.getTableId(row.key()), Hashes.hashRow(row.key(), row.record()), Long::sum);
+                RestoredRows.checkRow(row);
+                rows.add(row);
+                byteCount += row.getByteCount();
             }
         }
         if (isFinished()) {
@@ -145,41 +214,41 @@ public final class LayerMerger {
         return null;
     }
 
-    /** Removes and returns the versions of the lowest key, newest first. */
-    private List<RowMutation> pollVersions() {
+    /** Fills {@link #mergingCursors}, and returns false if no row remains. */
+    private boolean selectLowestKey() {
         byte[] lowestKey = null;
         for (Cursor cursor : cursors) {
             if (cursor.row != null && (lowestKey == null || Arrays.compareUnsigned(cursor.row.key(), lowestKey) < 0)) {
                 lowestKey = cursor.row.key();
             }
         }
-        List<RowMutation> versions = new ArrayList<>(1);
         for (Cursor cursor : cursors) {
             if (cursor.row != null && Arrays.equals(cursor.row.key(), lowestKey)) {
-                versions.add(cursor.row);
-                cursor.readRow();
+                mergingCursors.add(cursor);
             }
         }
-        return versions;
+        return lowestKey != null;
     }
 
-    private static RowMutation mergeVersions(List<RowMutation> versions) {
-        RowMutation newest = versions.getFirst();
-        List<Cell> cells = BaseRow.decodeLiveCells(newest.record()).cells();
-        return RowMutation.createUpdate(
-                newest.key(), newest.record(), List.of(), cells, cell -> findLargeValue(versions, cell));
-    }
-
-    private static byte[] findLargeValue(List<RowMutation> versions, Cell cell) {
-        for (RowMutation version : versions) {
-            for (RowMutation.LargeValue value : version.largeValues()) {
-                if (value.columnId() == cell.columnId() && LargeCells.isValueOf(cell, value.value())) {
-                    return value.value();
-                }
+    /** Returns the row of {@link #mergingCursors}, or null if one of them needs its file again. */
+    private @Nullable RowMutation mergeVersions() {
+        while (!mergingCursors.isEmpty()) {
+            Cursor cursor = mergingCursors.element();
+            if (cursor.isAtEvictedRow && (mergedRow == null || !mergedRow.isComplete())) {
+                cursor.requireFileAgain();
+                return null;
             }
+            RowMutation version = requireNonNull(cursor.row);
+            if (mergedRow == null) {
+                mergedRow = new MergedRow(version, listedFileNames == null);
+            } else {
+                mergedRow.addVersion(version);
+            }
+            mergingCursors.remove().readRow();
         }
-        throw BackupException.createInvalid("the backup is damaged: it lacks a large cell of table "
-                + RowKeys.getTableId(versions.getFirst().key()));
+        RowMutation row = requireNonNull(mergedRow).createMutation();
+        mergedRow = null;
+        return row;
     }
 
     private void checkDigests() {

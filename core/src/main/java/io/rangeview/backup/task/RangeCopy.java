@@ -65,7 +65,7 @@ final class RangeCopy {
     CompletableFuture<TaskResult> copyRange(boolean isCut) {
         return steps.awaitResult(environment.storage().listFiles(location, directory))
                 .thenCompose(sizesByName -> readCheckpoint(sizesByName)
-                        .thenCompose(checkpoint -> updateImage(checkpoint.orElse(null), sizesByName.keySet(), isCut)))
+                        .thenCompose(checkpoint -> updateImage(checkpoint.orElse(null), sizesByName, isCut)))
                 .whenComplete((_, _) -> scan.close());
     }
 
@@ -86,7 +86,7 @@ final class RangeCopy {
     }
 
     private CompletableFuture<TaskResult> updateImage(
-            @Nullable RangeImage image, Set<String> fileNames, boolean isCut) {
+            @Nullable RangeImage image, Map<String, Long> sizesByName, boolean isCut) {
         // The first phase replaces an image with many layers, so that the snapshots of the cut are not held that long.
         if (image == null || image.layers().size() >= (isCut ? 2 : 1) * MAX_LAYER_COUNT || reusesTableId(image)) {
             return replaceImage();
@@ -94,7 +94,11 @@ final class RangeCopy {
         return steps.runOnWorker(() -> image.isChecked() && ChangedRows.canExtendImage(scan, image, getTableDigests()))
                 .thenCompose(isInChangeLog -> {
                     if (!isInChangeLog) {
-                        return extendByComparison(image, fileNames);
+                        return environment
+                                .memory()
+                                .runTask(
+                                        LayerMerger.estimateHeapBytes(image, sizesByName),
+                                        () -> extendByComparison(image, sizesByName.keySet()));
                     }
                     return isCut
                             ? addLayer(image.layers(), new ChangedRows(scan, image.index()))

@@ -21,6 +21,12 @@ final class RangeLoad {
     /** A client's write waits behind these entries, so each is applied within a few milliseconds. */
     private static final int MAX_ENTRY_BYTES = 256 << 10;
 
+    /** The most bytes of a row's large cells in one entry, unless a single cell has more. */
+    private static final int MAX_PART_BYTES = 1 << 20;
+
+    /** After this time the driver tries another node, because this one may be cut off from the leader alone. */
+    private static final long WRITE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
+
     private static final int MAX_ENTRY_ROW_COUNT = 512;
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -55,13 +61,37 @@ final class RangeLoad {
     /** Reads a chunk while the previous one is being written, one entry at a time. */
     private CompletableFuture<Boolean> loadChunk() {
         return reader.readRows()
-                .thenCompose(rows -> steps.runOnWorker(() -> encodeEntries(rows)))
+                .thenCompose(rows -> {
+                    rowCount += rows.size();
+                    return steps.runOnWorker(() -> encodeEntries(splitRows(rows)));
+                })
                 .thenCombine(previousChunk, (entries, _) -> {
                     for (Entry entry : entries) {
                         previousChunk = previousChunk.thenCompose(_ -> writeEntry(entry));
                     }
                     return reader.hasMoreRows();
                 });
+    }
+
+    /** Divides the large cells of each row among parts that all have its record. */
+    private static List<RowMutation> splitRows(List<RowMutation> rows) {
+        List<RowMutation> parts = new ArrayList<>(rows.size());
+        for (RowMutation row : rows) {
+            List<RowMutation.LargeValue> values = row.largeValues();
+            int start = 0;
+            long partBytes = 0;
+            for (int index = 0; index < values.size(); index++) {
+                int valueBytes = values.get(index).value().length;
+                if (index > start && partBytes + valueBytes > MAX_PART_BYTES) {
+                    parts.add(new RowMutation(row.key(), row.record(), values.subList(start, index), List.of()));
+                    start = index;
+                    partBytes = 0;
+                }
+                partBytes += valueBytes;
+            }
+            parts.add(new RowMutation(row.key(), row.record(), values.subList(start, values.size()), List.of()));
+        }
+        return parts;
     }
 
     private List<Entry> encodeEntries(List<RowMutation> rows) {
@@ -103,14 +133,16 @@ final class RangeLoad {
     private CompletableFuture<Boolean> writeEntry(Entry entry) {
         int entryBytes = entry.write().payload().length;
         byteCount += entryBytes;
-        rowCount += entry.rowCount();
         return environment
                 .paceWrite((long) WRITE_COST_FACTOR * entryBytes, (long) WRITE_COST_FACTOR * entry.rowCount())
-                .thenCompose(_ -> steps.repeatStep(() -> attemptWrite(entry)));
+                .thenCompose(_ -> {
+                    long deadlineNanos = environment.runtime().getNowNanos() + WRITE_TIMEOUT_NANOS;
+                    return steps.repeatStep(() -> attemptWrite(entry, deadlineNanos));
+                });
     }
 
     /** Yields whether the write must be repeated. */
-    private CompletableFuture<Boolean> attemptWrite(Entry entry) {
+    private CompletableFuture<Boolean> attemptWrite(Entry entry, long deadlineNanos) {
         long startNanos = environment.runtime().getNowNanos();
         return steps.awaitResult(environment.database().writeRestoredRows(entry.range(), entry.write()))
                 .thenApply(_ -> {
@@ -119,6 +151,7 @@ final class RangeLoad {
                 })
                 .exceptionallyCompose(
                         failure -> BackupException.fromFailure(failure).getKind() == BackupException.Kind.UNAVAILABLE
+                                        && environment.runtime().getNowNanos() - deadlineNanos < 0
                                 ? steps.awaitDelay(RETRY_DELAY_NANOS)
                                 : CompletableFuture.failedFuture(failure));
     }

@@ -13,6 +13,7 @@ public record TaskEnvironment(
         ShardRuntime runtime,
         BackupStorage storage,
         MaintenanceBudget budget,
+        TaskMemory memory,
         Store baseStore,
         ClusterDatabase database) {
     /** Charges a chunk to the node's budget, and completes when the next may start. */

@@ -10,6 +10,7 @@ import io.rangeview.cluster.job.JobState;
 import io.rangeview.table.snapshot.RangeScan;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link Task}s that drivers give this node. */
@@ -30,11 +31,10 @@ public final class TaskExecutor {
                 openScan(range, cutId)
                         .thenCompose(scan ->
                                 new RangeCopy(environment, replicas, steps, location, scan).copyRange(cutId != 0));
-            case Task.VerifyRange(String location, RangeImage image) -> {
-                ImageReader reader = new ImageReader(environment, steps, location, LayerMerger.createForRows(image));
-                yield dropResult(steps.repeatStep(() -> reader.readRows().thenApply(_ -> reader.hasMoreRows())));
-            }
-            case Task.LoadRange load -> new RangeLoad(environment, steps, load).loadRange();
+            case Task.VerifyRange(String location, RangeImage image) ->
+                runReader(location, image, () -> verifyImage(location, image, steps));
+            case Task.LoadRange load ->
+                runReader(load.location(), load.image(), () -> new RangeLoad(environment, steps, load).loadRange());
             case Task.HoldBatches(long cutId) -> {
                 closeCut();
                 cut = new LocalCut(cutId, replicas);
@@ -50,6 +50,24 @@ public final class TaskExecutor {
                 yield completedFuture(TaskResult.EMPTY);
             }
         };
+    }
+
+    /** Starts {@code reader} once the node has the memory for {@code image}. */
+    private CompletableFuture<TaskResult> runReader(
+            String location, RangeImage image, Supplier<CompletableFuture<TaskResult>> reader) {
+        if (image.layers().isEmpty()) {
+            return reader.get();
+        }
+        return environment
+                .storage()
+                .listFiles(location, image.layers().getFirst().getDirectory())
+                .thenCompose(sizesByName ->
+                        environment.memory().runTask(LayerMerger.estimateHeapBytes(image, sizesByName), reader));
+    }
+
+    private CompletableFuture<TaskResult> verifyImage(String location, RangeImage image, Steps steps) {
+        ImageReader reader = new ImageReader(environment, steps, location, LayerMerger.createForRows(image));
+        return dropResult(steps.repeatStep(() -> reader.readRows().thenApply(_ -> reader.hasMoreRows())));
     }
 
     private CompletableFuture<RangeScan> openScan(int range, long cutId) {

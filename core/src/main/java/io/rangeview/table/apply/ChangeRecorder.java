@@ -106,10 +106,13 @@ final class ChangeRecorder {
         recordMutation(mutation, createRowChange(mutation, oldRecord, List.of()));
     }
 
-    /** Adds a whole row, which must be absent, to a table that has no views. */
-    void recordInsert(RowMutation row) {
-        recordMutation(row, createRowChange(row, null, List.of()));
-        recordExpiry(row.key(), 0, BaseRow.decode(row.record()).getCleanupSeconds());
+    /** Replaces {@code oldRecord}, none of whose large cells {@code row} may lack, in a table that has no views. */
+    void recordInsert(RowMutation row, byte @Nullable [] oldRecord) {
+        recordMutation(row, createRowChange(row, oldRecord, List.of()));
+        recordExpiry(
+                row.key(),
+                BaseRow.decode(oldRecord).getCleanupSeconds(),
+                BaseRow.decode(row.record()).getCleanupSeconds());
     }
 
     List<ViewDelta> getDeltas() {

@@ -11,9 +11,9 @@ import io.rangeview.table.row.RowMutation;
 import java.util.List;
 
 /**
- * Whole rows of one table of a backup, for one range of a staged table.
+ * Rows of one table of a backup, for one range of a staged table.
  *
- * @param rows with the table id that they have in the backup
+ * @param rows with the table id that they have in the backup. A large row comes in parts, each with its record and some of its large cells
  * @param pendingDeletes from {@link RowRestorer#encodePendingDeletes}
  */
 public record RestoredRows(int stagedTableId, List<RowMutation> rows, byte[] pendingDeletes) implements Encodable {

@@ -6,10 +6,15 @@ import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.StagedTables;
 import io.rangeview.table.changelog.WriteOutcome;
+import io.rangeview.table.row.BaseRow;
+import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.PartitionHeader;
 import io.rangeview.table.row.RowMutation;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the rows of a backup in a staged table, with their stamps and expiry. A restore has one version of each row, and
@@ -50,7 +55,12 @@ public final class RowRestorer {
     private void restoreRow(BaseTable table, RowMutation row, List<PendingDelete.Remainder> deletes) {
         int tableId = table.getTable().id();
         byte[] key = replaceTableId(row.key(), tableId);
-        if (buffer.getRecord(key) != null) {
+        byte[] oldRecord = buffer.getRecord(key);
+        boolean isPart = row.largeValues().size()
+                < BaseRow.decodeLiveCells(row.record()).cells().stream()
+                        .filter(Cell::isLarge)
+                        .count();
+        if (oldRecord != null && !isPart) {
             return;
         }
         if (RowKeys.isPartitionHeaderKey(key)) {
@@ -60,7 +70,8 @@ public final class RowRestorer {
                     moveHeader(PartitionHeader.decode(row.record()), tableId).encode());
             return;
         }
-        recorder.recordInsert(new RowMutation(key, row.record(), row.largeValues(), List.of()));
+        byte[] record = isPart ? mergePart(row, oldRecord) : row.record();
+        recorder.recordInsert(new RowMutation(key, record, row.largeValues(), List.of()), oldRecord);
         if (table.getDroppedColumnCount() > 0
                 || deletes.stream().anyMatch(delete -> delete.keys().contains(row.key()))) {
             // The backup was taken before a sweep or a range delete had reached the row.
@@ -73,6 +84,25 @@ public final class RowRestorer {
                             partition.deleteRows(new KeyRange(key, KeyRange.getSuccessor(key)), delete.order()));
             recorder.recordPartition(partition);
         }
+    }
+
+    /** Returns the record of {@code part}, in which each large cell of another part is as in {@code oldRecord}, or absent. */
+    private static byte @Nullable [] mergePart(RowMutation part, byte @Nullable [] oldRecord) {
+        BaseRow row = BaseRow.decode(part.record());
+        List<Cell> oldCells = BaseRow.decode(oldRecord).cells();
+        BitSet suppliedColumnIds = new BitSet();
+        part.largeValues().forEach(value -> suppliedColumnIds.set(value.columnId()));
+        List<Cell> cells = new ArrayList<>();
+        for (Cell cell : row.cells()) {
+            Cell storedCell = cell.isLarge() && !suppliedColumnIds.get(cell.columnId())
+                    ? Cell.find(oldCells, cell.columnId())
+                    : cell;
+            if (storedCell != null) {
+                cells.add(storedCell);
+            }
+        }
+        return BaseRow.create(row.isStatic(), row.liveness(), row.deletion(), cells)
+                .encode();
     }
 
     private static PartitionHeader moveHeader(PartitionHeader header, int tableId) {

@@ -1,11 +1,12 @@
 package io.rangeview.simulation.cluster;
 
+import static io.rangeview.simulation.cluster.BackupFixtures.TABLE_COPY;
 import static io.rangeview.simulation.cluster.BackupFixtures.WHOLE_BACKUP;
-import static io.rangeview.simulation.cluster.BackupFixtures.awaitJob;
 import static io.rangeview.simulation.cluster.BackupFixtures.changeSchema;
+import static io.rangeview.simulation.cluster.BackupFixtures.completeJob;
+import static io.rangeview.simulation.cluster.BackupFixtures.describeRows;
 import static io.rangeview.simulation.cluster.BackupFixtures.getFiles;
 import static io.rangeview.simulation.cluster.BackupFixtures.getMetadata;
-import static io.rangeview.simulation.cluster.BackupFixtures.startJob;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.backup.format.BackupFile;
@@ -13,7 +14,6 @@ import io.rangeview.backup.format.LayerMerger;
 import io.rangeview.backup.format.Manifest;
 import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.job.JobKind;
-import io.rangeview.cluster.job.JobState;
 import io.rangeview.node.NodeOptions;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
@@ -26,12 +26,14 @@ import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.RetainedBytes;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.testing.ExpectedFailure;
+import io.rangeview.storage.Family;
+import io.rangeview.table.apply.TestRange;
 import io.rangeview.transport.Channel;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What one task of a restore holds, of which a node runs four at once. */
@@ -43,13 +45,12 @@ final class RestoreMemoryTest {
     private final ShipmentCluster cluster = new ShipmentCluster(1, 3, 1);
 
     @Test
-    @ExpectedFailure(message = "[bytes that the merge retains]")
     void mergeOfManyLayersWithLargeRowsIsBounded() {
         BackupOptions options = WHOLE_BACKUP;
         for (int number = 0; number < 24; number++) {
             cluster.writeRows(cluster.getMachine(0), 1, number, CELL_BYTES - number);
             options = new BackupOptions(options.location(), "backup" + number, null, null, false);
-            runJob(JobKind.BACKUP, options);
+            completeJob(cluster, JobKind.BACKUP, options);
         }
         String name = Manifest.getFileName(options.backupName());
         Manifest manifest = BackupFile.decodeJson(name, getFiles(cluster).get(name), Manifest.class);
@@ -65,7 +66,6 @@ final class RestoreMemoryTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[largest Raft message]")
     void rowOfManyLargeCellsIsRestoredInEntriesThatAClientCouldSend() {
         List<Column> cells = IntStream.range(10, 20)
                 .mapToObj(id -> new Column(id, "photo" + id, ScalarType.BLOB, ColumnKind.REGULAR, false))
@@ -91,16 +91,43 @@ final class RestoreMemoryTest {
             cluster.waitFor(cluster.call(
                     cluster.getMachine(0), node -> node.getDatabase().write(write)));
         }
-        runJob(JobKind.BACKUP, WHOLE_BACKUP);
+        completeJob(cluster, JobKind.BACKUP, WHOLE_BACKUP);
+        List<String> expectedValues = listStoredValues();
         changeSchema(cluster, Schema.EMPTY);
         assertThat(messageBytes.getMax()).isLessThan(MAX_REQUEST_BYTES);
 
-        runJob(JobKind.RESTORE, WHOLE_BACKUP);
+        completeJob(cluster, JobKind.RESTORE, WHOLE_BACKUP);
 
         assertThat(messageBytes.getMax()).as("largest Raft message").isLessThan(MAX_REQUEST_BYTES);
+        assertThat(listStoredValues()).hasSize(1 + cells.size()).isEqualTo(expectedValues);
     }
 
-    private void runJob(JobKind kind, BackupOptions options) {
-        assertThat(awaitJob(cluster, startJob(cluster, kind, options)).state()).isEqualTo(JobState.DONE);
+    @Test
+    void mergeReadsLargeRowsOfSeveralLayersAgain() {
+        completeJob(cluster, JobKind.BACKUP, WHOLE_BACKUP);
+        for (int rowCount = 6; rowCount > 2; rowCount--) {
+            cluster.writeRows(cluster.getMachine(0), 20, rowCount, 10);
+            cluster.writeRows(cluster.getMachine(0), rowCount, rowCount, CELL_BYTES - rowCount);
+            completeJob(cluster, JobKind.BACKUP, WHOLE_BACKUP);
+        }
+        RowOperation smallUpdate = new RowOperation.Upsert(
+                List.of(Values.encodeInt(0)),
+                false,
+                List.of(new RowOperation.Assignment(Shipments.DRIVER, Values.encodeInt(9))));
+        cluster.waitFor(cluster.startWrite(cluster.getMachine(0), 1, List.of(smallUpdate)));
+        completeJob(cluster, JobKind.BACKUP, WHOLE_BACKUP);
+
+        completeJob(cluster, JobKind.RESTORE, TABLE_COPY);
+
+        assertThat(describeRows(cluster, "copy")).hasSize(20).isEqualTo(describeRows(cluster, "shipments"));
+    }
+
+    /** Returns the records and large cells without their keys, which hold the table id. */
+    private List<String> listStoredValues() {
+        cluster.waitUntilHealthy();
+        return Stream.of(Family.ROWS, Family.LARGE_CELLS)
+                .flatMap(family ->
+                        TestRange.dumpFamily(cluster.getMachine(0).getDisk().getBaseStore(), family).values().stream())
+                .toList();
     }
 }

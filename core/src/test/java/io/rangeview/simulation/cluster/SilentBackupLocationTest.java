@@ -7,13 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 final class SilentBackupLocationTest {
     @Test
-    @ExpectedFailure(message = "[state of the backup]")
     void backupFailsIfItsStorageCallsDoNotReturn() {
         ShipmentCluster cluster = new ShipmentCluster(1, 3, 1);
         cluster.getCluster().getBackupStorage().setLatency(Duration.ofDays(1));

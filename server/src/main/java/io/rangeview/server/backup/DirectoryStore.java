@@ -34,7 +34,13 @@ final class DirectoryStore implements FileStore {
         Path directory = Objects.requireNonNull(path.getParent());
         Directories.createDurably(directory, Directories.OWNER_ONLY);
         // A task that its driver has given up may still write the same checkpoint as its successor.
-        DurableFiles.writeFile(path, content, directory.resolve(UUID.randomUUID() + TEMPORARY_SUFFIX));
+        Path temporaryFile = directory.resolve(UUID.randomUUID() + TEMPORARY_SUFFIX);
+        try {
+            DurableFiles.writeFile(path, content, temporaryFile);
+        } catch (IOException exception) {
+            Files.deleteIfExists(temporaryFile);
+            throw exception;
+        }
     }
 
     @Override

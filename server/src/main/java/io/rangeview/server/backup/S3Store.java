@@ -52,8 +52,9 @@ public final class S3Store implements FileStore {
     public Map<String, Long> listFiles(String location, String directory) throws IOException {
         Root root = Root.parseLocation(location);
         return callClient(() -> {
-            var pages = client.listObjectsV2Paginator(
-                    request -> request.bucket(root.bucket()).prefix(root.keyPrefix() + directory + "/"));
+            var pages = client.listObjectsV2Paginator(request -> request.bucket(root.bucket())
+                    .prefix(root.keyPrefix() + directory + "/")
+                    .delimiter("/"));
             Map<String, Long> sizesByName = new HashMap<>();
             for (S3Object object : pages.contents()) {
                 sizesByName.put(object.key().substring(root.keyPrefix().length()), object.size());

@@ -94,6 +94,7 @@ class S3StoreTest {
     void listsAllPagesOfOneDirectory() {
         var storage = new LocationStorage(environment);
         storage.writeFile(LOCATION, "data/11/file", new byte[1]).join();
+        storage.writeFile(LOCATION, "backups/nested/file", new byte[1]).join();
 
         assertThat(storage.listFiles(LOCATION, "data/1").join())
                 .hasSize(LISTED_FILE_COUNT)
