@@ -35,6 +35,11 @@ final class Call {
         /** Returns whether the leader must serve it, and an attempt without a reply may have changed data. */
         boolean isWrite();
 
+        /** Returns whether no client would repeat it through another node, so that it has to bypass a broken link. */
+        default boolean needsRelay() {
+            return false;
+        }
+
         /** Returns whether the replica queues it behind other reads. */
         default boolean isScan() {
             return false;

@@ -52,6 +52,12 @@ final class LeaderDirectory {
         return leaderId != ShardRuntime.NO_NODE && transport.isReachable(leaderId) ? leaderId : ShardRuntime.NO_NODE;
     }
 
+    /** Returns the node that another replica has named as the leader of {@code range} if it is unreachable, or 0. */
+    long findUnreachableLeader(int range) {
+        long leaderId = leaderHints[range];
+        return leaderId != ShardRuntime.NO_NODE && !transport.isReachable(leaderId) ? leaderId : ShardRuntime.NO_NODE;
+    }
+
     /** Records the leader of {@code range}, or with 0 that it is unknown. */
     void setHint(int range, long leaderId) {
         leaderHints[range] = leaderId;

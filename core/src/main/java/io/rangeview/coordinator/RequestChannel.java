@@ -2,6 +2,7 @@ package io.rangeview.coordinator;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.Encodable;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
 import io.rangeview.runtime.ShardRuntime;
@@ -14,12 +15,16 @@ import org.agrona.collections.Long2ObjectHashMap;
  * dropped (invariant I16).
  *
  * <pre>
- * request   false, call id (8 bytes), attempt (varint), range (varint), {@link RangeRequest},
+ * request   0, call id (8 bytes), attempt (varint), range (varint), {@link RangeRequest},
  *           the sender's monotonic clock (8 bytes), the nanoseconds until the deadline (varint)
- * reply     true, call id (8 bytes), attempt (varint), {@link Reply}
+ * reply     1, call id (8 bytes), attempt (varint), {@link Reply}
+ * relayed   2, the ids of its origin and its destination (8 bytes each), a request or a reply
  * </pre>
  */
 final class RequestChannel {
+    private static final int REQUEST_TAG = 0;
+    private static final int REPLY_TAG = 1;
+    private static final int RELAYED_TAG = 2;
     private static final int MAX_SMALL_RESULT_BYTES = 64 << 10;
     private static final int MIN_CONGESTED_BYTES = 1 << 20;
 
@@ -45,8 +50,8 @@ final class RequestChannel {
         transport.addPeerListener((nodeId, _) -> clocksBySenderId.remove(nodeId));
     }
 
-    /** Sends the current attempt of {@code call}. The reply never arrives inside this call. */
-    void sendRequest(Call call, RangeRequest request) {
+    /** Sends the current attempt of {@code call} through its target to {@code destinationId}. The reply never arrives inside this call. */
+    void sendRequest(Call call, RangeRequest request, long destinationId) {
         long callId = call.getId();
         int attempt = call.getAttemptCount();
         if (call.getTargetId() == runtime.nodeId()) {
@@ -59,15 +64,49 @@ final class RequestChannel {
             return;
         }
         long nowNanos = runtime.getNowNanos();
-        transport.send(call.getTargetId(), Channel.REQUEST, writer -> {
-            writer.writeBoolean(false).writeLong(callId).writeVarLong(attempt).writeVarLong(call.getRange());
+        sendMessage(call.getTargetId(), destinationId, writer -> {
+            writer.writeByte(REQUEST_TAG)
+                    .writeLong(callId)
+                    .writeVarLong(attempt)
+                    .writeVarLong(call.getRange());
             request.writeTo(writer);
             writer.writeLong(nowNanos).writeVarLong(Math.max(0, call.getDeadlineNanos() - nowNanos));
         });
     }
 
-    private void handleMessage(long senderId, ByteReader reader) {
-        boolean isReply = reader.readBoolean();
+    private void sendMessage(long peerId, long destinationId, Encodable message) {
+        transport.send(
+                peerId,
+                Channel.REQUEST,
+                peerId == destinationId ? message : wrapMessage(runtime.nodeId(), destinationId, message));
+    }
+
+    private static Encodable wrapMessage(long originId, long destinationId, Encodable message) {
+        return writer -> message.writeTo(
+                writer.writeByte(RELAYED_TAG).writeLong(originId).writeLong(destinationId));
+    }
+
+    /** A relay that cannot reach the destination answers the request itself, and so names the leader that it knows. */
+    private void handleMessage(long peerId, ByteReader reader) {
+        int tag = reader.readByte();
+        if (tag != RELAYED_TAG) {
+            handleContent(peerId, peerId, tag == REPLY_TAG, reader);
+            return;
+        }
+        long originId = reader.readLong();
+        long destinationId = reader.readLong();
+        if (destinationId != runtime.nodeId() && transport.isReachable(destinationId)) {
+            byte[] content = reader.readRaw(reader.getRemaining());
+            transport.send(
+                    destinationId,
+                    Channel.REQUEST,
+                    wrapMessage(originId, destinationId, writer -> writer.writeRaw(content)));
+        } else {
+            handleContent(peerId, originId, reader.readByte() == REPLY_TAG, reader);
+        }
+    }
+
+    private void handleContent(long peerId, long senderId, boolean isReply, ByteReader reader) {
         long callId = reader.readLong();
         int attempt = reader.readVarInt();
         if (isReply) {
@@ -88,7 +127,7 @@ final class RequestChannel {
                     range,
                     request,
                     deadlineNanos,
-                    reply -> sendReply(senderId, callId, attempt, refuseIfCongested(senderId, reply)));
+                    reply -> sendReply(peerId, senderId, callId, attempt, refuseIfCongested(peerId, reply)));
         }
     }
 
@@ -104,11 +143,11 @@ final class RequestChannel {
         return reply;
     }
 
-    private void sendReply(long nodeId, long callId, int attempt, Reply reply) {
-        transport.send(
-                nodeId,
-                Channel.REQUEST,
+    private void sendReply(long peerId, long senderId, long callId, int attempt, Reply reply) {
+        sendMessage(
+                peerId,
+                senderId,
                 writer -> reply.writeTo(
-                        writer.writeBoolean(true).writeLong(callId).writeVarLong(attempt)));
+                        writer.writeByte(REPLY_TAG).writeLong(callId).writeVarLong(attempt)));
     }
 }

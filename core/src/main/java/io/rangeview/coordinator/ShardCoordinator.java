@@ -13,6 +13,7 @@ import io.rangeview.table.replica.ReplicaHost;
 import io.rangeview.view.gate.ViewReader;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -193,9 +194,22 @@ public final class ShardCoordinator {
             startAttempt(call, snapshotNodeId);
             return;
         }
+        long unreachableLeaderId = call.getOperation().needsRelay()
+                ? leaders.findUnreachableLeader(call.getRange())
+                : ShardRuntime.NO_NODE;
         long leaderId = call.getOperation().isWrite()
                 ? leaders.findLeader(call.getRange(), call.getAttemptCount())
                 : ShardRuntime.NO_NODE;
+        if (leaderId == ShardRuntime.NO_NODE && unreachableLeaderId != ShardRuntime.NO_NODE) {
+            List<Long> relayIds = environment.metadata().get().ranges().get(call.getRange()).replicas().stream()
+                    .filter(nodeId -> nodeId != runtime.nodeId()
+                            && environment.transport().isReachable(nodeId))
+                    .toList();
+            if (!relayIds.isEmpty()) {
+                startAttempt(call, relayIds.get(call.getAttemptCount() % relayIds.size()), unreachableLeaderId);
+                return;
+            }
+        }
         startAttempt(
                 call,
                 leaderId != ShardRuntime.NO_NODE
@@ -204,6 +218,11 @@ public final class ShardCoordinator {
     }
 
     private void startAttempt(Call call, long targetId) {
+        startAttempt(call, targetId, targetId);
+    }
+
+    /** {@code targetId} relays the request unless it is {@code destinationId}. */
+    private void startAttempt(Call call, long targetId, long destinationId) {
         long nowNanos = runtime.getNowNanos();
         // An attempt just before the deadline would only turn a certain refusal into an unknown outcome.
         if (call.getAttemptCount() > 0 && call.isExpired(nowNanos + 2 * TICK_NANOS)) {
@@ -222,7 +241,7 @@ public final class ShardCoordinator {
         } else {
             RangeRequest request = call.getOperation().createRequest(!isWrite && selector.requiresRecentProof(call));
             call.startAttempt(targetId, nowNanos);
-            channel.sendRequest(call, request);
+            channel.sendRequest(call, request, destinationId);
         }
     }
 

@@ -24,8 +24,8 @@ final class RangeLoad {
     /** The most bytes of a row's large cells in one entry, unless a single cell has more. */
     private static final int MAX_PART_BYTES = 1 << 20;
 
-    /** After this time the driver tries another node, because this one may be cut off from the leader alone. */
-    private static final long WRITE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
+    /** After this time the driver tries another node, because this one may be cut off from the range. */
+    private static final long WRITE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     private static final int MAX_ENTRY_ROW_COUNT = 512;
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
