@@ -11,6 +11,9 @@ public record CommandResult(boolean isAccepted, String message, long jobId) {
     public static final CommandResult SUPERSEDED = createRefusal(
             "Another attempt of the statement, with the same or a later timestamp, may have been applied; this one was not");
 
+    public static final CommandResult UNAUTHORIZED =
+            createRefusal("the role was dropped or lost its permission before the request was applied");
+
     public static CommandResult createRefusal(String message) {
         return new CommandResult(false, message, 0);
     }

@@ -5,14 +5,18 @@ import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.role.Grant;
 import io.rangeview.cluster.role.PasswordHash;
+import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
+import io.rangeview.cluster.role.RoleRequirement;
 import io.rangeview.schema.Schema;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A change of the {@link ClusterMetadata}. Commands are stored as JSON, so record and component names are a format. */
 public sealed interface MetadataCommand
         permits InternalCommand,
                 MetadataCommand.RunStatement,
+                MetadataCommand.RunAsRole,
                 MetadataCommand.UpdateSchema,
                 MetadataCommand.RemoveNode,
                 MetadataCommand.OverrideRange,
@@ -26,12 +30,16 @@ public sealed interface MetadataCommand
                 MetadataCommand.AlterRole,
                 MetadataCommand.DropRole,
                 MetadataCommand.GrantPermission,
-                MetadataCommand.RevokePermission {
+                MetadataCommand.RevokePermission,
+                MetadataCommand.RevokePermissions {
     /**
      * Applies {@code command}, if any, and records {@code attempt} unless that is refused. The result is {@link
      * CommandResult#SUPERSEDED} if another attempt of the statement was recorded first.
      */
     record RunStatement(StatementAttempt attempt, @Nullable MetadataCommand command) implements MetadataCommand {}
+
+    /** Applies {@code command} if {@code requirement} is met. Otherwise the result is {@link CommandResult#UNAUTHORIZED}. */
+    record RunAsRole(RoleRequirement requirement, MetadataCommand command) implements MetadataCommand {}
 
     /**
      * Replaces the schema if its version is {@code expectedVersion}. Starts a {@code BUILD} for each new view, and
@@ -90,6 +98,15 @@ public sealed interface MetadataCommand
 
     record GrantPermission(String roleName, Grant grant) implements MetadataCommand {}
 
-    /** Refused for the last {@link Grant#CLUSTER_ADMIN}. */
+    /** Removes only an equal grant. Releases up to 0.2.0 logged one for each permission of a {@code REVOKE}. */
     record RevokePermission(String roleName, Grant grant) implements MetadataCommand {}
+
+    /**
+     * Revokes {@code permissions} on {@code keyspace}, or on all keyspaces if that is null. Refused for the last {@link
+     * Grant#CLUSTER_ADMIN}, and if it removes nothing while a wider grant gives one of them.
+     */
+    record RevokePermissions(
+            String roleName,
+            List<Permission> permissions,
+            @Nullable String keyspace) implements MetadataCommand {}
 }

@@ -1,5 +1,6 @@
 package io.rangeview.cluster;
 
+import io.rangeview.cluster.role.RoleSnapshot;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -25,4 +26,19 @@ public interface MetadataService {
 
     /** Returns metadata that holds every command completed before this call, or fails with {@code TimeoutException}. */
     CompletableFuture<ClusterMetadata> readLatest();
+
+    /** Returns the roles by which to authorize a request. They are at least as new as those of {@link #getMetadata}. */
+    default RoleSnapshot getRoles() {
+        return new RoleSnapshot(getMetadata().roles(), true);
+    }
+
+    /** Completes, never exceptionally, once {@link #getRoles} is confirmed or has been unconfirmed for 2 s. */
+    default CompletableFuture<Void> awaitRoleConfirmation() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /** Completes once no node has confirmed roles older than {@link #getMetadata}, or fails with {@code TimeoutException}. */
+    default CompletableFuture<Void> awaitRolesOnAllNodes() {
+        return CompletableFuture.completedFuture(null);
+    }
 }

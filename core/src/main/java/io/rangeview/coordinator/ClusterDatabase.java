@@ -3,10 +3,11 @@ package io.rangeview.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.CommandOrigin;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataService;
-import io.rangeview.cluster.StatementAttempt;
+import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.metrics.Counters;
 import io.rangeview.request.ConditionResult;
 import io.rangeview.request.EncodedWrite;
@@ -221,12 +222,12 @@ public final class ClusterDatabase implements Database {
 
     @Override
     public CompletableFuture<Boolean> changeSchema(UnaryOperator<Schema> change) {
-        return changeSchema(change, null);
+        return changeSchema(change, CommandOrigin.INTERNAL);
     }
 
     @Override
-    public CompletableFuture<Boolean> changeSchema(UnaryOperator<Schema> change, @Nullable StatementAttempt attempt) {
-        return schemaChanger.changeSchema(change, attempt);
+    public CompletableFuture<Boolean> changeSchema(UnaryOperator<Schema> change, CommandOrigin origin) {
+        return schemaChanger.changeSchema(change, origin);
     }
 
     @Override
@@ -242,6 +243,24 @@ public final class ClusterDatabase implements Database {
     @Override
     public CompletableFuture<CommandResult> submitRoleCommand(MetadataCommand command) {
         return SchemaChanger.translateTimeout(metadataService.submit(command), RequestException.Kind.TIMEOUT);
+    }
+
+    @Override
+    public RoleSnapshot getRoles() {
+        return metadataService.getRoles();
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitRoleConfirmation() {
+        return metadataService.awaitRoleConfirmation();
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitRolesOnAllNodes() {
+        return metadataService
+                .awaitRolesOnAllNodes()
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        new RequestException(RequestException.Kind.TIMEOUT, String.valueOf(failure.getMessage()))));
     }
 
     private boolean isAtLimit(boolean isWrite) {

@@ -1,9 +1,10 @@
 package io.rangeview.coordinator;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.CommandOrigin;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
-import io.rangeview.cluster.StatementAttempt;
+import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.request.ConditionResult;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
@@ -16,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster as the query layer sees it from one node. Thread-safe and non-blocking.
@@ -81,13 +81,31 @@ public interface Database {
      */
     CompletableFuture<Boolean> changeSchema(UnaryOperator<Schema> change);
 
-    /** As {@link #changeSchema(UnaryOperator)}, but it times out if another attempt of the statement came first. */
-    default CompletableFuture<Boolean> changeSchema(UnaryOperator<Schema> change, @Nullable StatementAttempt attempt) {
+    /**
+     * As {@link #changeSchema(UnaryOperator)}, but it times out if another attempt of the statement came first, and fails with
+     * {@code STALE_SCHEMA} if the statement must be authorized again.
+     */
+    default CompletableFuture<Boolean> changeSchema(UnaryOperator<Schema> change, CommandOrigin origin) {
         return changeSchema(change);
     }
 
     /** Completes once every range has applied this node's schema, and so refuses the plans that it outdates. */
     default CompletableFuture<Void> awaitSchemaInAllRanges() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /** See {@link io.rangeview.cluster.MetadataService#getRoles}. */
+    default RoleSnapshot getRoles() {
+        return new RoleSnapshot(getMetadata().roles(), true);
+    }
+
+    /** See {@link io.rangeview.cluster.MetadataService#awaitRoleConfirmation}. */
+    default CompletableFuture<Void> awaitRoleConfirmation() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /** Completes once no node authorizes requests by older roles than those of {@link #getMetadata}. */
+    default CompletableFuture<Void> awaitRolesOnAllNodes() {
         return CompletableFuture.completedFuture(null);
     }
 

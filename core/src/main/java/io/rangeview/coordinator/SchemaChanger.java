@@ -1,9 +1,9 @@
 package io.rangeview.coordinator;
 
+import io.rangeview.cluster.CommandOrigin;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataService;
-import io.rangeview.cluster.StatementAttempt;
 import io.rangeview.request.RequestException;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /** Commits schema changes through the metadata group, by compare-and-set on the schema version. */
 final class SchemaChanger {
@@ -27,8 +26,8 @@ final class SchemaChanger {
         this.barrier = barrier;
     }
 
-    CompletableFuture<Boolean> changeSchema(UnaryOperator<Schema> change, @Nullable StatementAttempt statement) {
-        return attemptChange(change, statement, 1);
+    CompletableFuture<Boolean> changeSchema(UnaryOperator<Schema> change, CommandOrigin origin) {
+        return attemptChange(change, origin, 1);
     }
 
     /** Replaces the metadata service's {@link TimeoutException} with a {@link RequestException} of {@code kind}. */
@@ -40,8 +39,7 @@ final class SchemaChanger {
                         : failure));
     }
 
-    private CompletableFuture<Boolean> attemptChange(
-            UnaryOperator<Schema> change, @Nullable StatementAttempt statement, int attempt) {
+    private CompletableFuture<Boolean> attemptChange(UnaryOperator<Schema> change, CommandOrigin origin, int attempt) {
         return translateTimeout(metadataService.readLatest(), RequestException.Kind.UNAVAILABLE)
                 .thenCompose(metadata -> {
                     Schema oldSchema = metadata.schema();
@@ -49,14 +47,15 @@ final class SchemaChanger {
                     if (newSchema.version() == oldSchema.version()) {
                         return CompletableFuture.completedFuture(false);
                     }
-                    MetadataCommand command = new MetadataCommand.UpdateSchema(oldSchema.version(), newSchema);
-                    if (statement != null) {
-                        command = new MetadataCommand.RunStatement(statement, command);
-                    }
+                    MetadataCommand command =
+                            origin.wrapCommand(new MetadataCommand.UpdateSchema(oldSchema.version(), newSchema));
                     return translateTimeout(metadataService.submit(command), RequestException.Kind.TIMEOUT)
                             .thenCompose(result -> {
                                 if (result.isAccepted()) {
                                     return awaitRanges(oldSchema, newSchema).thenApply(_ -> true);
+                                }
+                                if (result.equals(CommandResult.UNAUTHORIZED)) {
+                                    throw new RequestException(RequestException.Kind.STALE_SCHEMA, result.message());
                                 }
                                 // After a concurrent change, the statement may have nothing left to do.
                                 if (result.equals(CommandResult.SUPERSEDED)
@@ -68,7 +67,7 @@ final class SchemaChanger {
                                     throw new RequestException(RequestException.Kind.TIMEOUT, result.message());
                                 }
                                 return attempt < MAX_ATTEMPTS
-                                        ? attemptChange(change, statement, attempt + 1)
+                                        ? attemptChange(change, origin, attempt + 1)
                                         : CompletableFuture.failedFuture(new RequestException(
                                                 RequestException.Kind.OVERLOADED, result.message()));
                             });

@@ -1,77 +1,74 @@
 package io.rangeview.protocol;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.rangeview.cluster.role.Role;
+import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.coordinator.Database;
 import io.rangeview.query.log.AuditLog;
 import io.rangeview.query.system.MetadataRefresh;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Checks passwords. Hashing is slow by design, so it runs on its own threads, behind a bounded queue. Thread-safe. */
+/** Checks the logins on the CQL port. Thread-safe. */
 final class Authenticator implements AutoCloseable {
     /** The name under which drivers know SASL PLAIN. */
     static final String CLASS_NAME = "org.apache.cassandra.auth.PasswordAuthenticator";
 
-    static final int MAX_QUEUED_LOGINS = 64;
     private static final int THREAD_COUNT = 2;
-    private static final int THREAD_IDLE_SECONDS = 30;
 
-    enum Outcome {
-        SUPERUSER,
-        ROLE,
-        REFUSED,
-        OVERLOADED
+    sealed interface Outcome {
+        /** {@code role} is null for the built-in superuser. */
+        record Accepted(@Nullable Role role) implements Outcome {}
+
+        record Refused() implements Outcome {}
+
+        /** The node cannot check the password now. */
+        record Unavailable(String cause) implements Outcome {}
     }
 
     private final Database database;
     private final @Nullable Superuser superuser;
     private final LoginVerifier verifier;
-    private final ThreadPoolExecutor hashExecutor = new ThreadPoolExecutor(
-            THREAD_COUNT,
-            THREAD_COUNT,
-            THREAD_IDLE_SECONDS,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(MAX_QUEUED_LOGINS),
-            new DefaultThreadFactory("cql-login", true));
+    private final LoginQueue queue = new LoginQueue("cql-login", THREAD_COUNT);
 
     Authenticator(Database database, @Nullable Superuser superuser, AuditLog auditLog) {
         this.database = database;
         this.superuser = superuser;
-        this.verifier = new LoginVerifier(superuser, auditLog, THREAD_COUNT);
-        hashExecutor.allowCoreThreadTimeOut(true);
+        this.verifier = new LoginVerifier(superuser, auditLog);
     }
 
     CompletableFuture<Outcome> checkCredentials(Credentials credentials, String clientAddress) {
         if (superuser == null || !verifier.isSuperuserName(credentials.name())) {
-            return MetadataRefresh.tryRefresh(database).thenCompose(_ -> submitCheck(credentials, clientAddress));
+            return MetadataRefresh.tryRefresh(database)
+                    .thenCompose(_ -> database.awaitRoleConfirmation())
+                    .thenCompose(_ -> submitCheck(credentials, clientAddress));
         }
         return superuser.matchesClearPassword(credentials.password())
-                ? CompletableFuture.completedFuture(Outcome.SUPERUSER)
+                ? CompletableFuture.completedFuture(new Outcome.Accepted(null))
                 : submitCheck(credentials, clientAddress);
     }
 
     @Override
     public void close() {
-        hashExecutor.shutdownNow();
-        hashExecutor.close();
+        queue.close();
     }
 
     private CompletableFuture<Outcome> submitCheck(Credentials credentials, String clientAddress) {
-        try {
-            return CompletableFuture.supplyAsync(() -> verifyLogin(credentials, clientAddress), hashExecutor);
-        } catch (RejectedExecutionException _) {
-            return CompletableFuture.completedFuture(Outcome.OVERLOADED);
-        }
+        return queue.submitCheck(credentials.name(), clientAddress, () -> verifyLogin(credentials, clientAddress))
+                .exceptionally(failure -> failure instanceof RejectedExecutionException
+                        ? new Outcome.Unavailable(LoginQueue.OVERFLOW_CAUSE)
+                        : new Outcome.Refused());
     }
 
     private Outcome verifyLogin(Credentials credentials, String clientAddress) {
-        if (!verifier.verifyLogin(credentials, database.getMetadata(), clientAddress)) {
-            return Outcome.REFUSED;
+        RoleSnapshot roles = database.getRoles();
+        boolean isSuperuser = verifier.isSuperuserName(credentials.name());
+        if (!isSuperuser && !roles.isConfirmed()) {
+            return new Outcome.Unavailable(RoleSnapshot.UNCONFIRMED_CAUSE);
         }
-        return verifier.isSuperuserName(credentials.name()) ? Outcome.SUPERUSER : Outcome.ROLE;
+        Role role = isSuperuser ? null : roles.findRole(credentials.name());
+        return verifier.verifyLogin(credentials, role, clientAddress)
+                ? new Outcome.Accepted(role)
+                : new Outcome.Refused();
     }
 }

@@ -168,7 +168,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
             return false;
         }
         Message refusal = tryAddRequest(header);
-        if (refusal != null) {
+        if (refusal != null && header.opcode() == ProtocolConstants.Opcode.AUTH_RESPONSE) {
+            stopReading();
+            session.abortLogin(header.streamId(), refusal);
+        } else if (refusal != null) {
             responses.writeMessage(header.streamId(), refusal);
         }
         return refusal == null;

@@ -15,6 +15,7 @@ import com.datastax.oss.protocol.internal.response.Supported;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.EventExecutor;
+import io.rangeview.cluster.role.Role;
 import io.rangeview.protocol.codec.FrameCompression;
 import io.rangeview.protocol.codec.FrameHeader;
 import io.rangeview.query.api.ClientState;
@@ -60,6 +61,7 @@ final class ClientSession {
     }
 
     private final ServerContext server;
+    private final Channel channel;
     private final EventExecutor loop;
     private final RequestTracker requests;
     private final ResponseWriter responses;
@@ -77,6 +79,7 @@ final class ClientSession {
             InFlightUsage usage,
             ReadWindow readWindow) {
         this.server = server;
+        this.channel = channel;
         this.loop = channel.eventLoop();
         this.requests = new RequestTracker(server.database());
         String address = channel.remoteAddress() instanceof InetSocketAddress socketAddress
@@ -105,7 +108,7 @@ final class ClientSession {
         String roleName = client.roleName();
         return roleName != null
                 && !client.isSuperuser()
-                && server.database().getMetadata().findRole(roleName) == null;
+                && server.database().getRoles().findRole(roleName, client.roleId()) == null;
     }
 
     /** Answers {@code request}, now or later, and then removes it from the connection's usage. */
@@ -236,24 +239,35 @@ final class ClientSession {
         }
         CompletableFuture<Authenticator.Outcome> check =
                 server.authenticator().checkCredentials(credentials, client.address());
-        check.exceptionally(_ -> Authenticator.Outcome.REFUSED)
+        check.exceptionally(_ -> new Authenticator.Outcome.Refused())
                 .thenAcceptAsync(outcome -> finishLogin(streamId, credentials.name(), outcome), loop);
     }
 
     private void finishLogin(int streamId, String name, Authenticator.Outcome outcome) {
-        if (outcome == Authenticator.Outcome.ROLE) {
-            client = client.withRoleName(name);
-        } else if (outcome == Authenticator.Outcome.SUPERUSER) {
-            client = client.withSuperuser(name);
+        if (outcome instanceof Authenticator.Outcome.Accepted accepted) {
+            Role role = accepted.role();
+            client = role == null ? client.withSuperuser(name) : client.withRole(name, role.id());
         }
-        if (outcome == Authenticator.Outcome.OVERLOADED) {
-            String cause = "the node has reached its limit of " + Authenticator.MAX_QUEUED_LOGINS + " queued logins";
-            responses.writeMessageAndClose(streamId, ErrorResponses.createOverloaded(cause));
-        } else if (outcome == Authenticator.Outcome.REFUSED || isRoleDropped()) {
+        if (outcome instanceof Authenticator.Outcome.Unavailable(String cause)) {
+            abortLogin(streamId, ErrorResponses.createOverloaded(cause));
+        } else if (outcome instanceof Authenticator.Outcome.Refused || isRoleDropped()) {
             refuseLogin(streamId, "the user name or the password is incorrect");
         } else {
             state = State.READY;
             responses.writeMessage(streamId, new AuthSuccess(null));
+        }
+    }
+
+    /**
+     * Ends a login whose password was not checked. The Python driver takes any error at this step for a wrong password, and
+     * never connects to the node again, so only the shell gets {@code error}.
+     */
+    void abortLogin(int streamId, Message error) {
+        if (isShell) {
+            responses.writeMessageAndClose(streamId, error);
+        } else {
+            server.errors().countError(ErrorCode.OVERLOADED);
+            channel.close();
         }
     }
 

@@ -9,6 +9,7 @@ import io.netty.channel.ServerChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.role.Role;
 import io.rangeview.coordinator.Database;
 import io.rangeview.protocol.codec.FrameCompression;
 import io.rangeview.query.QueryProcessor;
@@ -50,6 +51,9 @@ public final class CqlServer implements AutoCloseable {
     private @Nullable Future<?> statusTimer;
     /** Confined to the first loop. */
     private @Nullable ClusterMetadata publishedMetadata;
+
+    /** Confined to the first loop. */
+    private List<Role> publishedRoles = List.of();
 
     /** @param channelFactory creates a server channel of the transport that {@code shardLoops} use */
     public CqlServer(
@@ -162,14 +166,14 @@ public final class CqlServer implements AutoCloseable {
         if (previous == null) {
             return;
         }
-        List<Event> events = MetadataEvents.computeEvents(previous, metadata);
-        if (!events.isEmpty() || !previous.roles().equals(metadata.roles())) {
-            context.connections().publishClusterChange(events);
-        }
+        publishEvents(MetadataEvents.computeEvents(previous, metadata));
     }
 
+    /** The roles can change without the metadata, if this node's disk stalls. */
     private void publishEvents(List<Event> events) {
-        if (!events.isEmpty()) {
+        List<Role> roles = context.database().getRoles().roles();
+        if (!events.isEmpty() || !roles.equals(publishedRoles)) {
+            publishedRoles = roles;
             context.connections().publishClusterChange(events);
         }
     }

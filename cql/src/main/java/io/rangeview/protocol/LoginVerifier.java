@@ -1,6 +1,6 @@
 package io.rangeview.protocol;
 
-import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.role.PasswordHash;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.query.log.AuditLog;
 import org.jspecify.annotations.Nullable;
@@ -11,11 +11,10 @@ public final class LoginVerifier {
     private final AuditLog auditLog;
     private final PasswordVerifier passwords;
 
-    /** At most {@code maxConcurrentHashes} callers hash at a time. */
-    public LoginVerifier(@Nullable Superuser superuser, AuditLog auditLog, int maxConcurrentHashes) {
+    public LoginVerifier(@Nullable Superuser superuser, AuditLog auditLog) {
         this.superuser = superuser;
         this.auditLog = auditLog;
-        this.passwords = new PasswordVerifier(maxConcurrentHashes);
+        this.passwords = new PasswordVerifier();
     }
 
     /** The superuser hides a role of the same name. */
@@ -23,23 +22,28 @@ public final class LoginVerifier {
         return superuser != null && superuser.name().equals(name);
     }
 
-    /** Returns whether {@code credentials} are those of the superuser, or of a role in {@code metadata} that can log in. */
-    public boolean verifyLogin(Credentials credentials, ClusterMetadata metadata, String clientAddress) {
+    /** Returns whether {@code credentials} are those of the superuser, or of {@code role} and that can log in. */
+    public boolean verifyLogin(Credentials credentials, @Nullable Role role, String clientAddress) {
         String name = credentials.name();
-        Role role = metadata.findRole(name);
-        boolean isValid = matchesPassword(credentials, role);
+        boolean isValid = isKnownValid(credentials, role)
+                || passwords.matchesPassword(findHash(name, role), credentials.password());
         if (!isValid) {
             auditLog.logFailedLogin(role != null || isSuperuserName(name) ? name : null, clientAddress);
         }
         return isValid;
     }
 
-    private boolean matchesPassword(Credentials credentials, @Nullable Role role) {
+    /** Returns whether {@code credentials} are valid without the cost of a hash. */
+    public boolean isKnownValid(Credentials credentials, @Nullable Role role) {
         String password = credentials.password();
-        if (superuser != null && isSuperuserName(credentials.name())) {
-            return superuser.matchesClearPassword(password)
-                    || passwords.matchesPassword(superuser.passwordHash(), password);
+        return (superuser != null && isSuperuserName(credentials.name()) && superuser.matchesClearPassword(password))
+                || passwords.isRemembered(findHash(credentials.name(), role), password);
+    }
+
+    private @Nullable PasswordHash findHash(String name, @Nullable Role role) {
+        if (superuser != null && isSuperuserName(name)) {
+            return superuser.passwordHash();
         }
-        return passwords.matchesPassword(role == null ? null : role.findLoginHash(), password);
+        return role == null ? null : role.findLoginHash();
     }
 }

@@ -8,7 +8,6 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -26,32 +25,17 @@ final class PasswordVerifier {
     private final Map<PasswordHash, byte[]> macsByHash = new ConcurrentHashMap<>();
     private final byte[] macKey = new byte[MAC_KEY_BYTES];
 
-    private final Semaphore hashPermits;
-
-    PasswordVerifier(int maxConcurrentHashes) {
-        hashPermits = new Semaphore(maxConcurrentHashes, true);
+    PasswordVerifier() {
         new SecureRandom().nextBytes(macKey);
     }
 
-    /** A null {@code hash} matches no password. */
-    boolean matchesPassword(@Nullable PasswordHash hash, String password) {
+    boolean isRemembered(@Nullable PasswordHash hash, String password) {
         byte[] mac = computeMac(password);
-        if (isRemembered(hash, mac)) {
-            return true;
-        }
-        hashPermits.acquireUninterruptibly();
-        try {
-            return isRemembered(hash, mac) || verifyAndRemember(hash, password, mac);
-        } finally {
-            hashPermits.release();
-        }
-    }
-
-    private boolean isRemembered(@Nullable PasswordHash hash, byte[] mac) {
         return hash != null && MessageDigest.isEqual(mac, macsByHash.get(hash));
     }
 
-    private boolean verifyAndRemember(@Nullable PasswordHash hash, String password, byte[] mac) {
+    /** Hashes {@code password}, and remembers it if it matches. A null {@code hash} matches no password. */
+    boolean matchesPassword(@Nullable PasswordHash hash, String password) {
         if (hash == null) {
             // Takes as long as a wrong password, so that the delay does not reveal which names exist.
             PasswordHash.create(password, new SecureRandom());
@@ -63,7 +47,7 @@ final class PasswordVerifier {
         if (macsByHash.size() >= MAX_REMEMBERED_PASSWORDS) {
             macsByHash.clear();
         }
-        macsByHash.put(hash, mac);
+        macsByHash.put(hash, computeMac(password));
         return true;
     }
 

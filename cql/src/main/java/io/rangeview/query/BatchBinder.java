@@ -63,7 +63,7 @@ record BatchBinder(StatementCache cache, Planner planner, Authorizer authorizer,
         if (!(statement.getParsedStatement().statement() instanceof WriteStatement write)) {
             throw createInvalid("a batch can hold only INSERT, UPDATE and DELETE");
         }
-        authorizer.checkAccess(write, client, metadata);
+        authorizer.checkAccess(write, client);
         return (WritePlan) statement.getPlan(metadata.schema(), planner, preparedId);
     }
 }

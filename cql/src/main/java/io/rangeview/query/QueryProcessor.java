@@ -92,7 +92,7 @@ public final class QueryProcessor {
         this.resultMemory = new ResultMemory(maxResultMemoryBytes);
         this.generator = new ValueGenerator(database::findClusterTimeMicros, random);
         this.planner = new Planner(virtualTables, new PasswordHasher(ForkJoinPool.commonPool(), random));
-        this.authorizer = new Authorizer(isLoginRequired, planner.getVirtualKeyspaces());
+        this.authorizer = new Authorizer(database, isLoginRequired, planner.getVirtualKeyspaces());
         this.recorder = new StatementRecorder(database, random);
         this.auditLog = new AuditLog("cql", clock);
     }
@@ -153,7 +153,7 @@ public final class QueryProcessor {
     private CompletableFuture<PreparedStatement> prepareOnce(
             String text, ParsedStatement parsedStatement, ClientState client) {
         ClusterMetadata metadata = database.getMetadata();
-        authorizer.checkAccess(parsedStatement.statement(), client, metadata);
+        authorizer.checkAccess(parsedStatement.statement(), client);
         UUID textHash = PreparedIds.hashText(text, parsedStatement.impliedKeyspace());
         CachedStatement statement = new CachedStatement(parsedStatement, textHash);
         PreparedStatement description =
@@ -190,7 +190,7 @@ public final class QueryProcessor {
             ClientState client,
             @Nullable StatementAttempt attempt) {
         ClusterMetadata metadata = database.getMetadata();
-        authorizer.checkAccess(statement.getParsedStatement().statement(), client, metadata);
+        authorizer.checkAccess(statement.getParsedStatement().statement(), client);
         Plan plan = statement.getPlan(metadata.schema(), planner, preparedId);
         return runWithBudget(budget -> {
             Scope scope = Scope.bindValues(plan.getVariables(), options, generator, budget);
@@ -244,6 +244,12 @@ public final class QueryProcessor {
             Supplier<CompletableFuture<T>> attempt, boolean isRead, int refreshCount) {
         return captureFailure(attempt).exceptionallyCompose(wrappedFailure -> {
             Throwable failure = Failures.getCause(wrappedFailure);
+            if (failure instanceof QueryException.UnconfirmedRoles) {
+                return database.awaitRoleConfirmation()
+                        .thenCompose(_ -> database.getRoles().isConfirmed()
+                                ? runWithRefresh(attempt, isRead, refreshCount)
+                                : CompletableFuture.failedFuture(failure));
+            }
             boolean needsRefresh = failure instanceof QueryException.MissingMetadata
                     ? refreshCount == 0
                     : Failures.isStaleSchema(failure) && refreshCount < MAX_REFRESH_COUNT;

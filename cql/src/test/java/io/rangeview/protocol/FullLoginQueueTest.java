@@ -8,7 +8,6 @@ import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.response.Authenticate;
 import io.rangeview.cluster.role.PasswordHash;
 import io.rangeview.cluster.role.Role;
-import io.rangeview.testing.ExpectedFailure;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -23,7 +22,7 @@ import org.junit.jupiter.api.Test;
 
 /** The Python driver takes any error in answer to {@code AUTH_RESPONSE} for a wrong password, and stops reconnecting. */
 final class FullLoginQueueTest {
-    private static final int CLIENT_COUNT = Authenticator.MAX_QUEUED_LOGINS + 10;
+    private static final int CLIENT_COUNT = LoginQueue.MAX_QUEUED_LOGINS + 10;
 
     private final TestCluster cluster = new TestCluster(1, options -> options.withLoginRequired(true));
     private final CompletableFuture<Void> loginThreadRelease = new CompletableFuture<>();
@@ -39,7 +38,6 @@ final class FullLoginQueueTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[opcodes of the responses]")
     void correctPasswordGetsNoError() throws IOException {
         cluster.setRoles(List.of(new Role("dispatcher", PasswordHash.create("secret", new Random(1)), List.of())));
         cluster.database.metadataReadListener = () -> {

@@ -148,6 +148,17 @@ class LoginTest {
     }
 
     @Test
+    void disconnectsARoleThatWasCreatedAgainBetweenTwoPublishedVersions() throws IOException {
+        startCluster(null);
+        try (RawClient client = connectUntilLogin()) {
+            assertThat(client.exchangeMessage(createLogin("|dispatcher|secret")))
+                    .isInstanceOf(AuthSuccess.class);
+            cluster.setRoles(List.of(DISPATCHER.withId(2)));
+            client.assertClosedByServer();
+        }
+    }
+
+    @Test
     void logsFailedLoginsButNoUnknownName() throws IOException {
         startCluster(null);
         try (CapturedLog log = new CapturedLog()) {
@@ -191,12 +202,12 @@ class LoginTest {
         List<CompletableFuture<Authenticator.Outcome>> checks = new ArrayList<>();
         try (Authenticator authenticator =
                 new Authenticator(cluster.database.createNodeView(1), null, new AuditLog("cql", new SystemClock()))) {
-            for (int index = 0; index < 10 * Authenticator.MAX_QUEUED_LOGINS; index++) {
+            for (int index = 0; index < 10 * LoginQueue.MAX_QUEUED_LOGINS; index++) {
                 checks.add(authenticator.checkCredentials(new Credentials("dispatcher", "wrong"), "127.0.0.1"));
             }
         }
 
-        assertThat(checks).anyMatch(check -> check.getNow(null) == Authenticator.Outcome.OVERLOADED);
+        assertThat(checks).anyMatch(check -> check.getNow(null) instanceof Authenticator.Outcome.Unavailable);
     }
 
     private void startCluster(SslContext sslContext) {

@@ -9,6 +9,7 @@ import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.JobTotals;
 import io.rangeview.cluster.role.Grant;
 import io.rangeview.cluster.role.Role;
+import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.coordinator.Database;
 import io.rangeview.request.ConditionResult;
 import io.rangeview.request.PartitionWrite;
@@ -64,6 +65,8 @@ final class InMemoryDatabase implements Database {
     int refreshCount;
     int schemaBarrierCount;
     boolean isMetadataGroupDown;
+    boolean areRolesConfirmed = true;
+    boolean canConfirmRoles = true;
     boolean isClockSynchronized = true;
 
     private final AppliedRange range = new AppliedRange();
@@ -122,6 +125,24 @@ final class InMemoryDatabase implements Database {
     @Override
     public OptionalLong findClusterTimeMicros() {
         return isClockSynchronized ? OptionalLong.of(clusterTime.toEpochMilli() * 1000) : OptionalLong.empty();
+    }
+
+    @Override
+    public RoleSnapshot getRoles() {
+        return new RoleSnapshot(localMetadata.roles(), areRolesConfirmed);
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitRoleConfirmation() {
+        areRolesConfirmed = canConfirmRoles;
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitRolesOnAllNodes() {
+        return canConfirmRoles
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(new RequestException(RequestException.Kind.TIMEOUT, "unconfirmed"));
     }
 
     @Override
@@ -194,6 +215,14 @@ final class InMemoryDatabase implements Database {
 
     @Override
     public CompletableFuture<CommandResult> submitRoleCommand(MetadataCommand command) {
+        if (command instanceof MetadataCommand.RunAsRole request) {
+            return request.requirement().isMetBy(roles.get(request.requirement().roleName()))
+                    ? submitRoleCommand(request.command())
+                    : CompletableFuture.completedFuture(CommandResult.UNAUTHORIZED);
+        }
+        if (command instanceof MetadataCommand.RunStatement statement) {
+            return submitStatement(statement);
+        }
         roleCommands.add(command);
         boolean isAccepted = switch (command) {
             case MetadataCommand.CreateRole(Role role) -> roles.putIfAbsent(role.name(), role) == null;
@@ -204,8 +233,11 @@ final class InMemoryDatabase implements Database {
             case MetadataCommand.DropRole(String name) -> roles.remove(name) != null;
             case MetadataCommand.GrantPermission(String name, Grant grant) ->
                 updateGrants(name, grants -> grants.add(grant));
-            case MetadataCommand.RevokePermission(String name, Grant grant) ->
-                updateGrants(name, grants -> grants.remove(grant));
+            case MetadataCommand.RevokePermissions revoke ->
+                updateGrants(
+                        revoke.roleName(),
+                        grants -> revoke.permissions()
+                                .forEach(permission -> grants.remove(new Grant(permission, revoke.keyspace()))));
             default -> throw new IllegalArgumentException("not a role command: " + command);
         };
         publishMetadata();

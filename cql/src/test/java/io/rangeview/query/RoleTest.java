@@ -5,6 +5,7 @@ import static io.rangeview.query.QueryFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.role.PasswordHash;
 import io.rangeview.cluster.role.Role;
@@ -22,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RoleTest {
-    private static final ClientState CLERK = QueryFixture.SUPERUSER.withRoleName("clerk");
+    private static final ClientState CLERK = QueryFixture.SUPERUSER.withRole("clerk", 0);
 
     private final QueryFixture fixture = new QueryFixture(
             "CREATE TABLE books (id int PRIMARY KEY)", "CREATE KEYSPACE other WITH replication = {'class': 'Any'}");
@@ -61,6 +62,61 @@ class RoleTest {
         fixture.client = CLERK;
 
         assertRefused(() -> fixture.executePrepared(select), Kind.UNAUTHORIZED, "READ permission");
+    }
+
+    @Test
+    void waitsForUnconfirmedRolesAndOtherwiseServesOnlyTheBuiltInSuperuser() {
+        fixture.executeQuery("GRANT SELECT ON KEYSPACE library TO clerk");
+        fixture.database.areRolesConfirmed = false;
+        executeAs(CLERK, "SELECT * FROM books");
+
+        fixture.database.areRolesConfirmed = false;
+        fixture.database.canConfirmRoles = false;
+
+        assertRefused(() -> executeAs(CLERK, "SELECT * FROM books"), Kind.UNAVAILABLE, "copy of the roles");
+        executeAs(QueryFixture.SUPERUSER, "SELECT * FROM books");
+    }
+
+    @Test
+    void refusesTheClientOfAnotherRoleWithTheSameName() {
+        assertRefused(
+                () -> executeAs(CLERK.withRole("clerk", 7), "USE library"), Kind.UNAUTHORIZED, "no longer exists");
+    }
+
+    @Test
+    void refusesARoleStatementThatOnlyOutdatedRolesAllow() {
+        fixture.executeQuery("ALTER ROLE clerk WITH SUPERUSER = true");
+        ClusterMetadata outdatedMetadata = fixture.database.getMetadata();
+        fixture.executeQuery("DROP ROLE clerk");
+        fixture.database.setLocalMetadata(outdatedMetadata);
+
+        assertRefused(() -> executeAs(CLERK, "CREATE ROLE successor"), Kind.UNAUTHORIZED, "was dropped");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP ROLE clerk",
+                "DROP ROLE IF EXISTS missing",
+                "ALTER ROLE clerk WITH LOGIN = false",
+                "REVOKE ALL ON ALL KEYSPACES FROM clerk"
+            })
+    void revocationTimesOutUnlessAllNodesConfirmIt(String text) {
+        fixture.database.canConfirmRoles = false;
+
+        assertRefused(() -> fixture.executeQuery(text), Kind.WRITE_TIMEOUT, "unconfirmed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE ROLE IF NOT EXISTS admin",
+                "ALTER ROLE admin WITH LOGIN = false",
+                "DROP ROLE IF EXISTS admin",
+                "REVOKE ALL ON ALL KEYSPACES FROM admin"
+            })
+    void refusesStatementsAboutTheBuiltInSuperuser(String text) {
+        fixture.assertInvalid(text, "admin-password");
     }
 
     @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
-import io.rangeview.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -15,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class SuperuserRoleStatementTest {
     @Test
-    @ExpectedFailure(message = "[login with the new password]")
     void passwordChangeTakesEffectUnlessItIsRefused(@TempDir Path root) throws InterruptedException {
         try (EmbeddedCluster cluster = EmbeddedCluster.startCluster(root, 1, Map.of("require_credentials", true))) {
             try (CqlSession session =

@@ -3,6 +3,7 @@ package io.rangeview.cluster.metadata;
 import io.rangeview.cluster.InternalCommand;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.StatementAttempt;
+import io.rangeview.cluster.role.RoleRequirement;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
@@ -18,7 +19,8 @@ import java.util.List;
  * (of an earlier process, or one that timed out) took that sequence and this one can be sent again with the next.
  *
  * <p>Encoding: {@code [nodeId:8][sequence:varint][batchId:8]}, then a list of {@code [record name][JSON]}. A {@code
- * RunStatement} has the JSON of its attempt, and then {@code [hasCommand:1][command]}.
+ * RunStatement} has the JSON of its attempt, and then {@code [hasCommand:1][command]}. A {@code RunAsRole} has the JSON
+ * of its requirement, and then its command.
  */
 record CommandBatch(long nodeId, long sequence, long batchId, List<MetadataCommand> commands) implements Encodable {
     static CommandBatch readFrom(ByteReader reader) {
@@ -39,6 +41,8 @@ record CommandBatch(long nodeId, long sequence, long batchId, List<MetadataComma
             if (statement.command() != null) {
                 writeCommand(statement.command(), writer);
             }
+        } else if (command instanceof MetadataCommand.RunAsRole request) {
+            writeCommand(request.command(), writer.writeBytes(Json.encode(request.requirement())));
         } else {
             writer.writeBytes(Json.encode(command));
         }
@@ -50,6 +54,10 @@ record CommandBatch(long nodeId, long sequence, long batchId, List<MetadataComma
             return new MetadataCommand.RunStatement(
                     Json.decode(reader.readBytes(), StatementAttempt.class),
                     reader.readBoolean() ? readCommand(reader) : null);
+        }
+        if (name.equals(MetadataCommand.RunAsRole.class.getSimpleName())) {
+            return new MetadataCommand.RunAsRole(
+                    Json.decode(reader.readBytes(), RoleRequirement.class), readCommand(reader));
         }
         for (Class<?> sealedType : List.of(MetadataCommand.class, InternalCommand.class)) {
             for (Class<?> type : sealedType.getPermittedSubclasses()) {

@@ -2,11 +2,14 @@ package io.rangeview.cluster.metadata;
 
 import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.NodeInfo;
+import io.rangeview.cluster.role.Role;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
 import io.rangeview.codec.Json;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The messages of {@link Channel#METADATA}. Each starts with one byte that selects its type. */
 sealed interface MetadataMessage extends Encodable {
@@ -14,6 +17,10 @@ sealed interface MetadataMessage extends Encodable {
     int REPORT_TYPE = 1;
     int SNAPSHOT_TYPE = 2;
     int DISK_CONFIRMATION_TYPE = 3;
+    int LEASE_REQUEST_TYPE = 4;
+    int LEASE_GRANT_TYPE = 5;
+    int VERSION_QUERY_TYPE = 6;
+    int VERSION_REPORT_TYPE = 7;
 
     static MetadataMessage readFrom(ByteReader reader) {
         int type = reader.readByte();
@@ -27,6 +34,23 @@ sealed interface MetadataMessage extends Encodable {
                         new DiskUsage(reader.readLong(), reader.readLong()));
             case SNAPSHOT_TYPE -> new Snapshot(reader.readBytes());
             case DISK_CONFIRMATION_TYPE -> new DiskConfirmation();
+            case LEASE_REQUEST_TYPE ->
+                new LeaseRequest(reader.readLong(), reader.readLong(), reader.readVarLong(), reader.readLong());
+            case LEASE_GRANT_TYPE ->
+                new LeaseGrant(
+                        reader.readLong(),
+                        reader.readLong(),
+                        reader.readVarLong(),
+                        reader.readLong(),
+                        reader.readBoolean() ? List.of(Json.decode(reader.readBytes(), Role[].class)) : null);
+            case VERSION_QUERY_TYPE -> new VersionQuery(reader.readLong(), reader.readLong());
+            case VERSION_REPORT_TYPE ->
+                new VersionReport(
+                        reader.readLong(),
+                        reader.readLong(),
+                        reader.readVarLong(),
+                        reader.readVarLong(),
+                        reader.readVarLong());
             default -> throw new DecodingException("unknown metadata message type " + type);
         };
     }
@@ -69,6 +93,66 @@ sealed interface MetadataMessage extends Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(DISK_CONFIRMATION_TYPE);
+        }
+    }
+
+    /**
+     * Asks any peer for a {@link RoleLease}.
+     *
+     * @param endNanos the sender's clock at sending, plus {@code durationNanos}
+     */
+    record LeaseRequest(long incarnation, long endNanos, long durationNanos, long rolesHash)
+            implements MetadataMessage {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(LEASE_REQUEST_TYPE).writeLong(incarnation).writeLong(endNanos);
+            writer.writeVarLong(durationNanos).writeLong(rolesHash);
+        }
+    }
+
+    /**
+     * Answers a {@link LeaseRequest}, whose first two components it repeats.
+     *
+     * @param roles those of metadata version {@code version}; null if the request had the same {@code rolesHash}
+     */
+    record LeaseGrant(
+            long incarnation,
+            long endNanos,
+            long version,
+            long rolesHash,
+            @Nullable List<Role> roles) implements MetadataMessage {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(LEASE_GRANT_TYPE).writeLong(incarnation).writeLong(endNanos);
+            writer.writeVarLong(version).writeLong(rolesHash).writeBoolean(roles != null);
+            if (roles != null) {
+                writer.writeBytes(Json.encode(roles));
+            }
+        }
+    }
+
+    /** The question of a {@link RevocationBarrier}. {@code absentNodeId} is the only member that lacks the change, or 0. */
+    record VersionQuery(long barrierId, long absentNodeId) implements MetadataMessage {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(VERSION_QUERY_TYPE).writeLong(barrierId).writeLong(absentNodeId);
+        }
+    }
+
+    /**
+     * Answers a {@link VersionQuery}, whose components it repeats.
+     *
+     * @param durableVersion of the metadata on the sender's disk
+     * @param rolesVersion of the roles by which the sender authorizes
+     * @param remainingLeaseNanos of the leases that the sender has granted to {@code absentNodeId}
+     */
+    record VersionReport(
+            long barrierId, long absentNodeId, long durableVersion, long rolesVersion, long remainingLeaseNanos)
+            implements MetadataMessage {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(VERSION_REPORT_TYPE).writeLong(barrierId).writeLong(absentNodeId);
+            writer.writeVarLong(durableVersion).writeVarLong(rolesVersion).writeVarLong(remainingLeaseNanos);
         }
     }
 }

@@ -28,6 +28,8 @@ import io.rangeview.cluster.MetadataCommand.ReportDriftedReplica;
 import io.rangeview.cluster.MetadataCommand.ReportJobProgress;
 import io.rangeview.cluster.MetadataCommand.ReportSegmentDrift;
 import io.rangeview.cluster.MetadataCommand.RevokePermission;
+import io.rangeview.cluster.MetadataCommand.RevokePermissions;
+import io.rangeview.cluster.MetadataCommand.RunAsRole;
 import io.rangeview.cluster.MetadataCommand.RunStatement;
 import io.rangeview.cluster.MetadataCommand.SetJobState;
 import io.rangeview.cluster.MetadataCommand.StartJob;
@@ -121,6 +123,10 @@ record MetadataState(
         RoleTransitions roles = new RoleTransitions(draft);
         return switch (command) {
             case RunStatement statement -> runStatement(draft, statement);
+            case RunAsRole request ->
+                roles.meetsRequirement(request.requirement())
+                        ? applyCommand(draft, request.command())
+                        : CommandResult.UNAUTHORIZED;
             case JoinNode join -> nodes.joinNode(join.info());
             case RemoveNode remove -> nodes.removeNode(remove.nodeId());
             case MarkNodeDown mark -> nodes.markNodeDown(mark.nodeId());
@@ -146,6 +152,7 @@ record MetadataState(
             case DropRole drop -> roles.dropRole(drop.name());
             case GrantPermission grant -> roles.grantPermission(grant);
             case RevokePermission revoke -> roles.revokePermission(revoke);
+            case RevokePermissions revoke -> roles.revokePermissions(revoke);
         };
     }
 

@@ -8,6 +8,7 @@ import io.rangeview.cluster.MetadataService;
 import io.rangeview.cluster.NodeFailure;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.RemovedNode;
+import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.replication.RaftHost;
 import io.rangeview.runtime.EventLoop;
@@ -70,6 +71,8 @@ public final class ReplicatedMetadataService implements MetadataService {
     private final LinearizableReader reader;
     private final NodeReporter reporter;
     private final MetadataLeader leader;
+    private final RoleLease roleLease;
+    private final List<RevocationBarrier> revocationBarriers = new ArrayList<>();
     private final List<Subscription> subscriptions = new CopyOnWriteArrayList<>();
     private final List<Runnable> confirmationListeners = new CopyOnWriteArrayList<>();
     private final CompletableFuture<RemovedNode> removal = new CompletableFuture<>();
@@ -93,6 +96,7 @@ public final class ReplicatedMetadataService implements MetadataService {
         leader = new MetadataLeader(runtime, transport, options, replica, forwarder);
         MetadataSnapshot durable = replica.getDurable();
         metadata = durable == null ? ClusterMetadata.createEmpty(options.identity()) : durable.getMetadata();
+        roleLease = new RoleLease(runtime, transport, metadata);
     }
 
     /** Opens, founds or joins the group, and from then on maintains the peer addresses of shard 0. */
@@ -179,6 +183,32 @@ public final class ReplicatedMetadataService implements MetadataService {
         return future;
     }
 
+    @Override
+    public RoleSnapshot getRoles() {
+        return roleLease.getRoles();
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitRoleConfirmation() {
+        if (getRoles().isConfirmed()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> future = new CompletableFuture<>();
+        runtime.loop().execute(() -> roleLease.addWaiter(future));
+        return future;
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitRolesOnAllNodes() {
+        CompletableFuture<Void> future = new CompletableFuture<>();
+        runtime.loop().execute(() -> {
+            RevocationBarrier barrier = new RevocationBarrier(runtime, transport, metadata, future);
+            revocationBarriers.add(barrier);
+            barrier.startPolling();
+        });
+        return future;
+    }
+
     private void handleMessage(long senderId, ByteReader input) {
         switch (MetadataMessage.readFrom(input)) {
             case MetadataMessage.Submit submit -> leader.proposeBatch(submit.batch());
@@ -188,6 +218,20 @@ public final class ReplicatedMetadataService implements MetadataService {
                 leader.recordDiskUsage(senderId, report.diskUsage());
                 reporter.handleReport(report);
             }
+            case MetadataMessage.LeaseRequest request -> roleLease.handleRequest(senderId, request);
+            case MetadataMessage.LeaseGrant grant -> roleLease.handleGrant(grant);
+            case MetadataMessage.VersionQuery(long barrierId, long absentNodeId) ->
+                transport.send(
+                        senderId,
+                        Channel.METADATA,
+                        new MetadataMessage.VersionReport(
+                                barrierId,
+                                absentNodeId,
+                                metadata.version(),
+                                roleLease.getVersion(),
+                                roleLease.getRemainingGrantNanos(absentNodeId)));
+            case MetadataMessage.VersionReport report ->
+                revocationBarriers.forEach(barrier -> barrier.handleReport(senderId, report));
             case MetadataMessage.DiskConfirmation _ -> {
                 LOGGER.info(
                         "An operator has confirmed through node {} that no reachable disk is an old copy", senderId);
@@ -197,13 +241,24 @@ public final class ReplicatedMetadataService implements MetadataService {
     }
 
     private void handleTick() {
+        updateRoleLease();
+        roleLease.handleTick();
+        revocationBarriers.removeIf(RevocationBarrier::isDone);
         forwarder.handleTick();
         reader.advanceReads();
         reporter.sendReportIfDue();
         leader.performDuties();
     }
 
+    private void updateRoleLease() {
+        MetadataSnapshot applied = replica.getApplied();
+        if (applied != null) {
+            roleLease.handleAppliedState(applied);
+        }
+    }
+
     private void handleReplicaChange() {
+        updateRoleLease();
         leaderId = replica.getLeaderId();
         MetadataSnapshot durable = replica.getDurable();
         if (durable != null && durable.getMetadata().version() != metadata.version()) {

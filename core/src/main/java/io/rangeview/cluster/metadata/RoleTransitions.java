@@ -4,17 +4,26 @@ import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand.AlterRole;
 import io.rangeview.cluster.MetadataCommand.GrantPermission;
 import io.rangeview.cluster.MetadataCommand.RevokePermission;
+import io.rangeview.cluster.MetadataCommand.RevokePermissions;
 import io.rangeview.cluster.role.Grant;
+import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
+import io.rangeview.cluster.role.RoleRequirement;
 import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /** The commands that change roles. None of them can remove the last cluster administrator. */
 record RoleTransitions(MetadataDraft draft) {
     private static final int MAX_ROLE_COUNT = 1024;
     private static final int MAX_NAME_LENGTH = 128;
+
+    boolean meetsRequirement(RoleRequirement requirement) {
+        return requirement.isMetBy(draft.getMetadata().findRole(requirement.roleName()));
+    }
 
     CommandResult createRole(Role role) {
         if (role.name().isEmpty() || role.name().length() > MAX_NAME_LENGTH) {
@@ -27,7 +36,8 @@ record RoleTransitions(MetadataDraft draft) {
         if (draft.roles.size() >= MAX_ROLE_COUNT) {
             return CommandResult.createRefusal("the cluster has reached the limit of " + MAX_ROLE_COUNT + " roles");
         }
-        draft.roles = MetadataDraft.append(draft.roles, role);
+        long roleId = draft.formatVersion >= 2 ? draft.getMetadata().version() : 0;
+        draft.roles = MetadataDraft.append(draft.roles, role.withId(roleId));
         return CommandResult.ACCEPTED;
     }
 
@@ -61,6 +71,40 @@ record RoleTransitions(MetadataDraft draft) {
                         role.grants().stream()
                                 .filter(grant -> !grant.equals(command.grant()))
                                 .toList()));
+    }
+
+    CommandResult revokePermissions(RevokePermissions command) {
+        String keyspace = command.keyspace();
+        Role role = draft.getMetadata().findRole(command.roleName());
+        if (role != null && removePermissions(role, command).equals(role.grants())) {
+            if (keyspace != null && draft.schema.findKeyspace(keyspace) == null) {
+                return CommandResult.createRefusal("keyspace " + keyspace + " does not exist");
+            }
+            for (Permission permission : command.permissions()) {
+                boolean appliesToResource = keyspace == null || permission != Permission.MONITOR;
+                if (appliesToResource && role.hasPermission(permission, null)) {
+                    return CommandResult.createRefusal("role " + role.name() + " would keep the " + permission
+                            + " permission through " + (role.isSuperuser() ? Permission.ADMIN : permission)
+                            + " ON ALL KEYSPACES; revoke that instead");
+                }
+            }
+        }
+        return changeRole(command.roleName(), oldRole -> replaceGrants(oldRole, removePermissions(oldRole, command)));
+    }
+
+    /** {@code ADMIN} on one keyspace allows exactly {@code READ}, {@code WRITE} and {@code SCHEMA}, so it is split into those. */
+    private static List<Grant> removePermissions(Role role, RevokePermissions command) {
+        String keyspace = command.keyspace();
+        Set<Grant> grants = new LinkedHashSet<>(role.grants());
+        if (keyspace != null
+                && !command.permissions().contains(Permission.ADMIN)
+                && grants.remove(new Grant(Permission.ADMIN, keyspace))) {
+            for (Permission permission : List.of(Permission.READ, Permission.WRITE, Permission.SCHEMA)) {
+                grants.add(new Grant(permission, keyspace));
+            }
+        }
+        command.permissions().forEach(permission -> grants.remove(new Grant(permission, keyspace)));
+        return List.copyOf(grants);
     }
 
     /** Keeps a later keyspace of the same name from inheriting grants. */

@@ -9,10 +9,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param passwordHash null if it has no password
  * @param isLoginDisabled negated, because the stored roles of release 0.1.0 lack it and can log in
+ * @param id the metadata version that created the role, so it differs from that of each earlier role of the same name; 0
+ *     before it is stored, and for roles of releases up to 0.2.0
  */
-public record Role(String name, @Nullable PasswordHash passwordHash, List<Grant> grants, boolean isLoginDisabled) {
+public record Role(
+        String name, @Nullable PasswordHash passwordHash, List<Grant> grants, boolean isLoginDisabled, long id) {
+    /** The name of the superuser that is not stored in the metadata. */
+    public static final String BUILT_IN_SUPERUSER_NAME = "admin";
+
     public Role {
         grants = List.copyOf(grants);
+    }
+
+    public Role(String name, @Nullable PasswordHash passwordHash, List<Grant> grants, boolean isLoginDisabled) {
+        this(name, passwordHash, grants, isLoginDisabled, 0);
     }
 
     /** Creates a role that can log in. */
@@ -43,7 +53,11 @@ public record Role(String name, @Nullable PasswordHash passwordHash, List<Grant>
     }
 
     public Role withGrants(List<Grant> newGrants) {
-        return new Role(name, passwordHash, newGrants, isLoginDisabled);
+        return new Role(name, passwordHash, newGrants, isLoginDisabled, id);
+    }
+
+    public Role withId(long newId) {
+        return new Role(name, passwordHash, grants, isLoginDisabled, newId);
     }
 
     /** Returns this role with each option that is not null. */
@@ -59,6 +73,7 @@ public record Role(String name, @Nullable PasswordHash passwordHash, List<Grant>
                 name,
                 newHash == null ? passwordHash : newHash,
                 newGrants,
-                canLogin == null ? isLoginDisabled : !canLogin);
+                canLogin == null ? isLoginDisabled : !canLogin,
+                id);
     }
 }

@@ -83,7 +83,7 @@ class BackupFaultTest {
         assertThat(acknowledgedBatches).isNotEmpty().allMatch(partCountsByBatch::containsKey);
         assertThat(Set.copyOf(partCountsByBatch.values())).containsOnly((long) PARTS_PER_BATCH);
         assertThat(describeRows(target, DRIVER_VIEW.name())).isEqualTo(describeRows(target, "shipments"));
-        assertThat(getMetadata(target).findRole("reader")).isEqualTo(role);
+        assertThat(getMetadata(target).findRole("reader").withId(0)).isEqualTo(role);
     }
 
     /**

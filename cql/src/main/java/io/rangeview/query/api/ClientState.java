@@ -1,5 +1,7 @@
 package io.rangeview.query.api;
 
+import io.rangeview.cluster.role.Grant;
+import io.rangeview.cluster.role.RoleRequirement;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param keyspace the keyspace of unqualified table names, or null before {@code USE}
  * @param writerId a non-zero hash of the driver's {@code CLIENT_ID}, else of the client's address
  * @param roleName the role that logged in, or null if none did
+ * @param roleId tells that role from later ones of the same name
  * @param isSuperuser whether the client logged in with the cluster's generated credentials, which allow everything
  * @param origin of the request that is being executed
  * @param readsResultMetadata whether the driver is known to decode rows by the columns that each result states
@@ -19,32 +22,41 @@ public record ClientState(
         @Nullable String keyspace,
         long writerId,
         @Nullable String roleName,
+        long roleId,
         boolean isSuperuser,
         RequestOrigin origin,
         boolean readsResultMetadata,
         String address) {
     public ClientState(@Nullable String keyspace, long writerId, @Nullable String roleName) {
-        this(keyspace, writerId, roleName, false, RequestOrigin.UNKNOWN, false, "-");
+        this(keyspace, writerId, roleName, 0, false, RequestOrigin.UNKNOWN, false, "-");
+    }
+
+    /** Returns the requirement that this client's role exists and has {@code grant}, or null unless it is a stored role. */
+    public @Nullable RoleRequirement createRequirement(@Nullable Grant grant) {
+        return roleName == null || isSuperuser ? null : new RoleRequirement(roleName, roleId, grant);
     }
 
     public ClientState withKeyspace(String newKeyspace) {
-        return new ClientState(newKeyspace, writerId, roleName, isSuperuser, origin, readsResultMetadata, address);
+        return new ClientState(
+                newKeyspace, writerId, roleName, roleId, isSuperuser, origin, readsResultMetadata, address);
     }
 
     public ClientState withAddress(String newAddress) {
-        return new ClientState(keyspace, writerId, roleName, isSuperuser, origin, readsResultMetadata, newAddress);
+        return new ClientState(
+                keyspace, writerId, roleName, roleId, isSuperuser, origin, readsResultMetadata, newAddress);
     }
 
-    public ClientState withRoleName(String newRoleName) {
-        return new ClientState(keyspace, writerId, newRoleName, false, origin, readsResultMetadata, address);
+    public ClientState withRole(String newRoleName, long newRoleId) {
+        return new ClientState(keyspace, writerId, newRoleName, newRoleId, false, origin, readsResultMetadata, address);
     }
 
     public ClientState withSuperuser(String superuserName) {
-        return new ClientState(keyspace, writerId, superuserName, true, origin, readsResultMetadata, address);
+        return new ClientState(keyspace, writerId, superuserName, 0, true, origin, readsResultMetadata, address);
     }
 
     public ClientState withOrigin(RequestOrigin newOrigin) {
-        return new ClientState(keyspace, writerId, roleName, isSuperuser, newOrigin, readsResultMetadata, address);
+        return new ClientState(
+                keyspace, writerId, roleName, roleId, isSuperuser, newOrigin, readsResultMetadata, address);
     }
 
     /** Returns this state for the {@code DRIVER_NAME} of a connection, which may be empty. */
@@ -52,6 +64,6 @@ public record ClientState(
         String name = driverName.toLowerCase(Locale.ROOT);
         boolean isKnownDriver =
                 Stream.of("java driver", "node.js driver", "python driver").anyMatch(name::contains);
-        return new ClientState(keyspace, writerId, roleName, isSuperuser, origin, isKnownDriver, address);
+        return new ClientState(keyspace, writerId, roleName, roleId, isSuperuser, origin, isKnownDriver, address);
     }
 }

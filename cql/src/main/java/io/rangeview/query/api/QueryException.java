@@ -2,6 +2,8 @@ package io.rangeview.query.api;
 
 import static io.rangeview.query.api.QueryException.createInvalid;
 
+import io.rangeview.cluster.role.RoleSnapshot;
+
 /** A statement that did not succeed. The message is for the client. It has no stack trace. */
 public sealed class QueryException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -55,6 +57,15 @@ public sealed class QueryException extends RuntimeException {
 
         public MissingMetadata(Kind kind, String message) {
             super(kind, message);
+        }
+    }
+
+    /** A refusal that ends when another node confirms this node's roles. */
+    public static final class UnconfirmedRoles extends QueryException {
+        private static final long serialVersionUID = 1;
+
+        public UnconfirmedRoles() {
+            super(Kind.UNAVAILABLE, RoleSnapshot.UNCONFIRMED_CAUSE);
         }
     }
 

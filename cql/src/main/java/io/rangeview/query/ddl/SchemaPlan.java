@@ -1,5 +1,6 @@
 package io.rangeview.query.ddl;
 
+import io.rangeview.cluster.CommandOrigin;
 import io.rangeview.codec.Json;
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.api.QueryResult;
@@ -24,6 +25,7 @@ import io.rangeview.query.parse.SchemaStatement.Truncate;
 import io.rangeview.query.parse.SchemaStatement.TypeStatement;
 import io.rangeview.query.plan.Execution;
 import io.rangeview.query.plan.Plan;
+import io.rangeview.query.role.Authorizer;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
@@ -41,9 +43,11 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
     public CompletableFuture<QueryResult> executeStatement(Execution execution) {
         int nodeCount = execution.database().getMetadata().members().size();
         long nowMillis = TimeUnit.MICROSECONDS.toMillis(execution.clock().getWallClockMicros());
+        CommandOrigin origin = new CommandOrigin(
+                execution.attempt(), execution.client().createRequirement(Authorizer.getRequiredGrant(statement)));
         return execution
                 .database()
-                .changeSchema(schema -> checkLimits(applyTo(schema, nowMillis)), execution.attempt())
+                .changeSchema(schema -> checkLimits(applyTo(schema, nowMillis)), origin)
                 .thenCompose(isChanged -> isChanged
                         ? CompletableFuture.completedFuture(describeChange(nodeCount))
                         : awaitEarlierAttempt(execution).thenApply(_ -> QueryResult.Empty.INSTANCE));

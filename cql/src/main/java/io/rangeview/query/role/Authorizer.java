@@ -1,8 +1,10 @@
 package io.rangeview.query.role;
 
-import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.role.Grant;
 import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
+import io.rangeview.cluster.role.RoleSnapshot;
+import io.rangeview.coordinator.Database;
 import io.rangeview.query.api.ClientState;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.parse.BatchStatement;
@@ -14,18 +16,18 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks a client's role against the current metadata, so that a revocation also applies to open connections and
+ * Checks a client's role against the node's confirmed roles, so that a revocation also applies to open connections and
  * prepared statements.
  *
  * @param publicKeyspaces the keyspaces that every role can read
  */
-public record Authorizer(boolean isLoginRequired, Set<String> publicKeyspaces) {
+public record Authorizer(Database database, boolean isLoginRequired, Set<String> publicKeyspaces) {
     /** Throws unless {@code client} may execute {@code statement}. */
-    public void checkAccess(Statement statement, ClientState client, ClusterMetadata metadata) {
+    public void checkAccess(Statement statement, ClientState client) {
         if (!isLoginRequired || client.isSuperuser()) {
             return;
         }
-        Role role = getRole(client, metadata);
+        Role role = getRole(client);
         switch (statement) {
             case Statement.Use _, Statement.Describe _ -> {}
             case Statement.Select select
@@ -34,11 +36,28 @@ public record Authorizer(boolean isLoginRequired, Set<String> publicKeyspaces) {
                 checkPermission(role, Permission.READ, select.table().keyspace());
             case WriteStatement write -> checkWrite(role, write);
             case BatchStatement batch -> batch.statements().forEach(write -> checkWrite(role, write));
-            case SchemaStatement.Truncate truncate -> checkPermission(role, Permission.WRITE, truncate.keyspace());
-            case SchemaStatement change -> checkPermission(role, Permission.SCHEMA, change.keyspace());
-            case RoleStatement.AlterRole alter
-            when alter.roleName().equals(role.name()) && alter.options().isPasswordOnly() -> {}
-            case RoleStatement _ -> checkPermission(role, Permission.ADMIN, null);
+            case SchemaStatement change -> checkGrant(role, getRequiredGrant(change));
+            case RoleStatement change -> checkGrant(role, findRequiredGrant(change, client));
+        }
+    }
+
+    public static Grant getRequiredGrant(SchemaStatement statement) {
+        return new Grant(
+                statement instanceof SchemaStatement.Truncate ? Permission.WRITE : Permission.SCHEMA,
+                statement.keyspace());
+    }
+
+    /** Returns null for a change of the client's own password, which needs no grant. */
+    static @Nullable Grant findRequiredGrant(RoleStatement statement, ClientState client) {
+        boolean changesOwnPassword = statement instanceof RoleStatement.AlterRole alter
+                && alter.roleName().equals(client.roleName())
+                && alter.options().isPasswordOnly();
+        return changesOwnPassword ? null : Grant.CLUSTER_ADMIN;
+    }
+
+    private static void checkGrant(Role role, @Nullable Grant grant) {
+        if (grant != null) {
+            checkPermission(role, grant.permission(), grant.keyspace());
         }
     }
 
@@ -50,14 +69,18 @@ public record Authorizer(boolean isLoginRequired, Set<String> publicKeyspaces) {
         }
     }
 
-    private static Role getRole(ClientState client, ClusterMetadata metadata) {
+    private Role getRole(ClientState client) {
         String roleName = client.roleName();
         if (roleName == null) {
             throw new QueryException(QueryException.Kind.UNAUTHORIZED, "the client has not logged in");
         }
-        Role role = metadata.findRole(roleName);
+        RoleSnapshot roles = database.getRoles();
+        Role role = roles.findRole(roleName, client.roleId());
         if (role == null) {
             throw new QueryException(QueryException.Kind.UNAUTHORIZED, "role " + roleName + " no longer exists");
+        }
+        if (!roles.isConfirmed()) {
+            throw new QueryException.UnconfirmedRoles();
         }
         return role;
     }

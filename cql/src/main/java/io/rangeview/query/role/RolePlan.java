@@ -1,10 +1,12 @@
 package io.rangeview.query.role;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.CommandOrigin;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.role.Grant;
 import io.rangeview.cluster.role.PasswordHash;
+import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.query.api.ColumnSpecification;
 import io.rangeview.query.api.QueryException;
@@ -27,6 +29,17 @@ public record RolePlan(RoleStatement statement, PasswordHasher hasher) implement
 
     @Override
     public CompletableFuture<QueryResult> executeStatement(Execution execution) {
+        String roleName = switch (statement) {
+            case RoleStatement.CreateRole create -> create.roleName();
+            case RoleStatement.AlterRole alter -> alter.roleName();
+            case RoleStatement.DropRole drop -> drop.roleName();
+            case RoleStatement.ChangeGrants change -> change.roleName();
+            case RoleStatement.ListRoles _ -> null;
+        };
+        if (Role.BUILT_IN_SUPERUSER_NAME.equals(roleName)) {
+            throw QueryException.createInvalid(roleName + " is the built-in superuser, which no statement can change;"
+                    + " its password is in each node's file admin-password or admin-password-hash");
+        }
         return switch (statement) {
             case RoleStatement.CreateRole create -> createRole(execution, create);
             case RoleStatement.AlterRole alter ->
@@ -46,7 +59,10 @@ public record RolePlan(RoleStatement statement, PasswordHasher hasher) implement
                         metadata -> drop.isConditional() && metadata.findRole(drop.roleName()) == null);
             case RoleStatement.ChangeGrants change -> changeGrants(execution, change);
             case RoleStatement.ListRoles _ ->
-                execution.database().refreshMetadata().thenApply(metadata -> RoleListing.buildResult(metadata.roles()));
+                execution
+                        .database()
+                        .refreshMetadata()
+                        .thenApply(metadata -> RoleListing.buildResult(listEffectiveRoles(metadata)));
         };
     }
 
@@ -67,42 +83,68 @@ public record RolePlan(RoleStatement statement, PasswordHasher hasher) implement
                 : hasher.hashPassword(options.password()).thenApply(Optional::of);
     }
 
-    private static CompletableFuture<QueryResult> changeGrants(Execution execution, RoleStatement.ChangeGrants change) {
+    private CompletableFuture<QueryResult> changeGrants(Execution execution, RoleStatement.ChangeGrants change) {
         String keyspace = change.grants().getFirst().keyspace();
-        if (keyspace != null && !change.isRevocation()) {
+        if (change.isRevocation()) {
+            List<Permission> permissions =
+                    change.grants().stream().map(Grant::permission).toList();
+            return submitCommand(
+                    execution,
+                    new MetadataCommand.RevokePermissions(change.roleName(), permissions, keyspace),
+                    _ -> false);
+        }
+        if (keyspace != null) {
             SchemaLookup.checkKeyspaceExists(execution.database().getMetadata().schema(), keyspace);
         }
         CompletableFuture<QueryResult> result = CompletableFuture.completedFuture(QueryResult.Empty.INSTANCE);
-        // ADMIN comes first, so that the refusal to revoke it from the last administrator precedes any change.
         for (Grant grant : change.grants().reversed()) {
-            MetadataCommand command = change.isRevocation()
-                    ? new MetadataCommand.RevokePermission(change.roleName(), grant)
-                    : new MetadataCommand.GrantPermission(change.roleName(), grant);
+            MetadataCommand command = new MetadataCommand.GrantPermission(change.roleName(), grant);
             result = result.thenCompose(_ -> submitCommand(execution, command, _ -> false));
         }
         return result;
     }
 
     /** Submits {@code command}. Its refusal is an error unless the latest metadata satisfies {@code isRefusalExpected}. */
-    private static CompletableFuture<QueryResult> submitCommand(
+    private CompletableFuture<QueryResult> submitCommand(
             Execution execution, MetadataCommand command, Predicate<ClusterMetadata> isRefusalExpected) {
-        CompletableFuture<CommandResult> submission = execution.attempt() == null
-                ? execution.database().submitRoleCommand(command)
-                : execution.database().submitStatement(new MetadataCommand.RunStatement(execution.attempt(), command));
-        return submission.thenCompose(result -> {
-            if (result.isAccepted()) {
-                return CompletableFuture.completedFuture(QueryResult.Empty.INSTANCE);
-            }
-            return execution.database().refreshMetadata().thenApply(metadata -> {
-                if (!isRefusalExpected.test(metadata)) {
-                    throw new QueryException(
-                            result.equals(CommandResult.SUPERSEDED)
-                                    ? QueryException.Kind.WRITE_TIMEOUT
-                                    : QueryException.Kind.INVALID,
-                            result.message());
-                }
-                return QueryResult.Empty.INSTANCE;
-            });
-        });
+        CommandOrigin origin = new CommandOrigin(
+                execution.attempt(),
+                execution.client().createRequirement(Authorizer.findRequiredGrant(statement, execution.client())));
+        return execution
+                .database()
+                .submitRoleCommand(origin.wrapCommand(command))
+                .thenCompose(result -> {
+                    if (result.isAccepted()) {
+                        return awaitEffect(execution, command);
+                    }
+                    if (result.equals(CommandResult.UNAUTHORIZED)) {
+                        throw new QueryException(QueryException.Kind.UNAUTHORIZED, result.message());
+                    }
+                    return execution.database().refreshMetadata().thenCompose(metadata -> {
+                        if (!isRefusalExpected.test(metadata)) {
+                            throw new QueryException(
+                                    result.equals(CommandResult.SUPERSEDED)
+                                            ? QueryException.Kind.WRITE_TIMEOUT
+                                            : QueryException.Kind.INVALID,
+                                    result.message());
+                        }
+                        // This may be the retry of a statement that was committed, but timed out on a node.
+                        return awaitEffect(execution, command);
+                    });
+                });
+    }
+
+    /** A node that lacks a new role or grant refreshes its metadata before it refuses, so only other changes wait. */
+    private static CompletableFuture<QueryResult> awaitEffect(Execution execution, MetadataCommand command) {
+        return command instanceof MetadataCommand.CreateRole || command instanceof MetadataCommand.GrantPermission
+                ? CompletableFuture.completedFuture(QueryResult.Empty.INSTANCE)
+                : execution.database().awaitRolesOnAllNodes().thenApply(_ -> QueryResult.Empty.INSTANCE);
+    }
+
+    /** Releases up to 0.2.0 could store a role that the built-in superuser hides. */
+    private static List<Role> listEffectiveRoles(ClusterMetadata metadata) {
+        return metadata.roles().stream()
+                .filter(role -> !role.name().equals(Role.BUILT_IN_SUPERUSER_NAME))
+                .toList();
     }
 }

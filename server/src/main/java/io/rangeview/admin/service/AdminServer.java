@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsServer;
 import io.rangeview.admin.AdminException;
+import io.rangeview.cluster.CommandOrigin;
 import io.rangeview.protocol.Superuser;
 import io.rangeview.query.log.AuditLog;
 import io.rangeview.query.system.ViewStatusSource;
@@ -97,6 +98,7 @@ public final class AdminServer implements AutoCloseable {
     public void close() {
         server.stop(0);
         executor.shutdownNow();
+        guard.close();
         handshakeFailureLog.close();
     }
 
@@ -125,7 +127,8 @@ public final class AdminServer implements AutoCloseable {
         } catch (AdminException exception) {
             return Response.createFailure(exception);
         }
-        Response response = executeRequest(exchange, path, caller);
+        Response response = ScopedValue.where(MetadataAccess.ORIGIN, new CommandOrigin(null, caller.requirement()))
+                .call(() -> executeRequest(exchange, path, caller));
         if (method.equals("POST")) {
             String outcome = response.statusCode() == HTTP_OK ? "ok" : "http_" + response.statusCode();
             auditLog.logChange(caller.roleName(), clientAddress, method + " " + path, outcome);

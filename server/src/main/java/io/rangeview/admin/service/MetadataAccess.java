@@ -1,10 +1,12 @@
 package io.rangeview.admin.service;
 
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import io.rangeview.admin.AdminException;
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.CommandOrigin;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataService;
@@ -16,6 +18,9 @@ import java.util.concurrent.TimeoutException;
 
 /** Blocking calls to the {@link MetadataService} for request threads. A failure becomes an {@link AdminException}. */
 final class MetadataAccess {
+    /** The origin of the request that the current thread serves. */
+    static final ScopedValue<CommandOrigin> ORIGIN = ScopedValue.newInstance();
+
     /** Below the client's read timeout, so that the client sees the cause. */
     private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
@@ -46,7 +51,11 @@ final class MetadataAccess {
 
     CommandResult submitCommand(MetadataCommand command) {
         CommandResult result = awaitResult(
-                service.submit(command), "the metadata group did not confirm the request; it may still take effect");
+                service.submit(ORIGIN.orElse(CommandOrigin.INTERNAL).wrapCommand(command)),
+                "the metadata group did not confirm the request; it may still take effect");
+        if (result.equals(CommandResult.UNAUTHORIZED)) {
+            throw new AdminException(HTTP_FORBIDDEN, result.message());
+        }
         if (!result.isAccepted()) {
             throw new AdminException(HTTP_CONFLICT, result.message());
         }

@@ -2,15 +2,18 @@ package io.rangeview.admin.service;
 
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.net.HttpURLConnection.HTTP_UNSUPPORTED_TYPE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.Headers;
 import io.rangeview.admin.AdminException;
 import io.rangeview.admin.service.Caller.AccessLevel;
-import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataService;
+import io.rangeview.cluster.role.Role;
+import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.protocol.Credentials;
+import io.rangeview.protocol.LoginQueue;
 import io.rangeview.protocol.LoginVerifier;
 import io.rangeview.query.log.AuditLog;
 import java.util.Base64;
@@ -31,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>a POST that is not JSON, which is all that a page can send without a CORS preflight.
  * </ul>
  */
-final class RequestGuard {
+final class RequestGuard implements AutoCloseable {
     private static final Pattern ADDRESS_HOST =
             Pattern.compile("(localhost|\\d{1,3}(\\.\\d{1,3}){3}|\\[[0-9a-fA-F:.]+])(:\\d{1,5})?");
     private static final String BASIC_PREFIX = "Basic ";
@@ -40,6 +43,7 @@ final class RequestGuard {
 
     private final MetadataService metadataService;
     private final AuditLog auditLog;
+    private final LoginQueue loginQueue = new LoginQueue("admin-login", MAX_CONCURRENT_HASHES);
 
     /** Null if the node requires no credentials. */
     private final @Nullable LoginVerifier logins;
@@ -47,13 +51,22 @@ final class RequestGuard {
     RequestGuard(AdminServer.@Nullable Security security, MetadataService metadataService, AuditLog auditLog) {
         this.metadataService = metadataService;
         this.auditLog = auditLog;
-        this.logins =
-                security == null ? null : new LoginVerifier(security.superuser(), auditLog, MAX_CONCURRENT_HASHES);
+        this.logins = security == null ? null : new LoginVerifier(security.superuser(), auditLog);
+    }
+
+    @Override
+    public void close() {
+        loginQueue.close();
     }
 
     /** Returns the sender, or throws {@link AdminException} if the request must be refused. */
     Caller checkRequest(String method, String path, Headers headers, String clientAddress) {
-        checkBrowserHeaders(method, path, headers);
+        try {
+            checkBrowserHeaders(method, path, headers);
+        } catch (AdminException refusal) {
+            auditLog.logDeniedRequest(null, clientAddress, () -> method + " " + path);
+            throw refusal;
+        }
         if (logins == null) {
             return new Caller(null, AccessLevel.ADMIN);
         }
@@ -66,9 +79,12 @@ final class RequestGuard {
             }
             return new Caller(null, AccessLevel.PROBE);
         }
-        Caller caller = authenticateCaller(logins, authorization, clientAddress);
+        Caller caller = authenticateCaller(logins, authorization, clientAddress, requiredLevel);
         if (!caller.hasAccess(requiredLevel)) {
             auditLog.logDeniedRequest(caller.roleName(), clientAddress, () -> method + " " + path);
+            if (!caller.isConfirmed()) {
+                throw new AdminException(HTTP_UNAVAILABLE, RoleSnapshot.UNCONFIRMED_CAUSE);
+            }
             throw new AdminException(
                     HTTP_FORBIDDEN, "role " + caller.roleName() + " needs " + requiredLevel + " on all keyspaces");
         }
@@ -107,19 +123,33 @@ final class RequestGuard {
                 || ("/".equals(path) && "document".equals(headers.getFirst("Sec-Fetch-Dest")));
     }
 
-    private Caller authenticateCaller(LoginVerifier verifier, String authorization, String clientAddress) {
+    private Caller authenticateCaller(
+            LoginVerifier verifier, String authorization, String clientAddress, AccessLevel requiredLevel) {
         Credentials credentials = decodeCredentials(authorization);
         if (credentials == null) {
             auditLog.logFailedLogin(null, clientAddress);
             throw createLoginFailure();
         }
-        ClusterMetadata metadata = metadataService.getMetadata();
-        if (!verifier.verifyLogin(credentials, metadata, clientAddress)) {
+        boolean isSuperuser = verifier.isSuperuserName(credentials.name());
+        if (!isSuperuser && requiredLevel != AccessLevel.PROBE) {
+            MetadataAccess.awaitResult(metadataService.awaitRoleConfirmation(), "the node is stalled");
+        }
+        RoleSnapshot roles = metadataService.getRoles();
+        Role role = isSuperuser ? null : roles.findRole(credentials.name());
+        boolean isValid = verifier.isKnownValid(credentials, role)
+                || MetadataAccess.awaitResult(
+                        loginQueue.submitCheck(
+                                credentials.name(),
+                                clientAddress,
+                                () -> verifier.verifyLogin(credentials, role, clientAddress)),
+                        "the login timed out behind other logins");
+        if (!isValid) {
             throw createLoginFailure();
         }
-        return verifier.isSuperuserName(credentials.name())
-                ? new Caller(credentials.name(), AccessLevel.ADMIN)
-                : Caller.createForRole(Objects.requireNonNull(metadata.findRole(credentials.name())));
+        if (isSuperuser) {
+            return new Caller(credentials.name(), AccessLevel.ADMIN);
+        }
+        return Caller.createForRole(Objects.requireNonNull(role), roles.isConfirmed());
     }
 
     /** Returns null unless {@code header} is a valid HTTP Basic login. */

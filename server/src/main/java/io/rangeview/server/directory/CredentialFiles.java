@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.rangeview.admin.ClientCredentials;
 import io.rangeview.admin.service.AdminServer;
 import io.rangeview.cluster.role.PasswordHash;
+import io.rangeview.cluster.role.Role;
 import io.rangeview.protocol.Superuser;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.server.security.CertificateAuthority;
@@ -23,6 +24,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Base64;
+import java.util.List;
 import java.util.Set;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 public final class CredentialFiles {
-    private static final String SUPERUSER_NAME = "admin";
+    private static final String SUPERUSER_NAME = Role.BUILT_IN_SUPERUSER_NAME;
     private static final String CERTIFICATE_FILE = "ca.crt";
     private static final String KEY_FILE = "ca.key";
     private static final String NODE_CERTIFICATE_FILE = "node.crt";
@@ -89,6 +91,12 @@ public final class CredentialFiles {
     }
 
     NodeSecurity createNodeSecurity(NodeNames names) throws IOException, GeneralSecurityException {
+        // A secret that this node does not read still admits whoever can read it.
+        for (String name : List.of(KEY_FILE, NODE_KEY_FILE, PASSWORD_FILE, PASSWORD_HASH_FILE)) {
+            if (hasFile(name)) {
+                checkOwnerOnlyAccess(directory.resolve(name));
+            }
+        }
         NodeCertificate certificate =
                 hasFile(NODE_CERTIFICATE_FILE) ? readNodeCertificate(names) : issueNodeCertificate(names);
         // Not a static field: client commands use this class too, and would pay for starting the logging library.
@@ -161,15 +169,18 @@ public final class CredentialFiles {
         return Files.exists(directory.resolve(name));
     }
 
-    /** Refuses a file that other users can access. */
     private Path getSecretFile(String name) throws IOException {
         Path file = directory.resolve(name);
+        checkOwnerOnlyAccess(file);
+        return file;
+    }
+
+    private static void checkOwnerOnlyAccess(Path file) throws IOException {
         Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
         if (!PosixFilePermissions.fromString("rwx------").containsAll(permissions)) {
             throw new ConfigurationException(file + " has the permissions " + PosixFilePermissions.toString(permissions)
                     + ", but only its owner may have access; run chmod 600 on it");
         }
-        return file;
     }
 
     private static void createNewDirectory(Path newDirectory) throws IOException {

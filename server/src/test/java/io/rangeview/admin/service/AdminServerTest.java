@@ -23,6 +23,7 @@ import io.rangeview.cluster.role.Grant;
 import io.rangeview.cluster.role.PasswordHash;
 import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
+import io.rangeview.cluster.role.RoleRequirement;
 import io.rangeview.query.log.AuditLog;
 import io.rangeview.server.directory.ClusterDirectory;
 import io.rangeview.server.directory.ClusterSettings;
@@ -205,6 +206,24 @@ class AdminServerTest {
         assertFailure(() -> logInAs(superuser, "operator", "role password").listJobs(), 401, "credentials");
         assertFailure(plainClient::getStatus, AdminException.NO_RESPONSE, "no valid response");
         assertThat(node.commands).isEmpty();
+    }
+
+    @Test
+    void submitsTheChangeOfARoleWithItsIdAndOnlyMonitorsWhileRolesAreUnconfirmed(@TempDir Path root)
+            throws IOException {
+        ClientCredentials superuser = startSecureServer(root);
+        PasswordHash hash = PasswordHash.create("secret", new Random(1));
+        node.roles.add(new Role("operator", hash, List.of(Grant.CLUSTER_ADMIN)).withId(7));
+        AdminClient operator = logInAs(superuser, "operator", "secret");
+        operator.removeNode("127.0.0.2");
+
+        node.areRolesConfirmed = false;
+
+        assertFailure(() -> operator.removeNode("127.0.0.3"), 503, "copy of the roles");
+        assertThat(sendTlsGet(superuser, "/v1/status", "operator:secret")).contains("(hidden)");
+        assertThat(node.commands)
+                .containsExactly(new MetadataCommand.RunAsRole(
+                        new RoleRequirement("operator", 7, Grant.CLUSTER_ADMIN), new MetadataCommand.RemoveNode(2)));
     }
 
     @Test

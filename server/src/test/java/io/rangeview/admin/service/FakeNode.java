@@ -19,6 +19,7 @@ import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.job.JobTotals;
 import io.rangeview.cluster.role.Role;
+import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.metrics.LatencyHistogram;
 import io.rangeview.metrics.TableLatencies;
 import io.rangeview.node.NodeStatus;
@@ -60,6 +61,7 @@ final class FakeNode implements AdministeredNode, MetadataService {
     volatile ClusterMetadata metadataOverride;
     volatile boolean isServing = true;
     volatile boolean hasMetadataLeader = true;
+    volatile boolean areRolesConfirmed = true;
     volatile String refusal = "";
     volatile TrafficFilter filter = TrafficFilter.NONE;
 
@@ -132,6 +134,11 @@ final class FakeNode implements AdministeredNode, MetadataService {
                 true,
                 NodeStatus.ProcessState.UNKNOWN,
                 List.of());
+    }
+
+    @Override
+    public RoleSnapshot getRoles() {
+        return new RoleSnapshot(getMetadata().roles(), areRolesConfirmed);
     }
 
     @Override

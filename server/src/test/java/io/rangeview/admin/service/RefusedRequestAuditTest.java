@@ -7,7 +7,6 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
 import io.rangeview.query.log.AuditLog;
-import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -17,7 +16,6 @@ import org.slf4j.LoggerFactory;
 
 final class RefusedRequestAuditTest {
     @Test
-    @ExpectedFailure(message = "[audit log]")
     void postFromAnotherSitesPageIsLogged() throws IOException {
         Logger logger = (Logger) LoggerFactory.getLogger(AuditLog.class);
         ListAppender<ILoggingEvent> appender = new ListAppender<>();

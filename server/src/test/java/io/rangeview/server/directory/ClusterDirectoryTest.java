@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.cluster.ClusterIdentity;
-import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.protocol.Credentials;
 import io.rangeview.protocol.LoginVerifier;
 import io.rangeview.protocol.Superuser;
@@ -100,12 +99,11 @@ class ClusterDirectoryTest {
                 .createNodeSecurity(address, List.of())
                 .admin()
                 .superuser();
-        LoginVerifier verifier = new LoginVerifier(superuser, new AuditLog("cql", new SystemClock()), 1);
-        ClusterMetadata metadata = ClusterMetadata.createEmpty(cluster.readIdentity());
+        LoginVerifier verifier = new LoginVerifier(superuser, new AuditLog("cql", new SystemClock()));
         String password = cluster.readClientCredentials().password();
-        assertThat(verifier.verifyLogin(new Credentials("admin", password), metadata, ""))
+        assertThat(verifier.verifyLogin(new Credentials("admin", password), null, ""))
                 .isTrue();
-        assertThat(verifier.verifyLogin(new Credentials("admin", password + "x"), metadata, ""))
+        assertThat(verifier.verifyLogin(new Credentials("admin", password + "x"), null, ""))
                 .isFalse();
         assertThatThrownBy(() -> cluster.issueNodeDirectory(address, List.of(), output))
                 .hasMessageContaining("already exists");

@@ -3,7 +3,6 @@ package io.rangeview.server.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -15,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class UnusedSecretFileTest {
     @Test
-    @ExpectedFailure(message = "[refusal to start]")
     void readableAuthorityKeyIsRefusedBesideANodeCertificate(@TempDir Path root) throws IOException {
         InetAddress address = InetAddress.getLoopbackAddress();
         ClusterDirectory cluster = new ClusterDirectory(root.resolve("cluster"));

@@ -1,0 +1,120 @@
+package io.rangeview.cluster.metadata;
+
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.metadata.MetadataMessage.VersionQuery;
+import io.rangeview.cluster.metadata.MetadataMessage.VersionReport;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.transport.Channel;
+import io.rangeview.transport.Transport;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * Waits until no node authorizes by roles that are older than one metadata version. Not thread-safe.
+ *
+ * <p>All members but one must have that version on disk. The last, absent one must have its roles in memory, or else each
+ * {@link RoleLease} that the others had granted to it must have expired. Any later grant carries the new roles.
+ */
+final class RevocationBarrier {
+    private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final ShardRuntime runtime;
+    private final Transport transport;
+    private final ClusterMetadata metadata;
+    private final CompletableFuture<Void> future;
+    private final long id;
+    private final long startNanos;
+
+    /** The members whose report is missing, apart from the absent one. */
+    private final Set<Long> pendingNodeIds = new TreeSet<>();
+
+    private long absentNodeId = ShardRuntime.NO_NODE;
+
+    /** The end of the absent member's leases, relative to {@code startNanos}. */
+    private long leaseEndOffsetNanos;
+
+    RevocationBarrier(
+            ShardRuntime runtime, Transport transport, ClusterMetadata metadata, CompletableFuture<Void> future) {
+        this.runtime = runtime;
+        this.transport = transport;
+        this.metadata = metadata;
+        this.future = future;
+        id = runtime.random().nextLong();
+        startNanos = runtime.getNowNanos();
+    }
+
+    void startPolling() {
+        expectAllReports();
+        pollMembers(MIN_POLL_INTERVAL_NANOS);
+    }
+
+    boolean isDone() {
+        return future.isDone();
+    }
+
+    void handleReport(long senderId, VersionReport report) {
+        if (report.barrierId() != id) {
+            return;
+        }
+        if (senderId == absentNodeId) {
+            if (report.rolesVersion() >= metadata.version()) {
+                future.complete(null);
+            }
+            return;
+        }
+        if (report.absentNodeId() != absentNodeId
+                || report.durableVersion() < metadata.version()
+                || !pendingNodeIds.remove(senderId)) {
+            return;
+        }
+        if (absentNodeId != ShardRuntime.NO_NODE) {
+            leaseEndOffsetNanos =
+                    Math.max(leaseEndOffsetNanos, runtime.getNowNanos() - startNanos + report.remainingLeaseNanos());
+        } else if (pendingNodeIds.size() == 1) {
+            absentNodeId = pendingNodeIds.iterator().next();
+            pendingNodeIds.clear();
+            expectAllReports();
+        }
+    }
+
+    private void expectAllReports() {
+        for (Member member : metadata.members()) {
+            if (!member.isDiskLost() && member.getId() != absentNodeId) {
+                pendingNodeIds.add(member.getId());
+            }
+        }
+    }
+
+    private void pollMembers(long intervalNanos) {
+        long elapsedNanos = runtime.getNowNanos() - startNanos;
+        if (pendingNodeIds.isEmpty() && elapsedNanos >= leaseEndOffsetNanos) {
+            future.complete(null);
+        } else if (elapsedNanos >= CommandForwarder.TIMEOUT.toNanos()) {
+            future.completeExceptionally(new TimeoutException(describeTimeout()));
+        } else if (!future.isDone()) {
+            VersionQuery query = new VersionQuery(id, absentNodeId);
+            pendingNodeIds.forEach(nodeId -> transport.send(nodeId, Channel.METADATA, query));
+            if (absentNodeId != ShardRuntime.NO_NODE) {
+                transport.send(absentNodeId, Channel.METADATA, query);
+            }
+            runtime.loop()
+                    .schedule(intervalNanos, () -> pollMembers(Math.min(2 * intervalNanos, MAX_POLL_INTERVAL_NANOS)));
+        }
+    }
+
+    private String describeTimeout() {
+        Set<Long> nodeIds = pendingNodeIds.isEmpty() ? Set.of(absentNodeId) : pendingNodeIds;
+        List<String> addresses = metadata.members().stream()
+                .filter(member -> nodeIds.contains(member.getId()))
+                .map(member -> member.info().address())
+                .toList();
+        return "The role change is committed, but the nodes " + addresses
+                + " have not confirmed it, and may still allow the old permissions";
+    }
+}

@@ -1,0 +1,30 @@
+package io.rangeview.cluster.role;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The roles by which a node authorizes requests.
+ *
+ * @param isConfirmed whether they include every acknowledged revocation
+ */
+public record RoleSnapshot(List<Role> roles, boolean isConfirmed) {
+    public static final String UNCONFIRMED_CAUSE =
+            "this node reaches no other node to confirm its copy of the roles; use another node, or log in as "
+                    + Role.BUILT_IN_SUPERUSER_NAME;
+
+    public @Nullable Role findRole(String name) {
+        for (Role role : roles) {
+            if (role.name().equals(name)) {
+                return role;
+            }
+        }
+        return null;
+    }
+
+    /** Returns null if the role was dropped, even if a later one has its name. */
+    public @Nullable Role findRole(String name, long id) {
+        Role role = findRole(name);
+        return role != null && role.id() == id ? role : null;
+    }
+}

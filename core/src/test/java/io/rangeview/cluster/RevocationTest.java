@@ -1,0 +1,125 @@
+package io.rangeview.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangeview.cluster.role.Role;
+import io.rangeview.cluster.role.RoleSnapshot;
+import io.rangeview.simulation.SimulatedNetwork;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** An acknowledged revocation holds on every node, and roles work without the metadata group. */
+class RevocationTest {
+    private static final String ROLE_NAME = "dispatcher";
+
+    @Test
+    void noNodeHonoursARoleAfterItsDropIsAcknowledged() {
+        SimulatedCluster cluster = createClusterWithRole(5);
+        cluster.getNetwork().setLossProbability(0.05);
+        cluster.getNetwork().setDuplicationProbability(0.3);
+
+        for (int round = 0; round < 10; round++) {
+            dropRole(cluster, round % 5);
+            assertThat(cluster.listLiveNodes()).noneMatch(RevocationTest::honoursRole);
+            createRole(cluster, ROLE_NAME);
+        }
+    }
+
+    @Test
+    void dropWaitsForTheLeaseOfAnIsolatedNode() {
+        SimulatedCluster cluster = createClusterWithRole(3);
+        cluster.getNetwork().isolate(SimulatedNetwork.getAddress(2));
+        assertThat(honoursRole(cluster.getNode(2))).isTrue();
+
+        dropRole(cluster, 0);
+
+        assertThat(honoursRole(cluster.getNode(2))).isFalse();
+        cluster.waitForResult(cluster.getNode(2).getService().awaitRoleConfirmation());
+        assertThat(honoursRole(cluster.getNode(2))).isFalse();
+    }
+
+    @Test
+    void dropTimesOutWhileTwoNodesAreAbsent() {
+        SimulatedCluster cluster = createClusterWithRole(5);
+        cluster.killNode(3);
+        cluster.killNode(4);
+
+        assertThatThrownBy(() -> dropRole(cluster, 0))
+                .hasCauseInstanceOf(TimeoutException.class)
+                .hasMessageContaining("is committed");
+        assertThat(cluster.listLiveNodes()).noneMatch(RevocationTest::honoursRole);
+    }
+
+    @Test
+    void nodeWithAStalledDiskTakesTheRolesFromAPeer() {
+        SimulatedCluster cluster = createClusterWithRole(3);
+        int leaderIndex = cluster.getNodeIndex(cluster.getNode(0).getService().getLeaderId());
+        SimulatedMember stalled = cluster.getNode((leaderIndex + 1) % 3);
+        stalled.getProcess().getDisk().setLatencyNanos(Duration.ofDays(1).toNanos());
+
+        dropRole(cluster, leaderIndex);
+
+        assertThat(stalled.getMetadata().findRole(ROLE_NAME)).isNotNull();
+        assertThat(stalled.getService().getRoles().isConfirmed()).isTrue();
+        assertThat(stalled.getService().getRoles().roles()).map(Role::name).containsExactly("other");
+    }
+
+    @Test
+    void restartedNodeNeverHonoursARoleThatWasDroppedInItsAbsence() {
+        SimulatedCluster cluster = createClusterWithRole(3);
+        cluster.killNode(2);
+        dropRole(cluster, 0);
+
+        cluster.restartNode(2);
+
+        assertThat(cluster.getNode(2).getMetadata().findRole(ROLE_NAME)).isNotNull();
+        cluster.waitUntil(
+                "the roles are confirmed",
+                () -> cluster.getNode(2).getService().getRoles().isConfirmed());
+        assertThat(honoursRole(cluster.getNode(2))).isFalse();
+    }
+
+    @Test
+    void rolesWorkWithoutAMetadataMajorityAlsoAfterARestart() {
+        SimulatedCluster cluster = createClusterWithRole(5);
+        IntStream.range(0, 3).forEach(cluster::killNode);
+        cluster.restartNode(3);
+
+        cluster.getSimulator().runFor(Duration.ofMinutes(1));
+
+        assertThatThrownBy(() ->
+                        cluster.waitForResult(cluster.getNode(4).getService().readLatest()))
+                .hasCauseInstanceOf(TimeoutException.class);
+        assertThat(cluster.listLiveNodes()).hasSize(2).allMatch(RevocationTest::honoursRole);
+    }
+
+    private static SimulatedCluster createClusterWithRole(int nodeCount) {
+        SimulatedCluster cluster = new SimulatedCluster(1, nodeCount);
+        createRole(cluster, "other");
+        createRole(cluster, ROLE_NAME);
+        return cluster;
+    }
+
+    private static void createRole(SimulatedCluster cluster, String name) {
+        cluster.waitForResult(cluster.getNode(0)
+                .getService()
+                .submit(new MetadataCommand.CreateRole(new Role(name, null, List.of(), false))));
+        cluster.getSimulator().runFor(Duration.ofSeconds(2));
+    }
+
+    private static void dropRole(SimulatedCluster cluster, int nodeIndex) {
+        MetadataService service = cluster.getNode(nodeIndex).getService();
+        assertThat(cluster.waitForResult(service.submit(new MetadataCommand.DropRole(ROLE_NAME))))
+                .isEqualTo(CommandResult.ACCEPTED);
+        cluster.waitForResult(service.awaitRolesOnAllNodes());
+    }
+
+    private static boolean honoursRole(SimulatedMember node) {
+        RoleSnapshot roles = node.getService().getRoles();
+        return roles.isConfirmed() && roles.findRole(ROLE_NAME) != null;
+    }
+}

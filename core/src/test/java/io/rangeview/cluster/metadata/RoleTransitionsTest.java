@@ -1,0 +1,81 @@
+package io.rangeview.cluster.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.cluster.CommandOrigin;
+import io.rangeview.cluster.CommandResult;
+import io.rangeview.cluster.MetadataCommand.CreateRole;
+import io.rangeview.cluster.MetadataCommand.DropRole;
+import io.rangeview.cluster.MetadataCommand.RevokePermissions;
+import io.rangeview.cluster.MetadataCommand.UpdateSchema;
+import io.rangeview.cluster.role.Grant;
+import io.rangeview.cluster.role.Permission;
+import io.rangeview.cluster.role.Role;
+import io.rangeview.cluster.role.RoleRequirement;
+import io.rangeview.schema.Schema;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RoleTransitionsTest {
+    private static final Grant SCHEMA_GRANT = new Grant(Permission.SCHEMA, "freight");
+
+    private final MetadataFixture cluster = new MetadataFixture("abc", 4);
+
+    @BeforeEach
+    void createKeyspace() {
+        changeSchema(null);
+    }
+
+    @Test
+    void commandIsAuthorizedWhenItIsApplied() {
+        RoleRequirement requirement =
+                new RoleRequirement("app", createRole(SCHEMA_GRANT).id(), SCHEMA_GRANT);
+        assertThat(changeSchema(requirement).isAccepted()).isTrue();
+        Schema schema = cluster.getMetadata().schema();
+
+        revokePermissions("freight", Permission.SCHEMA);
+        assertThat(changeSchema(requirement)).isEqualTo(CommandResult.UNAUTHORIZED);
+        cluster.submit(new DropRole("app"));
+        assertThat(changeSchema(requirement)).isEqualTo(CommandResult.UNAUTHORIZED);
+        createRole(SCHEMA_GRANT);
+        assertThat(changeSchema(requirement)).isEqualTo(CommandResult.UNAUTHORIZED);
+
+        assertThat(cluster.getMetadata().schema()).isEqualTo(schema);
+    }
+
+    @Test
+    void revocationSplitsAdminOnAKeyspace() {
+        createRole(new Grant(Permission.ADMIN, "freight"));
+
+        revokePermissions("freight", Permission.READ, Permission.WRITE);
+
+        assertThat(cluster.getMetadata().findRole("app").grants()).containsExactly(SCHEMA_GRANT);
+    }
+
+    @Test
+    void revocationWithoutEffectIsRefusedUnlessTheRoleLacksThePermission() {
+        createRole(new Grant(Permission.READ, null), new Grant(Permission.MONITOR, null));
+
+        assertThat(revokePermissions("freight", Permission.READ).message()).contains("READ ON ALL KEYSPACES");
+        assertThat(revokePermissions("fright", Permission.WRITE).message()).contains("keyspace fright does not exist");
+        assertThat(revokePermissions("freight", Permission.WRITE, Permission.MONITOR))
+                .isEqualTo(CommandResult.ACCEPTED);
+    }
+
+    private Role createRole(Grant... grants) {
+        cluster.submit(new CreateRole(new Role("app", null, List.of(grants), false)));
+        return cluster.getMetadata().findRole("app");
+    }
+
+    private CommandResult revokePermissions(String keyspace, Permission... permissions) {
+        return cluster.submit(new RevokePermissions("app", List.of(permissions), keyspace));
+    }
+
+    private CommandResult changeSchema(@Nullable RoleRequirement requirement) {
+        Schema schema = cluster.getMetadata().schema();
+        return cluster.submit(new CommandOrigin(null, requirement)
+                .wrapCommand(new UpdateSchema(schema.version(), MetadataFixture.addView(schema))));
+    }
+}
