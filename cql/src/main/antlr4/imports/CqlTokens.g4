@@ -65,6 +65,7 @@ PARTITION : 'partition' ;
 PER : 'per' ;
 PERMISSIONS : 'permission' 's'? ;
 PRIMARY : 'primary' ;
+READTIME : 'readtime' ;
 RENAME : 'rename' ;
 REPLACE : 'replace' ;
 REVOKE : 'revoke' ;

@@ -155,7 +155,7 @@ final class FormatUpgrader {
             uncanonicalTableIds.add(table.id());
             LOGGER.warn(
                     "Table {} has a partition key that omits null fields, so it refuses keys that end in a null field."
-                            + " Export it, TRUNCATE it and import it",
+                            + " Export it, TRUNCATE it and import it, both with --keep-writetime",
                     table.getQualifiedName());
             return CompletableFuture.completedFuture(false);
         });

@@ -86,7 +86,13 @@ public record ReadRequest(
             /** A bigint: the highest timestamp of the column's elements. */
             MAX_WRITE_TIME,
             /** An int: the remaining seconds, or null for a value that does not expire. */
-            TTL
+            TTL,
+            /** As {@link #TTL}, until the whole row expires. This and the following kinds name a partition key column. */
+            ROW_TTL,
+            /** As {@link #WRITE_TIME}, of the liveness marker that an {@code INSERT} leaves. */
+            MARKER_WRITE_TIME,
+            /** As {@link #TTL}, of the liveness marker. */
+            MARKER_TTL
         }
 
         /** Selects a value, or with {@code isWriteTime} its timestamp, of a column that is not static. */

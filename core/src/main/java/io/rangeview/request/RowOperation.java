@@ -15,6 +15,10 @@ public sealed interface RowOperation extends Encodable {
     int DELETE_RANGE_TAG = 2;
     int EXTENDED_UPSERT_TAG = 3;
     int TIMESTAMPED_TAG = 4;
+    int COPIED_UPSERT_TAG = 5;
+
+    /** The {@link Upsert#readMicros} of a write that is not a copy. */
+    long NO_READ_TIME = Long.MIN_VALUE;
 
     /** Twenty years, as in Cassandra. */
     int MAX_TTL_SECONDS = 630_720_000;
@@ -40,26 +44,42 @@ public sealed interface RowOperation extends Encodable {
      * @param clustering a value for every clustering column, or empty to set the partition's static cells
      * @param isInsert whether the row stays live while all its regular columns are null; ignored for static cells
      * @param ttlSeconds the lifetime of the written values, up to {@link #MAX_TTL_SECONDS}; 0 for no expiry
+     * @param readMicros for a copy of cells with their timestamp, when they were read; otherwise {@link #NO_READ_TIME}
      */
     record Upsert(
             List<byte[]> clustering,
             boolean isInsert,
             List<Assignment> assignments,
             List<ElementUpdate> elementUpdates,
-            int ttlSeconds)
+            int ttlSeconds,
+            long readMicros)
             implements RowOperation {
+        public Upsert(
+                List<byte[]> clustering,
+                boolean isInsert,
+                List<Assignment> assignments,
+                List<ElementUpdate> elementUpdates,
+                int ttlSeconds) {
+            this(clustering, isInsert, assignments, elementUpdates, ttlSeconds, NO_READ_TIME);
+        }
+
         public Upsert(List<byte[]> clustering, boolean isInsert, List<Assignment> assignments) {
             this(clustering, isInsert, assignments, List.of(), 0);
         }
 
         @Override
         public void writeTo(ByteWriter writer) {
-            boolean isExtended = ttlSeconds != 0 || !elementUpdates.isEmpty();
-            writer.writeByte(isExtended ? EXTENDED_UPSERT_TAG : UPSERT_TAG);
+            boolean isCopy = readMicros != NO_READ_TIME;
+            boolean isExtended = isCopy || ttlSeconds != 0 || !elementUpdates.isEmpty();
+            int ordinaryTag = isExtended ? EXTENDED_UPSERT_TAG : UPSERT_TAG;
+            writer.writeByte(isCopy ? COPIED_UPSERT_TAG : ordinaryTag);
             writer.writeList(clustering, (value, output) -> output.writeBytes(value));
             writer.writeBoolean(isInsert).writeList(assignments, Assignment::writeTo);
             if (isExtended) {
                 writer.writeList(elementUpdates, ElementUpdate::writeTo).writeVarLong(ttlSeconds);
+            }
+            if (isCopy) {
+                writer.writeLong(readMicros);
             }
         }
     }
@@ -104,13 +124,14 @@ public sealed interface RowOperation extends Encodable {
 
     private static RowOperation readFields(int tag, ByteReader reader) {
         return switch (tag) {
-            case UPSERT_TAG, EXTENDED_UPSERT_TAG ->
+            case UPSERT_TAG, EXTENDED_UPSERT_TAG, COPIED_UPSERT_TAG ->
                 new Upsert(
                         reader.readList(ByteReader::readBytes),
                         reader.readBoolean(),
                         reader.readList(Assignment::readFrom),
                         tag == UPSERT_TAG ? List.of() : reader.readList(ElementUpdate::readFrom),
-                        tag == UPSERT_TAG ? 0 : reader.readVarInt());
+                        tag == UPSERT_TAG ? 0 : reader.readVarInt(),
+                        tag == COPIED_UPSERT_TAG ? reader.readLong() : NO_READ_TIME);
             case DELETE_ROW_TAG -> new DeleteRow(reader.readList(ByteReader::readBytes));
             case DELETE_RANGE_TAG -> new DeleteRange(KeyRange.readFrom(reader));
             default -> throw new DecodingException("unknown row operation tag " + tag);

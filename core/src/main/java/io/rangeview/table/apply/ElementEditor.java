@@ -48,6 +48,7 @@ final class ElementEditor {
     private @Nullable StoredElements storedElements;
     private List<byte[]> oldListValues = new ArrayList<>(0);
     private @Nullable Stamp deletion;
+    private @Nullable CopiedElements copiedElements;
     private int appendedCount;
     private int prependedCount;
 
@@ -137,7 +138,7 @@ final class ElementEditor {
             deletion = new Stamp(micros, tombstone.origin(), tombstone.expiresAtSeconds(), true);
         }
         removeMatchingElements(order::beats);
-        addElements(value, order, valueStamp);
+        addElements(decodeEntries(value), order, valueStamp);
     }
 
     /** Applies a row or range delete, which holds the tombstone. */
@@ -170,9 +171,9 @@ final class ElementEditor {
 
     void applyUpdate(ElementUpdate update, WriteOrder order, Stamp valueStamp) {
         switch (update.kind()) {
-            case ADD -> addElements(requireNonNull(update.value()), order, valueStamp);
+            case ADD -> addElements(listNewEntries(update, order), order, valueStamp);
             case PREPEND -> {
-                for (Entry entry : decodeEntries(requireNonNull(update.value())).reversed()) {
+                for (Entry entry : listNewEntries(update, order).reversed()) {
                     putElement(Values.encodeInt(- ++prependedCount), entry.value(), order, valueStamp);
                 }
             }
@@ -224,8 +225,26 @@ final class ElementEditor {
         }
     }
 
-    private void addElements(byte[] value, WriteOrder order, Stamp valueStamp) {
-        for (Entry entry : decodeEntries(value)) {
+    /** Omits the list elements that are stored already, because the write or a stored element is a copy of the other. */
+    private List<Entry> listNewEntries(ElementUpdate update, WriteOrder order) {
+        List<Entry> entries = decodeEntries(requireNonNull(update.value()));
+        if (!isList || storedElements == null || order.isFormat3()) {
+            return entries;
+        }
+        if (copiedElements == null) {
+            copiedElements = new CopiedElements(storedElements, ((CollectionType) column.type()).getValueType());
+        }
+        List<Entry> newEntries = new ArrayList<>(entries.size());
+        for (Entry entry : entries) {
+            if (!copiedElements.matchElement(requireNonNull(entry.value()), order)) {
+                newEntries.add(entry);
+            }
+        }
+        return newEntries;
+    }
+
+    private void addElements(List<Entry> entries, WriteOrder order, Stamp valueStamp) {
+        for (Entry entry : entries) {
             if (entry.value() != null) {
                 byte[] key = isList ? Values.encodeInt(oldListValues.size() + appendedCount++) : entry.key();
                 putElement(key, entry.value(), order, valueStamp);

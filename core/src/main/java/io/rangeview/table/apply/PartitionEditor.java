@@ -251,7 +251,8 @@ final class PartitionEditor {
 
     private void applyOperation(List<byte[]> partitionKey, RowOperation operation, WriteOrder order) {
         switch (operation) {
-            case RowOperation.Upsert upsert -> applyUpsert(partitionKey, upsert, order);
+            case RowOperation.Upsert upsert ->
+                applyUpsert(partitionKey, upsert, order.withReadTime(upsert.readMicros()));
             case RowOperation.DeleteRow(List<byte[]> clustering)
             when table.isStaticClustering(clustering) ->
                 applyRangeDelete(KeyRange.ofPrefix(encodeRowKey(List.of())), order);

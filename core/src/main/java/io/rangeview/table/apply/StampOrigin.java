@@ -27,6 +27,11 @@ final class StampOrigin {
         return toWriterBits(writerId) << TIME_BITS | ((leaderTimeMicros / TICK_MICROS) & TIME_MASK);
     }
 
+    /** Returns an origin without a writer, whose time is below {@code endMicros}. */
+    static long createOriginBefore(long endMicros) {
+        return createOrigin(0, endMicros - TICK_MICROS);
+    }
+
     static boolean hasWriter(long origin, long writerId) {
         return origin >>> TIME_BITS == toWriterBits(writerId);
     }

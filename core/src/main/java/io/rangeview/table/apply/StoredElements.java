@@ -76,6 +76,10 @@ final class StoredElements {
         return requireNonNull(stamps.get(index));
     }
 
+    boolean isRemoved(int index) {
+        return removedIndexes.get(index);
+    }
+
     /** Returns whether the element at {@code index} was present. */
     boolean removeElement(int index) {
         boolean wasPresent = !removedIndexes.get(index);

@@ -5,6 +5,7 @@ import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
+import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.table.row.Stamp;
@@ -30,20 +31,29 @@ import org.jspecify.annotations.Nullable;
  * from that time, whatever its timestamp. It is refused instead if it may have been issued after that stamp was proposed,
  * if the overtake is only an estimate, or if a condition has read its cells since.
  *
+ * <p>A copy also loses to every stamp that was written after its cells were read, which may have beaten their timestamp by
+ * log order.
+ *
  * <p>Where its {@link Refusals} forbid a refusal, it loses instead, unless only the age of its timestamp would refuse it.
  * Among the operations of one write only timestamps count, as in Cassandra.
  *
  * @param overtake null for an entry of {@link EntryFormat#FORMAT_3}, which wins wherever it cannot be refused
+ * @param readMicros as in {@link RowOperation.Upsert}. It is not encoded, because only the order of a delete is stored
  */
 record WriteOrder(
         WriteTimestamp timestamp,
         long leaderTimeMicros,
         Refusals refusals,
-        @Nullable Overtake overtake) implements Encodable {
+        @Nullable Overtake overtake,
+        long readMicros)
+        implements Encodable {
     private static final Refusals[] ALL_REFUSALS = Refusals.values();
 
     /** Precedes an {@link Overtake}, and is no ordinal of {@link Refusals}. */
     private static final int OVERTAKE_MARKER = 0xFF;
+
+    /** An origin whose time is further above its timestamp has wrapped around, or is from release 0.1.0. */
+    private static final long MAX_CLOCK_LAG_MICROS = TimeUnit.DAYS.toMicros(1);
 
     /** Whose higher timestamps can refuse the write. The ordinals are stored. */
     enum Refusals {
@@ -54,6 +64,10 @@ record WriteOrder(
         SAME_WRITER,
         /** As {@link #NONE}, for a delete that has kept a cell which would have refused it. */
         SUPPRESSED
+    }
+
+    WriteOrder(WriteTimestamp timestamp, long leaderTimeMicros, Refusals refusals, @Nullable Overtake overtake) {
+        this(timestamp, leaderTimeMicros, refusals, overtake, RowOperation.NO_READ_TIME);
     }
 
     /** @param isLoggedPart whether {@code write} belongs to a batch that was checked and logged */
@@ -88,6 +102,16 @@ record WriteOrder(
         return new WriteOrder(timestamp.toExplicit(micros), leaderTimeMicros, Refusals.NONE, overtake);
     }
 
+    WriteOrder withReadTime(long newReadMicros) {
+        return newReadMicros == readMicros
+                ? this
+                : new WriteOrder(timestamp, leaderTimeMicros, refusals, overtake, newReadMicros);
+    }
+
+    boolean isCopy() {
+        return readMicros != RowOperation.NO_READ_TIME;
+    }
+
     WriteOrder withoutRefusal() {
         return isRefusable() ? withRefusals(Refusals.NONE) : this;
     }
@@ -108,6 +132,9 @@ record WriteOrder(
     boolean overrides(@Nullable Stamp stored) {
         if (stored == null || stored.isExpired(leaderTimeMicros)) {
             return true;
+        }
+        if (isCopy() && isWrittenAfterRead(stored)) {
+            return false;
         }
         if (overtake != null && isOfOtherWriterSince(stored, overtake.micros())) {
             if (overtake.isEstimate()
@@ -176,6 +203,9 @@ record WriteOrder(
         if (otherValue == null) {
             return overridesTombstone(stored, valueStamp);
         }
+        if (isCopy() && Arrays.equals(value, otherValue)) {
+            return false; // A delayed attempt would extend the expiry.
+        }
         if (valueStamp.expiresAtSeconds() != stored.expiresAtSeconds()) {
             return valueStamp.expiresAtSeconds() > stored.expiresAtSeconds();
         }
@@ -197,7 +227,7 @@ record WriteOrder(
     /** Returns whether an INSERT's liveness marker replaces a stored one. Ties are settled as for a cell. */
     boolean overridesLiveness(Stamp stored, Stamp marker) {
         return isTieDecidedByContent(stored)
-                ? marker.expiresAtSeconds() > stored.expiresAtSeconds()
+                ? !isCopy() && marker.expiresAtSeconds() > stored.expiresAtSeconds()
                 : overrides(stored);
     }
 
@@ -222,6 +252,15 @@ record WriteOrder(
 
     private boolean isRefusable() {
         return refusals == Refusals.ANY_WRITER || refusals == Refusals.SAME_WRITER;
+    }
+
+    private boolean isWrittenAfterRead(Stamp stored) {
+        long logMicros = getLogMicros(stored);
+        // Without a writer, the origin may tell only when an older value was copied here.
+        long writeMicros = StampOrigin.hasWriter(stored.origin(), 0) ? Math.min(logMicros, stored.micros()) : logMicros;
+        return writeMicros > readMicros
+                && writeMicros <= leaderTimeMicros + ClusterClock.TOLERANCE_MICROS
+                && stored.micros() >= writeMicros - MAX_CLOCK_LAG_MICROS;
     }
 
     private boolean isOfOtherWriterSince(Stamp stored, long startMicros) {
@@ -321,6 +360,10 @@ record WriteOrder(
     private long createOrigin(boolean hasTtl) {
         if (timestamp.isFormat1()) {
             return timestamp.writerId();
+        }
+        if (isCopy() && getMicros() > readMicros) {
+            // Other copies must not take this timestamp for the time of the write.
+            return StampOrigin.createOriginBefore(readMicros);
         }
         return hasTtl || timestamp.source() == WriteTimestamp.Source.DRIVER
                 ? StampOrigin.createOrigin(timestamp.writerId(), leaderTimeMicros)

@@ -177,6 +177,9 @@ public final class RowProjector {
             case TTL -> row.getTtl(selector.columnId());
             case WRITE_TIME -> row.getWriteTime(selector.columnId(), false);
             case MAX_WRITE_TIME -> row.getWriteTime(selector.columnId(), true);
+            case ROW_TTL -> row.getRowTtl();
+            case MARKER_WRITE_TIME -> row.getMarkerWriteTime();
+            case MARKER_TTL -> row.getMarkerTtl();
         };
     }
 

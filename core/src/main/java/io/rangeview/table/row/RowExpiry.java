@@ -79,6 +79,10 @@ public final class RowExpiry implements Encodable {
         return create(startSeconds, viewRowSeconds, selectedCells);
     }
 
+    long getRowExpirySeconds() {
+        return rowExpirySeconds;
+    }
+
     /** Returns when the first value, or the row, expires. */
     public long getFirstExpirySeconds() {
         long firstSeconds = rowExpirySeconds;

@@ -14,7 +14,7 @@ public final class VisibleRow {
     private final BaseRow row;
     private final ValueLoader loader;
     private final long nowSeconds;
-    private @Nullable List<Cell> stampedCells;
+    private @Nullable BaseRow stampedRow;
 
     /** Decodes {@code record}, which is null for a row that does not exist. */
     public VisibleRow(byte @Nullable [] record, ValueLoader loader, long nowSeconds) {
@@ -64,10 +64,7 @@ public final class VisibleRow {
         if (findLiveCell(columnId) == null) {
             return null;
         }
-        if (stampedCells == null) {
-            stampedCells = BaseRow.decode(record).cells();
-        }
-        Cell cell = requireNonNull(Cell.find(stampedCells, columnId));
+        Cell cell = requireNonNull(Cell.find(getStampedRow().cells(), columnId));
         if (cell.elementStamps() == null) {
             return Values.encodeBigint(cell.stamp().micros());
         }
@@ -85,12 +82,41 @@ public final class VisibleRow {
         return isMaximum ? Values.encodeBigint(maxMicros) : encodeList(timestamps);
     }
 
+    /** Returns the remaining seconds of the whole row as an int, or null if it does not expire. */
+    public byte @Nullable [] getRowTtl() {
+        return row.expiry() == null ? null : encodeTtl(row.expiry().getRowExpirySeconds());
+    }
+
+    /** Returns the timestamp of a base row's liveness marker as a bigint, or null without a marker. */
+    public byte @Nullable [] getMarkerWriteTime() {
+        Stamp marker = findLiveMarker();
+        return marker == null ? null : Values.encodeBigint(marker.micros());
+    }
+
+    /** Returns the remaining seconds of a base row's liveness marker as an int, or null unless it has one that expires. */
+    public byte @Nullable [] getMarkerTtl() {
+        Stamp marker = findLiveMarker();
+        return marker == null ? null : encodeTtl(marker.expiresAtSeconds());
+    }
+
     /** Returns the cell of the column, unless it is absent or has expired. */
     public @Nullable Cell findLiveCell(int columnId) {
         CellExpiry expiry = findExpiry(columnId);
         return expiry != null && RowExpiry.isDue(expiry.expiresAtSeconds(), nowSeconds)
                 ? null
                 : Cell.find(row.cells(), columnId);
+    }
+
+    private @Nullable Stamp findLiveMarker() {
+        Stamp marker = getStampedRow().liveness();
+        return marker == null || RowExpiry.isDue(marker.expiresAtSeconds(), nowSeconds) ? null : marker;
+    }
+
+    private BaseRow getStampedRow() {
+        if (stampedRow == null) {
+            stampedRow = BaseRow.decode(record);
+        }
+        return stampedRow;
     }
 
     private @Nullable CellExpiry findExpiry(int columnId) {

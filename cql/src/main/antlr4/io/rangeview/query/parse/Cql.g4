@@ -54,7 +54,7 @@ assignment
       )
     ;
 using : USING usingOption (AND usingOption)* ;
-usingOption : (TIMESTAMP | TTL) (constant | marker) ;
+usingOption : (TIMESTAMP | TTL | READTIME) (constant | marker) ;
 condition : IF (EXISTS | relation (AND relation)*) ;
 
 // Restrictions and expressions
@@ -116,7 +116,7 @@ identifier
     : IDENTIFIER | QUOTED_IDENTIFIER
     | ADD | AGGREGATE | AGGREGATES | ALL | APPLY | BATCH | CLUSTER | CLUSTERING | COMPACT | CONTAINS | COUNTER
     | CUSTOM | DEFAULT | DISTINCT | EXISTS | FILTERING | FULL | FUNCTION | FUNCTIONS | GROUP | INTERNALS | JSON
-    | KEY | KEYSPACES | LIKE | LIST | NORECURSIVE | OF | ONLY | PARTITION | PER | PERMISSIONS | RENAME | REPLACE
+    | KEY | KEYSPACES | LIKE | LIST | NORECURSIVE | OF | ONLY | PARTITION | PER | PERMISSIONS | READTIME | RENAME | REPLACE
     | ROLE | ROLES | STATIC | STORAGE | TABLES | TIMESTAMP | TRIGGER | TTL | TYPE | TYPES | UNLOGGED | UNSET
     | USER | USERS | VALUES
     ;

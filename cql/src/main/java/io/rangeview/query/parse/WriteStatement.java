@@ -14,8 +14,11 @@ public sealed interface WriteStatement extends Statement {
     Condition condition();
 
     /** The operands of a {@code USING} clause. */
-    record Using(@Nullable Expression timestamp, @Nullable Expression ttl) {
-        public static final Using NONE = new Using(null, null);
+    record Using(
+            @Nullable Expression timestamp,
+            @Nullable Expression ttl,
+            @Nullable Expression readTime) {
+        public static final Using NONE = new Using(null, null, null);
     }
 
     /** An {@code IF} clause. */

@@ -9,7 +9,10 @@ import io.rangeview.query.parse.WriteStatement.Assignment;
 import io.rangeview.query.parse.WriteStatement.Condition;
 import io.rangeview.query.parse.WriteStatement.Using;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a {@link WriteStatement} or {@link BatchStatement} from a parse tree. */
@@ -19,6 +22,9 @@ record WriteStatementBuilder(ExpressionBuilder expressions) {
             throw createUnsupported(UnsupportedFeatures.COUNTERS);
         }
         Using using = buildUsing(context.using());
+        if (using.readTime() != null) {
+            throw createInvalid("a batch cannot have USING READTIME; put it on the statements");
+        }
         List<WriteStatement> statements = new ArrayList<>();
         for (CqlParser.WriteContext write : context.write()) {
             statements.add(buildWrite(write));
@@ -91,6 +97,9 @@ record WriteStatementBuilder(ExpressionBuilder expressions) {
         if (using.ttl() != null) {
             throw new QueryException(QueryException.Kind.SYNTAX, "DELETE takes USING TIMESTAMP, but no TTL");
         }
+        if (using.readTime() != null) {
+            throw createInvalid("DELETE takes USING TIMESTAMP, but no READTIME");
+        }
         return new WriteStatement.Delete(
                 expressions.buildTableName(context.tableName()),
                 targets,
@@ -103,21 +112,15 @@ record WriteStatementBuilder(ExpressionBuilder expressions) {
         if (context == null) {
             return Using.NONE;
         }
-        Expression timestamp = null;
-        Expression ttl = null;
+        Map<Integer, Expression> operands = new HashMap<>();
         for (CqlParser.UsingOptionContext option : context.usingOption()) {
             Expression value = expressions.buildValue(option.constant(), option.marker());
-            boolean isTtl = option.TTL() != null;
-            if ((isTtl ? ttl : timestamp) != null) {
-                throw createInvalid("USING has more than one " + (isTtl ? "TTL" : "TIMESTAMP"));
-            }
-            if (isTtl) {
-                ttl = value;
-            } else {
-                timestamp = value;
+            if (operands.put(option.getStart().getType(), value) != null) {
+                throw createInvalid(
+                        "USING has more than one " + option.getStart().getText().toUpperCase(Locale.ROOT));
             }
         }
-        return new Using(timestamp, ttl);
+        return new Using(operands.get(CqlLexer.TIMESTAMP), operands.get(CqlLexer.TTL), operands.get(CqlLexer.READTIME));
     }
 
     private @Nullable Condition buildCondition(CqlParser.@Nullable ConditionContext context) {

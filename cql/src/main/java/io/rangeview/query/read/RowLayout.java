@@ -39,11 +39,15 @@ final class RowLayout implements TermCompiler.RowSource {
 
     @Override
     public Term getRowValue(Column column, Kind kind) {
-        if (kind != Kind.VALUE && column.isPrimaryKey()) {
+        boolean isWriteTime = kind == Kind.WRITE_TIME || kind == Kind.MAX_WRITE_TIME;
+        if ((isWriteTime || kind == Kind.TTL) && column.isPrimaryKey()) {
             throw createInvalid(
                     "primary key column " + column.name() + " has no " + (kind == Kind.TTL ? "TTL" : "WRITETIME"));
         }
-        if ((kind == Kind.WRITE_TIME || kind == Kind.MAX_WRITE_TIME) && !hasWriteTimes) {
+        if ((kind == Kind.MARKER_WRITE_TIME || kind == Kind.MARKER_TTL) && !hasWriteTimes) {
+            throw createInvalid("a view or system table has no row markers");
+        }
+        if (isWriteTime && !hasWriteTimes) {
             throw createUnsupported("WRITETIME on a view or system table; only base tables store timestamps");
         }
         return new Term.RowValue(getValueType(column.type(), kind), addSelector(column, kind));
@@ -110,7 +114,8 @@ final class RowLayout implements TermCompiler.RowSource {
     private static CqlType getValueType(CqlType columnType, Kind kind) {
         return switch (kind) {
             case VALUE -> columnType;
-            case MAX_WRITE_TIME -> ScalarType.BIGINT;
+            case MAX_WRITE_TIME, MARKER_WRITE_TIME -> ScalarType.BIGINT;
+            case ROW_TTL, MARKER_TTL -> ScalarType.INT;
             case WRITE_TIME -> columnType.isMultiCell() ? CollectionType.ofList(ScalarType.BIGINT) : ScalarType.BIGINT;
             case TTL -> columnType.isMultiCell() ? CollectionType.ofList(ScalarType.INT) : ScalarType.INT;
         };

@@ -149,7 +149,8 @@ public final class KeyRestrictions {
             throw QueryException.createUndefined("the value of partition key " + column.name()
                     + " ends in a null field,"
                     + " and release 0.1.0 may have stored it in " + table.getQualifiedName() + " under several tokens."
-                    + " If this persists after the upgrade's scan of the table, export it, TRUNCATE it and import it");
+                    + " If this persists after the upgrade's scan of the table, export it, TRUNCATE it and import it,"
+                    + " both with --keep-writetime");
         }
     }
 

@@ -9,6 +9,7 @@ import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.UserType;
 import io.rangeview.schema.Values;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,6 +24,9 @@ record CallCompiler(TermCompiler compiler, Expression.FunctionCall call) {
             case "writetime" -> compileCellAttribute(Kind.WRITE_TIME, subject);
             case "maxwritetime" -> compileCellAttribute(Kind.MAX_WRITE_TIME, subject);
             case "ttl" -> compileCellAttribute(Kind.TTL, subject);
+            case "rowttl" -> compileRowAttribute(Kind.ROW_TTL, subject);
+            case "markerwritetime" -> compileRowAttribute(Kind.MARKER_WRITE_TIME, subject);
+            case "markerttl" -> compileRowAttribute(Kind.MARKER_TTL, subject);
             case "tojson" -> JsonEncoder.compileToJson(compiler.compileOperand(getOnlyArgument(), getArgumentName(0)));
             case "fromjson" -> compileFromJson(expectedType);
             case "mapkeys",
@@ -40,10 +44,20 @@ record CallCompiler(TermCompiler compiler, Expression.FunctionCall call) {
         };
     }
 
+    private Term compileRowAttribute(Kind kind, String subject) {
+        checkArgumentCount(0);
+        return compiler.compileRowValue(
+                compiler.getTable().partitionKey().getFirst().name(), kind, subject);
+    }
+
     private Term compileCellAttribute(Kind kind, String subject) {
         Expression argument = getOnlyArgument();
         if (argument instanceof Expression.ColumnName column) {
             Term attribute = compiler.compileRowValue(column.name(), kind, subject);
+            if (attribute.type() instanceof CollectionType
+                    && compiler.getColumn(column.name()).type() instanceof UserType type) {
+                attribute = CollectionFunctions.padAddedFields(attribute, type);
+            }
             return kind == Kind.TTL && attribute.type() instanceof CollectionType
                     ? CollectionFunctions.padTtls(compiler.compileTypedTerm(column, subject), attribute)
                     : attribute;

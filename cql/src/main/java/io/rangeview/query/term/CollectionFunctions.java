@@ -96,6 +96,21 @@ final class CollectionFunctions {
                 });
     }
 
+    /** Appends a null to the list {@code attributes} for each field that {@code type} has gained since the value was stored. */
+    static Term padAddedFields(Term attributes, UserType type) {
+        int fieldCount = type.fieldTypes().size();
+        return Function.createRawCall("writetime or ttl", List.of(attributes), attributes.type(), (arguments, _) -> {
+            ByteReader list = new ByteReader(arguments.getFirst());
+            int storedCount = list.readInt();
+            int addedCount = Math.max(0, fieldCount - storedCount);
+            return new ByteWriter()
+                    .writeInt(storedCount + addedCount)
+                    .writeRaw(list.readRaw(list.getRemaining()))
+                    .writeRaw(Values.encodeFields(Collections.nCopies(addedCount, null)))
+                    .toByteArray();
+        });
+    }
+
     /** Keeps the entries whose keys are at least {@code bound}, or with a negative {@code sign} at most. */
     private static Term compileBound(Term collection, CollectionType type, Term bound, int sign) {
         int entrySize = type.elementTypes().size();

@@ -30,6 +30,7 @@ record CellUpdates(List<CellUpdate> updates) {
             List<List<byte[]>> clusterings,
             boolean isInsert,
             int ttlSeconds,
+            long readMicros,
             List<RowOperation> operations) {
         List<RowOperation.Assignment> assignments = new ArrayList<>(updates.size());
         List<ElementUpdate> elementUpdates = List.of();
@@ -48,7 +49,8 @@ record CellUpdates(List<CellUpdate> updates) {
         }
         if (isInsert || !assignments.isEmpty() || !elementUpdates.isEmpty()) {
             for (List<byte[]> clustering : clusterings) {
-                operations.add(new RowOperation.Upsert(clustering, isInsert, assignments, elementUpdates, ttlSeconds));
+                operations.add(new RowOperation.Upsert(
+                        clustering, isInsert, assignments, elementUpdates, ttlSeconds, readMicros));
             }
         }
     }

@@ -81,14 +81,20 @@ record CompiledWrite(
             return operations;
         }
         int ttlSeconds = using.evaluateTtlSeconds(scope, table);
+        long readMicros = using.evaluateReadMicros(scope);
         if (!staticUpdates.updates().isEmpty()) {
             staticUpdates.appendUpserts(
-                    scope, clusterings.isEmpty() ? List.of() : STATIC_CLUSTERING, false, ttlSeconds, operations);
+                    scope,
+                    clusterings.isEmpty() ? List.of() : STATIC_CLUSTERING,
+                    false,
+                    ttlSeconds,
+                    readMicros,
+                    operations);
             if (restrictions.getClusteringPrefixLength() == 0) {
                 return operations;
             }
         }
-        rowUpdates.appendUpserts(scope, clusterings, kind == OperationKind.INSERT, ttlSeconds, operations);
+        rowUpdates.appendUpserts(scope, clusterings, kind == OperationKind.INSERT, ttlSeconds, readMicros, operations);
         return operations;
     }
 

@@ -17,15 +17,20 @@ import io.rangeview.schema.Values;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled {@code USING} clause. An unset value counts as an absent option. */
-record UsingClause(@Nullable Term timestamp, @Nullable Term ttl) {
-    static final UsingClause NONE = new UsingClause(null, null);
+record UsingClause(
+        @Nullable Term timestamp,
+        @Nullable Term ttl,
+        @Nullable Term readTime) {
+    static final UsingClause NONE = new UsingClause(null, null, null);
 
     static UsingClause compileClause(WriteStatement.Using using, TermCompiler compiler) {
         Expression timestamp = using.timestamp();
         Expression ttl = using.ttl();
+        Expression readTime = using.readTime();
         return new UsingClause(
                 timestamp == null ? null : compiler.compileTerm(timestamp, ScalarType.BIGINT, "[timestamp]"),
-                ttl == null ? null : compiler.compileTerm(ttl, ScalarType.INT, "[ttl]"));
+                ttl == null ? null : compiler.compileTerm(ttl, ScalarType.INT, "[ttl]"),
+                readTime == null ? null : compiler.compileTerm(readTime, ScalarType.BIGINT, "[readtime]"));
     }
 
     /** Returns the operand of {@code TIMESTAMP}, or {@link QueryOptions#NO_TIMESTAMP}. */
@@ -51,6 +56,21 @@ record UsingClause(@Nullable Term timestamp, @Nullable Term ttl) {
                 ? WriteTimestamp.NONE
                 : WriteTimestamp.ofDriver(driverMicros, execution.client().writerId())
                         .withIssueTime(execution.client().origin().issueTime());
+    }
+
+    /** Returns the operand of {@code READTIME}, or {@link RowOperation#NO_READ_TIME}. */
+    long evaluateReadMicros(Scope scope) {
+        byte[] value = readTime == null ? QueryOptions.UNSET : readTime.evaluate(scope);
+        if (QueryOptions.isUnset(value)) {
+            return RowOperation.NO_READ_TIME;
+        }
+        if (value == null || value.length == 0 || Values.decodeInteger(value) < 0) {
+            throw createInvalid("USING READTIME must not be null, zero-length or negative");
+        }
+        if (evaluateTimestampMicros(scope) == QueryOptions.NO_TIMESTAMP) {
+            throw createInvalid("USING READTIME needs a TIMESTAMP");
+        }
+        return Values.decodeInteger(value);
     }
 
     /** Returns 0 for no expiry, which a null or zero-length operand also means. */

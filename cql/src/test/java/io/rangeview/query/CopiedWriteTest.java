@@ -1,0 +1,51 @@
+package io.rangeview.query;
+
+import static io.rangeview.query.QueryFixture.createRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** {@code USING READTIME} and the selectors of a row's own times. */
+class CopiedWriteTest {
+    private final QueryFixture fixture =
+            new QueryFixture("CREATE TABLE loans (id int PRIMARY KEY, readtime int, pages list<int>)");
+
+    @Test
+    void selectsTheTimesOfTheMarkerAndOfTheRow() {
+        fixture.executeQuery("INSERT INTO loans (id) VALUES (1) USING TIMESTAMP 5 AND TTL 10");
+        fixture.executeQuery("UPDATE loans USING TTL 20 SET readtime = 1 WHERE id IN (1, 2)");
+
+        assertThat(fixture.selectRows("SELECT marker_writetime(), marker_ttl(), row_ttl() FROM loans"))
+                .containsExactlyInAnyOrder(createRow(5L, 10, 20), createRow(null, null, 20));
+    }
+
+    @Test
+    void copyAddsOnlyTheListElementsThatAreMissing() {
+        fixture.executeQuery("UPDATE loans USING TIMESTAMP 5 SET pages += [1] WHERE id = 1");
+        fixture.executeQuery("UPDATE loans USING TIMESTAMP 6 SET pages += [2] WHERE id = 1");
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            fixture.executeQuery(
+                    "UPDATE loans USING TIMESTAMP 5 AND READTIME 9 SET pages = [2, 1, 1] + pages WHERE id = 1");
+            assertThat(fixture.selectValues("SELECT pages FROM loans")).containsExactly(List.of(2, 1, 1, 2));
+        }
+    }
+
+    @Test
+    void delayedCopyExtendsNoExpiry() {
+        String insert = "INSERT INTO loans (id, readtime) VALUES (1, 1) USING TIMESTAMP 5 AND READTIME 9 AND TTL ";
+        fixture.executeQuery(insert + 10);
+        fixture.executeQuery(insert + 50);
+
+        assertThat(fixture.selectValues("SELECT row_ttl() FROM loans")).containsExactly(10);
+    }
+
+    @Test
+    void refusesAReadTimeThatWouldHaveNoEffect() {
+        fixture.assertInvalid("INSERT INTO loans (id) VALUES (1) USING READTIME 9", "needs a TIMESTAMP");
+        fixture.assertInvalid("INSERT INTO loans (id) VALUES (1) USING TIMESTAMP 5 AND READTIME -1", "negative");
+        fixture.assertInvalid("DELETE FROM loans USING TIMESTAMP 5 AND READTIME 9 WHERE id = 1", "no READTIME");
+        fixture.assertInvalid("BEGIN BATCH USING READTIME 9 APPLY BATCH", "put it on the statements");
+    }
+}
