@@ -6,7 +6,6 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import io.rangeview.cli.client.CqlSessions;
 import io.rangeview.cli.fixture.Launcher;
 import io.rangeview.cli.fixture.ProcessCluster;
-import io.rangeview.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,7 +17,6 @@ final class KeyOnlyRowTtlIT {
     private static final Duration TTL = Duration.ofSeconds(8);
 
     @Test
-    @ExpectedFailure(message = "[rows after the TTL]")
     void exportAndImportKeepTheTtlOfARowWithOnlyAKey(@TempDir Path directory) throws Exception {
         Path file = directory.resolve("rows.jsonl");
         try (ProcessCluster cluster = ProcessCluster.startCluster("key-only-ttl", 1, 2);

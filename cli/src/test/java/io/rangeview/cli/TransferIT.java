@@ -113,7 +113,10 @@ class TransferIT {
                     .contains("has a TTL", "--keep-ttl", "--drop-ttl");
             assertThat(directory).isEmptyDirectory();
         }
+        runCommand("export", "--table", table, "--columns=id,lasting", file).assertFailure(1, "default_time_to_live");
+        session.execute("ALTER TABLE " + table + " WITH default_time_to_live = 0");
         runCommand("export", "--table", table, "--columns=id,lasting", file).assertSuccess();
+        session.execute("ALTER TABLE " + table + " WITH default_time_to_live = 90000");
         runCommand("export", "--table", table, "--drop-ttl", file).assertSuccess();
         runCommand("export", "--table", table, "--keep-ttl", file).assertSuccess();
         session.execute("TRUNCATE " + table);
@@ -402,6 +405,8 @@ class TransferIT {
         Files.writeString(Path.of(file + ".partial"), "written after the checkpoint", StandardOpenOption.APPEND);
         runCommand("export", "--table=k.numbers", "--format=tsv", "--resume", file)
                 .assertFailure(1, "has changed");
+        runCommand("export", "--table=k.numbers", "--keep-ttl", "--resume", file)
+                .assertFailure(1, "has changed");
         CommandResult resumed = runCommand("export", "--table=k.numbers", "--resume", file);
 
         assertThat(resumed.assertSuccess().errorOutput())
@@ -465,7 +470,7 @@ class TransferIT {
         return executeCommandLine(allArguments);
     }
 
-    private static CommandResult executeCommandLine(List<String> allArguments) {
+    static CommandResult executeCommandLine(List<String> allArguments) {
         var output = new StringWriter();
         var errorOutput = new StringWriter();
         int exitCode = RangeviewCommand.createCommandLine()

@@ -10,6 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param expirySeconds since 1970, or {@link TimeColumns#NO_EXPIRY}
  */
 record Cell(@Nullable ByteBuffer path, ByteBuffer value, long writeMicros, long expirySeconds) {
+    /** Stands for the marker of a row that is known to have none. It has expired. */
+    static final Cell ABSENT_MARKER = createMarker(0, 1);
+
+    /** Returns the marker that an {@code INSERT} leaves in a row. */
+    static Cell createMarker(long writeMicros, long expirySeconds) {
+        return new Cell(null, ByteBuffer.allocate(0), writeMicros, expirySeconds);
+    }
+
     boolean isExpired(long nowSeconds) {
         return expirySeconds != TimeColumns.NO_EXPIRY && expirySeconds <= nowSeconds;
     }

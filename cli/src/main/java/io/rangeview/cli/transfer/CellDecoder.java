@@ -22,6 +22,8 @@ final class CellDecoder {
     private final int[] expiryIndexes;
     private final int[] keyIndexes;
     private final int partitionKeySize;
+    private final int markerWriteTimeIndex;
+    private final int markerExpiryIndex;
 
     CellDecoder(TableLayout table) {
         this.table = table;
@@ -37,14 +39,17 @@ final class CellDecoder {
         this.keyIndexes =
                 table.getPrimaryKey().stream().mapToInt(columns::indexOf).toArray();
         this.partitionKeySize = table.listColumns(ColumnKind.PARTITION_KEY).size();
+        this.markerWriteTimeIndex = columns.indexOf(TimeColumns.MARKER_WRITE_TIME);
+        this.markerExpiryIndex = columns.indexOf(TimeColumns.MARKER_EXPIRY);
     }
 
     /**
      * Returns the record's static cells, if it has any, and then its row, unless it has only static cells.
      *
+     * @param isMarkerKnown whether the record has {@link TimeColumns#MARKER_WRITE_TIME}, which may be null
      * @throws IllegalArgumentException if a key or a write time is missing
      */
-    List<CellRow> decodeRecord(List<byte @Nullable []> values) {
+    List<CellRow> decodeRecord(List<byte @Nullable []> values, boolean isMarkerKnown) {
         Map<Integer, List<Cell>> staticCells = decodeColumns(values, ColumnKind.STATIC);
         Map<Integer, List<Cell>> regularCells = decodeColumns(values, ColumnKind.REGULAR);
         List<CellRow> rows = new ArrayList<>(2);
@@ -54,9 +59,18 @@ final class CellDecoder {
         boolean hasClustering =
                 Arrays.stream(keyIndexes).skip(partitionKeySize).anyMatch(index -> values.get(index) != null);
         if (staticCells.isEmpty() || !regularCells.isEmpty() || hasClustering) {
-            rows.add(new CellRow(decodeKey(values, keyIndexes.length), regularCells));
+            rows.add(new CellRow(
+                    decodeKey(values, keyIndexes.length), regularCells, isMarkerKnown ? decodeMarker(values) : null));
         }
         return rows;
+    }
+
+    private Cell decodeMarker(List<byte @Nullable []> values) {
+        byte[] writeTime = values.get(markerWriteTimeIndex);
+        return writeTime == null
+                ? Cell.ABSENT_MARKER
+                : Cell.createMarker(
+                        TimeColumns.decodeTime(writeTime), TimeColumns.decodeTime(values.get(markerExpiryIndex)));
     }
 
     private List<ByteBuffer> decodeKey(List<byte @Nullable []> values, int keySize) {
@@ -94,9 +108,8 @@ final class CellDecoder {
                     "column " + column.name() + " has a value but no write time; export with --keep-writetime");
         }
         List<Element> elements = splitValue(column, ByteBuffer.wrap(value));
-        long[] writeTimes = decodeTimes(encodedWriteTimes, writeTimeIndexes[columnIndex], elements.size());
-        long[] expiries =
-                decodeTimes(values.get(expiryIndexes[columnIndex]), expiryIndexes[columnIndex], elements.size());
+        long[] writeTimes = decodeTimes(encodedWriteTimes, writeTimeIndexes[columnIndex], elements);
+        long[] expiries = decodeTimes(values.get(expiryIndexes[columnIndex]), expiryIndexes[columnIndex], elements);
         List<Cell> cells = new ArrayList<>(elements.size());
         for (int index = 0; index < elements.size(); index++) {
             Element element = elements.get(index);
@@ -107,10 +120,14 @@ final class CellDecoder {
         return cells;
     }
 
-    private long[] decodeTimes(byte @Nullable [] value, int timeColumnIndex, int expectedCount) {
+    /** The times of null fields at the end may be missing, because the type can have gained those after the write. */
+    private long[] decodeTimes(byte @Nullable [] value, int timeColumnIndex, List<Element> elements) {
+        int expectedCount = elements.size();
         TableColumn timeColumn = columns.get(timeColumnIndex);
         long[] times = value == null ? new long[expectedCount] : TimeColumns.decodeTimes(value, timeColumn.type());
-        if (times.length != expectedCount) {
+        if (times.length > expectedCount
+                || elements.subList(times.length, expectedCount).stream()
+                        .anyMatch(element -> element.value() != null)) {
             throw new IllegalArgumentException("column " + timeColumn.name() + ": expected " + expectedCount
                     + " times, one for each element or field, got " + times.length);
         }

@@ -19,11 +19,12 @@ final class CellReader {
     private final PreparedStatement rowQuery;
     private final PreparedStatement partitionQuery;
     private final PreparedStatement scanQuery;
+    private final PreparedStatement partitionScanQuery;
 
-    /** {@code table} has write time columns. */
-    CellReader(RetryingSession session, TableLayout table) {
+    /** {@code layout} has write time columns. */
+    CellReader(RetryingSession session, TableLayout layout) {
         this.session = session;
-        this.table = table;
+        this.table = layout.withReadableColumns();
         this.decoder = new CellDecoder(table);
         String select = "SELECT " + RowSelection.formatSelectors(table.columns()) + ", " + table.formatToken()
                 + " FROM " + table.name() + " WHERE ";
@@ -33,9 +34,9 @@ final class CellReader {
             throw createWriteTimeRefusal(failure);
         }
         this.rowQuery = session.session().prepare(select + TableLayout.formatKeyRestriction(table.getPrimaryKey()));
-        this.partitionQuery = session.session()
-                .prepare(select + TableLayout.formatKeyRestriction(table.listColumns(ColumnKind.PARTITION_KEY))
-                        + " LIMIT 1");
+        String partitionSelect = select + TableLayout.formatKeyRestriction(table.listColumns(ColumnKind.PARTITION_KEY));
+        this.partitionQuery = session.session().prepare(partitionSelect + " LIMIT 1");
+        this.partitionScanQuery = session.session().prepare(partitionSelect);
     }
 
     static TransferException createWriteTimeRefusal(InvalidQueryException failure) {
@@ -61,8 +62,13 @@ final class CellReader {
         return new RowCursor(session, scanQuery.bind(startToken, endToken), this);
     }
 
+    RowCursor openPartitionCursor(List<ByteBuffer> partitionKey) {
+        return new RowCursor(
+                session, BoundKeys.bindKey(partitionScanQuery, 0, partitionKey).build(), this);
+    }
+
     /** The last column of {@code row} is its token. */
     List<CellRow> decodeRow(Row row, long nowSeconds) {
-        return decoder.decodeRecord(RowSelection.convertRow(row, table.columns(), nowSeconds));
+        return decoder.decodeRecord(RowSelection.convertRow(row, table.columns(), nowSeconds), table.supportsCopies());
     }
 }

@@ -13,6 +13,7 @@ import io.rangeview.cli.transfer.TableLayout.TableColumn;
 import io.rangeview.schema.Values;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,68 +25,112 @@ import java.util.stream.Stream;
  * The {@code UPDATE} that writes cells to the static or to the regular columns of a table. It adds elements and sets
  * fields, and so writes no tombstone. Thread-safe.
  *
- * <p>Its markers are the timestamp, the TTL, one for each column or field, and the key.
+ * <p>Its markers are the timestamp, the TTL, the read time if the server takes one, one for each column or field, and the key.
  */
 final class CellUpdate {
-    private static final int FIRST_VALUE_MARKER = 2;
-
+    private final boolean hasReadTime;
     private final List<TableColumn> columns;
     private final int[] firstMarkers;
     private final int firstKeyMarker;
     private final PreparedStatement statement;
 
-    /** The cells of one statement. {@code runIndex} separates equal times that are not adjacent in a list, and is else 0. */
-    private record Group(long writeMicros, int ttl, int runIndex) {}
+    /**
+     * The cells of one statement. {@code runIndex} separates equal times that are not adjacent in the list at {@code columnIndex}. Both
+     * are 0 for the cells of other columns.
+     */
+    private record Group(long writeMicros, int ttl, int columnIndex, int runIndex) {
+        ListWrite getListWrite() {
+            return new ListWrite(columnIndex, writeMicros);
+        }
+    }
+
+    private record ListWrite(int columnIndex, long writeMicros) {}
 
     CellUpdate(CqlSession session, TableLayout table, ColumnKind kind) {
         this.columns = table.columns();
+        this.hasReadTime = table.supportsCopies();
+        int firstValueMarker = hasReadTime ? 3 : 2;
         this.firstMarkers = new int[columns.size()];
         List<String> assignments = new ArrayList<>();
         for (TableColumn column : table.listColumns(kind)) {
-            firstMarkers[columns.indexOf(column)] = FIRST_VALUE_MARKER + assignments.size();
+            firstMarkers[columns.indexOf(column)] = firstValueMarker + assignments.size();
             assignments.addAll(formatAssignments(column));
         }
-        this.firstKeyMarker = FIRST_VALUE_MARKER + assignments.size();
+        this.firstKeyMarker = firstValueMarker + assignments.size();
         List<TableColumn> key =
                 kind == ColumnKind.STATIC ? table.listColumns(ColumnKind.PARTITION_KEY) : table.getPrimaryKey();
-        this.statement = session.prepare("UPDATE " + table.name() + " USING TIMESTAMP ? AND TTL ? SET "
+        this.statement = session.prepare("UPDATE " + table.name() + formatUsing(table) + " SET "
                 + String.join(", ", assignments) + " WHERE " + TableLayout.formatKeyRestriction(key));
     }
 
-    /** Returns one statement for each write time and TTL in {@code row}. They must be applied in this order. */
-    List<BoundStatement> bindCells(CellRow row, long nowSeconds) {
+    static String formatUsing(TableLayout table) {
+        return " USING TIMESTAMP ? AND TTL ?" + (table.supportsCopies() ? " AND READTIME ?" : "");
+    }
+
+    /**
+     * Returns one statement for each write time and TTL in {@code row}. They must be applied in this order, and those of each inner
+     * list in one batch: the server would take an element for a copy of an equal one with its write time from an earlier batch.
+     */
+    List<List<BoundStatement>> bindCells(CellRow row, long readMicros, long nowSeconds) {
         Map<Group, BoundStatementBuilder> builders = new LinkedHashMap<>();
         row.cells().forEach((columnIndex, cells) -> {
             Map<Group, List<Cell>> groups = columns.get(columnIndex).isMultiCellList()
-                    ? groupRuns(cells, builders.size() + 1, nowSeconds)
+                    ? groupRuns(cells, columnIndex, nowSeconds)
                     : cells.stream()
                             .collect(Collectors.groupingBy(
-                                    cell -> new Group(cell.writeMicros(), cell.getTtl(nowSeconds), 0)));
+                                    cell -> new Group(cell.writeMicros(), cell.getTtl(nowSeconds), 0, 0)));
             groups.forEach((group, groupCells) -> {
-                BoundStatementBuilder builder = builders.computeIfAbsent(group, _ -> bindGroup(group, row.key()));
+                BoundStatementBuilder builder =
+                        builders.computeIfAbsent(group, _ -> bindGroup(group, row.key(), readMicros));
                 builders.put(group, bindColumn(builder, columnIndex, groupCells));
             });
         });
-        return builders.values().stream().map(BoundStatementBuilder::build).toList();
+        return splitStatements(builders);
+    }
+
+    /** Splits wherever no list has runs with one write time on both sides. */
+    private static List<List<BoundStatement>> splitStatements(Map<Group, BoundStatementBuilder> builders) {
+        List<Group> groups = List.copyOf(builders.keySet());
+        List<BoundStatement> statements =
+                builders.values().stream().map(BoundStatementBuilder::build).toList();
+        Map<ListWrite, Integer> lastIndexes = new HashMap<>();
+        for (int index = 0; index < groups.size(); index++) {
+            if (groups.get(index).runIndex() != 0) {
+                lastIndexes.put(groups.get(index).getListWrite(), index);
+            }
+        }
+        List<List<BoundStatement>> parts = new ArrayList<>();
+        int firstIndex = 0;
+        int lastIndex = 0;
+        for (int index = 0; index < groups.size(); index++) {
+            lastIndex = Math.max(
+                    lastIndex, lastIndexes.getOrDefault(groups.get(index).getListWrite(), index));
+            if (index == lastIndex) {
+                parts.add(statements.subList(firstIndex, index + 1));
+                firstIndex = index + 1;
+            }
+        }
+        return parts;
     }
 
     /** Divides a list into runs of equal times. Each run is prepended, so the last comes first. */
-    private static Map<Group, List<Cell>> groupRuns(List<Cell> cells, int firstRunIndex, long nowSeconds) {
+    private static Map<Group, List<Cell>> groupRuns(List<Cell> cells, int columnIndex, long nowSeconds) {
         var runs = new LinkedHashMap<Group, List<Cell>>();
         for (Cell cell : cells) {
-            var group = new Group(cell.writeMicros(), cell.getTtl(nowSeconds), firstRunIndex + runs.size() - 1);
+            var group = new Group(cell.writeMicros(), cell.getTtl(nowSeconds), columnIndex, runs.size());
             if (!runs.containsKey(group)) {
-                group = new Group(group.writeMicros(), group.ttl(), group.runIndex() + 1);
+                group = new Group(group.writeMicros(), group.ttl(), columnIndex, group.runIndex() + 1);
             }
             runs.computeIfAbsent(group, _ -> new ArrayList<>()).add(cell);
         }
         return runs.reversed();
     }
 
-    private BoundStatementBuilder bindGroup(Group group, List<ByteBuffer> key) {
-        return BoundKeys.bindKey(statement, firstKeyMarker, key)
+    private BoundStatementBuilder bindGroup(Group group, List<ByteBuffer> key, long readMicros) {
+        BoundStatementBuilder builder = BoundKeys.bindKey(statement, firstKeyMarker, key)
                 .setLong(0, group.writeMicros())
                 .setInt(1, group.ttl());
+        return hasReadTime ? builder.setLong(2, readMicros) : builder;
     }
 
     private BoundStatementBuilder bindColumn(BoundStatementBuilder builder, int columnIndex, List<Cell> cells) {
@@ -111,14 +156,14 @@ final class CellUpdate {
     }
 
     private static List<String> formatAssignments(TableColumn column) {
-        String name = column.name().asCql(true);
+        String name = TableLayout.formatName(column.name());
         if (!column.isMultiCell()) {
             return List.of(name + " = ?");
         }
         return switch (column.type()) {
             case UserDefinedType userType ->
                 userType.getFieldNames().stream()
-                        .map(field -> name + "." + field.asCql(true) + " = ?")
+                        .map(field -> name + "." + TableLayout.formatName(field) + " = ?")
                         .toList();
             case ListType _ -> List.of(name + " = ? + " + name);
             default -> List.of(name + " = " + name + " + ?");

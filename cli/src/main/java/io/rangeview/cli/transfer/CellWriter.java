@@ -1,48 +1,42 @@
 package io.rangeview.cli.transfer;
 
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
-import com.datastax.oss.driver.api.core.cql.BatchStatement;
-import com.datastax.oss.driver.api.core.cql.BatchType;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
-import com.datastax.oss.driver.api.core.cql.BoundStatementBuilder;
-import com.datastax.oss.driver.api.core.cql.PreparedStatement;
-import io.rangeview.cli.transfer.TableLayout.ColumnKind;
+import com.datastax.oss.driver.api.core.type.ListType;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges cells into a table {@code USING TIMESTAMP}, so each loses to any later value or tombstone. Thread-safe.
  *
- * <p>CQL cannot read the marker that an {@code INSERT} leaves in a row. It is therefore written with the lowest
- * timestamp, at which it revives no deleted row and replaces no stored marker. It expires with the row's oldest cell,
- * which most likely comes from the same {@code INSERT}.
+ * <p>Cassandra cannot select the marker that an {@code INSERT} leaves in a row. An unknown marker is written with the lowest
+ * timestamp, at which it revives no deleted row and replaces no stored marker.
  *
- * <p>No statement can name a list element, so writing one twice would store it twice. Each attempt therefore reads the
- * stored list first, and prepends the elements whose value and write time it lacks.
+ * <p>No statement can name a list element. Rangeview skips a copied element that it has stored, however late an attempt arrives.
+ * For Cassandra, each attempt reads the stored list first, and prepends the elements whose value and write time it lacks.
  */
 final class CellWriter {
-    private static final long MARKER_MICROS = 1;
+    private static final long UNKNOWN_MARKER_MICROS = 1;
     private static final int MAX_BATCH_SIZE = 100;
 
     private final RetryingSession session;
     private final TableLayout table;
     private final boolean writesMarkers;
     private final WriteBatcher batcher;
-    private final int primaryKeySize;
-    private final CellReader reader;
-    private final PreparedStatement markerInsert;
-    private final Map<ColumnKind, CellUpdate> updates = new EnumMap<>(ColumnKind.class);
+    private final CellBinder binder;
+
+    /** Null if the server skips the list elements that it has stored. */
+    private final @Nullable CellReader listReader;
+
     private final Map<List<ByteBuffer>, CompletableFuture<?>> runningListWrites = new ConcurrentHashMap<>();
 
     /** Without {@code writesMarkers}, only a row without cells gets a marker. */
@@ -51,116 +45,74 @@ final class CellWriter {
         this.table = table;
         this.writesMarkers = writesMarkers;
         this.batcher = batcher;
-        this.primaryKeySize = table.getPrimaryKey().size();
-        this.reader = new CellReader(session, table);
-        this.markerInsert =
-                session.session().prepare(table.formatInsert(table.getPrimaryKey()) + " USING TIMESTAMP ? AND TTL ?");
-        for (ColumnKind kind : List.of(ColumnKind.STATIC, ColumnKind.REGULAR)) {
-            if (!table.listColumns(kind).isEmpty()) {
-                updates.put(kind, new CellUpdate(session.session(), table, kind));
-            }
-        }
+        this.listReader = table.supportsCopies() ? null : new CellReader(session, table);
+        this.binder = new CellBinder(session.session(), table);
     }
 
-    CompletableFuture<?> mergeRow(CellRow row) {
-        return mergeRow(row, MARKER_MICROS);
-    }
-
-    CompletableFuture<?> mergeRow(CellRow row, long markerMicros) {
-        boolean hasMarker = row.key().size() == primaryKeySize
-                && (writesMarkers || row.cells().isEmpty());
-        return writeRow(row, hasMarker ? OptionalLong.of(markerMicros) : OptionalLong.empty());
-    }
-
-    /** Leaves the row's marker as it is. */
-    CompletableFuture<?> mergeCells(CellRow row) {
-        return writeRow(row, OptionalLong.empty());
-    }
-
-    private CompletableFuture<?> writeRow(CellRow row, OptionalLong markerMicros) {
-        if (row.cells().keySet().stream().noneMatch(this::isList)) {
+    /** {@code readMicros} is when {@code row} was read from its source, or {@link CellBinder#UNKNOWN_READ_MICROS}. */
+    CompletableFuture<?> mergeRow(CellRow row, long readMicros) {
+        CellReader reader = listReader;
+        if (reader == null || row.cells().keySet().stream().noneMatch(this::isList)) {
+            List<BoundStatement> statements =
+                    bindRow(row, row, readMicros).stream().flatMap(List::stream).toList();
             // Each attempt binds the row again, because its TTLs shrink.
             return batcher.addUnorderedWrite(new WriteBatcher.Write(
-                    row.key(), bindRow(row, row, markerMicros), _ -> sendStatements(bindRow(row, row, markerMicros))));
+                    row.key(), statements, _ -> session.sendBatches(bindRow(row, row, readMicros), MAX_BATCH_SIZE)));
         }
         // Two concurrent writes of one list would both find its elements missing.
         CompletableFuture<?> write = runningListWrites.compute(
                 row.key(),
                 (_, previous) -> previous == null
-                        ? mergeRowWithLists(row, markerMicros)
-                        : previous.thenCompose(_ -> mergeRowWithLists(row, markerMicros)));
+                        ? mergeRowWithLists(reader, row)
+                        : previous.thenCompose(_ -> mergeRowWithLists(reader, row)));
         return write.whenComplete((_, _) -> runningListWrites.remove(row.key(), write));
     }
 
-    private CompletableFuture<AsyncResultSet> mergeRowWithLists(CellRow row, OptionalLong markerMicros) {
+    private CompletableFuture<AsyncResultSet> mergeRowWithLists(CellReader reader, CellRow row) {
         return session.retryOperation(() -> reader.readRow(row.key()).thenCompose(storedRow -> {
             CellRow missingCells = storedRow
                     .map(stored -> removeStoredListElements(row, stored))
                     .orElse(row);
-            return sendStatements(bindRow(row, missingCells, markerMicros));
+            return session.sendBatches(bindRow(row, missingCells, CellBinder.UNKNOWN_READ_MICROS), MAX_BATCH_SIZE);
         }));
     }
 
     private CellRow removeStoredListElements(CellRow row, CellRow storedRow) {
         Map<Integer, List<Cell>> missingCells = new TreeMap<>(row.cells());
         missingCells.replaceAll(
-                (index, cells) -> isList(index) ? subtractCells(cells, storedRow.getCells(index)) : cells);
+                (index, cells) -> isList(index) ? subtractCells(index, cells, storedRow.getCells(index)) : cells);
         return new CellRow(row.key(), missingCells);
     }
 
-    private static List<Cell> subtractCells(List<Cell> cells, List<Cell> storedCells) {
+    private List<Cell> subtractCells(int columnIndex, List<Cell> cells, List<Cell> storedCells) {
+        var normalizer =
+                new ValueNormalizer(((ListType) table.columns().get(columnIndex).type()).getElementType());
+        UnaryOperator<Cell> toIdentity = cell ->
+                new Cell(null, normalizer.normalizeValue(cell.value()), cell.writeMicros(), TimeColumns.NO_EXPIRY);
         Map<Cell, Integer> storedCounts = new HashMap<>();
-        storedCells.forEach(cell -> storedCounts.merge(cell.withoutExpiry(), 1, Integer::sum));
+        storedCells.forEach(cell -> storedCounts.merge(toIdentity.apply(cell), 1, Integer::sum));
         List<Cell> missingCells = new ArrayList<>();
         for (Cell cell : cells) {
-            if (storedCounts.merge(cell.withoutExpiry(), -1, Integer::sum) < 0) {
+            if (storedCounts.merge(toIdentity.apply(cell), -1, Integer::sum) < 0) {
                 missingCells.add(cell);
             }
         }
         return missingCells;
     }
 
-    /** Returns the statements that write the marker of {@code row}, and those of {@code missingCells} that have not expired. */
-    private List<BoundStatement> bindRow(CellRow row, CellRow missingCells, OptionalLong markerMicros) {
+    /** Returns the statements that write the marker of {@code row} and {@code missingCells}, grouped as by {@link CellUpdate#bindCells}. */
+    private List<List<BoundStatement>> bindRow(CellRow row, CellRow missingCells, long readMicros) {
         long nowSeconds = Instant.now().getEpochSecond();
-        boolean isStatic = row.key().size() < primaryKeySize;
-        List<BoundStatement> statements = new ArrayList<>();
-        if (markerMicros.isPresent()) {
-            bindMarker(row, markerMicros.getAsLong(), nowSeconds).ifPresent(statements::add);
+        List<List<BoundStatement>> groups = new ArrayList<>();
+        if (writesMarkers || row.cells().isEmpty()) {
+            long markerMicros =
+                    row.marker() == null ? UNKNOWN_MARKER_MICROS : row.marker().writeMicros();
+            binder.bindMarker(row, markerMicros, readMicros, nowSeconds)
+                    .map(List::of)
+                    .ifPresent(groups::add);
         }
-        CellUpdate update = updates.get(isStatic ? ColumnKind.STATIC : ColumnKind.REGULAR);
-        if (update != null) {
-            Map<Integer, List<Cell>> liveCells = new TreeMap<>(missingCells.cells());
-            liveCells.replaceAll((_, cells) ->
-                    cells.stream().filter(cell -> !cell.isExpired(nowSeconds)).toList());
-            statements.addAll(update.bindCells(new CellRow(row.key(), liveCells), nowSeconds));
-        }
-        return statements;
-    }
-
-    /** The marker of a row without cells gets the table's default TTL. */
-    private Optional<BoundStatement> bindMarker(CellRow row, long markerMicros, long nowSeconds) {
-        BoundStatementBuilder builder =
-                BoundKeys.bindKey(markerInsert, 0, row.key()).setLong(primaryKeySize, markerMicros);
-        if (row.cells().isEmpty()) {
-            return Optional.of(builder.build());
-        }
-        return row.streamCells()
-                .min(Comparator.comparingLong(Cell::writeMicros))
-                .filter(oldestCell -> !oldestCell.isExpired(nowSeconds))
-                .map(oldestCell -> builder.setInt(primaryKeySize + 1, oldestCell.getTtl(nowSeconds))
-                        .build());
-    }
-
-    /** Sends one batch after the other, which keeps the order of list elements. */
-    private CompletableFuture<AsyncResultSet> sendStatements(List<BoundStatement> statements) {
-        CompletableFuture<AsyncResultSet> result = CompletableFuture.completedFuture(null);
-        for (int start = 0; start < statements.size(); start += MAX_BATCH_SIZE) {
-            BatchStatement batch = BatchStatement.newInstance(BatchType.UNLOGGED)
-                    .addAll(statements.subList(start, Math.min(statements.size(), start + MAX_BATCH_SIZE)));
-            result = result.thenCompose(_ -> session.session().executeAsync(batch));
-        }
-        return result;
+        groups.addAll(binder.bindCells(missingCells, readMicros, nowSeconds));
+        return groups;
     }
 
     private boolean isList(int columnIndex) {

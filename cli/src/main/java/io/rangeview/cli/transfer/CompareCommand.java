@@ -93,9 +93,9 @@ public final class CompareCommand extends TableCommand {
         TableLayout table = targetTable.withWriteTimeColumns();
         var report = new ComparisonReport(table, maxDifferenceCount, getOutput());
         var comparer = new TableComparer(
-                new CellReader(source, new TableLayout(sourceTable.name(), sourceTable.id(), table.columns(), false)),
+                new CellReader(source, sourceTable.replaceColumns(table.columns())),
                 new CellReader(target, table),
-                new RowDifferences(table),
+                table,
                 Duration.ofSeconds(settleSeconds),
                 fixesDifferences ? createFixer(target, table) : null,
                 report);
@@ -118,8 +118,7 @@ public final class CompareCommand extends TableCommand {
         if (!CqlSessions.isRangeview(target.session())) {
             throw new TransferException("--fix writes to --host, which is not a Rangeview node");
         }
-        var batcher = new WriteBatcher(target, /* maxWriteCount= */ 1);
-        return new RowFixer(target, table, new CellWriter(target, table, !omitsRowMarkers, batcher));
+        return new RowFixer(target, table, !omitsRowMarkers);
     }
 
     private static TableLayout loadBaseTable(CqlSession session, QualifiedName name, String clusterRole) {

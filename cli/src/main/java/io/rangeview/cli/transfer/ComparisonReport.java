@@ -36,18 +36,34 @@ final class ComparisonReport {
     }
 
     /** @throws TransferException if the row is one more than the maximum */
-    synchronized void addRow(List<RowVerifier.Difference> differences) {
+    synchronized void countDifferentRow(boolean isStable) {
         if (differenceCount + undecidedCount >= maxDifferenceCount) {
             throw new TransferException("more than " + maxDifferenceCount + " rows differ (--max-differences)");
         }
-        if (differences.getFirst().isStable()) {
+        if (isStable) {
             differenceCount++;
         } else {
             undecidedCount++;
         }
-        String description = differences.stream().map(this::describeDifference).collect(Collectors.joining("; "));
-        output.println(TextTable.escapeControlCharacters(
-                formatKey(differences.getFirst().key()) + ": " + description));
+    }
+
+    void printRow(List<RowVerifier.Difference> differences) {
+        printLine(
+                differences.getFirst().key(),
+                differences.stream().map(this::describeDifference).distinct().collect(Collectors.joining("; ")));
+    }
+
+    /** Counts and prints a key that {@code sourceRowCount} rows of the source have in different encodings. */
+    void addMergedRow(List<ByteBuffer> key, int sourceRowCount) {
+        countDifferentRow(true);
+        printLine(
+                key,
+                "the source has " + sourceRowCount + " rows with different encodings of this key, which are one row in"
+                        + " Rangeview; delete all but one in the source");
+    }
+
+    private void printLine(List<ByteBuffer> key, String description) {
+        output.println(TextTable.escapeControlCharacters(formatKey(key) + ": " + description));
     }
 
     synchronized void countFix() {
@@ -77,7 +93,10 @@ final class ComparisonReport {
         List<TableColumn> columns = difference.columnIndexes().tailSet(0).stream()
                 .map(table.columns()::get)
                 .toList();
-        return prefix + "different value or TTL in " + TableLayout.joinNames(columns);
+        return prefix
+                + (columns.isEmpty()
+                        ? "different TTL of the row"
+                        : "different value or TTL in " + TableLayout.joinNames(columns));
     }
 
     private String formatKey(List<ByteBuffer> key) {

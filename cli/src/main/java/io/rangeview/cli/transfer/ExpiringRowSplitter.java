@@ -21,12 +21,28 @@ final class ExpiringRowSplitter {
 
     private final List<TableColumn> columns;
     private final int[] expiryIndexes;
+    private final int rowExpiryIndex;
 
     /** {@code columnIndexes} are the columns to write besides the key. */
-    record Part(boolean isStatic, int ttl, BitSet columnIndexes) {}
+    record Part(boolean isStatic, int ttl, BitSet columnIndexes) {
+        /** Returns what is left to write {@code elapsedSeconds} after {@code row} was split, or null. */
+        @Nullable
+        Part advanceTime(InputRow row, long elapsedSeconds) {
+            if (ttl == DEFAULT_TTL || ttl == NO_TTL || elapsedSeconds <= 0) {
+                return this;
+            }
+            if (elapsedSeconds < ttl) {
+                return new Part(isStatic, (int) (ttl - elapsedSeconds), columnIndexes);
+            }
+            var nullColumns = new BitSet();
+            columnIndexes.stream().filter(index -> !row.hasValue(index)).forEach(nullColumns::set);
+            return isStatic && !nullColumns.isEmpty() ? new Part(true, DEFAULT_TTL, nullColumns) : null;
+        }
+    }
 
     ExpiringRowSplitter(List<TableColumn> columns) {
         this.columns = columns;
+        this.rowExpiryIndex = columns.indexOf(TimeColumns.ROW_EXPIRY);
         this.expiryIndexes = columns.stream()
                 .mapToInt(column -> columns.indexOf(TimeColumns.createExpiryColumn(column)))
                 .toArray();
@@ -59,10 +75,15 @@ final class ExpiringRowSplitter {
             }
         }
         boolean isStatic = kind == ColumnKind.STATIC;
+        boolean hasRowExpiry = !isStatic && row.isSet(rowExpiryIndex);
+        Integer rowTtl = hasRowExpiry ? findTtl(row, rowExpiryIndex, nowSeconds) : null;
+        if (rowTtl != null) {
+            columnsByTtl.putIfAbsent(rowTtl, new BitSet());
+        }
         if (!columnsByTtl.isEmpty()) {
             columnsByTtl.lastEntry().getValue().or(nullColumns);
-        } else if (isStatic ? !nullColumns.isEmpty() : !hasExpiredValue) {
-            // CQL cannot select the TTL of a row that has only a key.
+        } else if (isStatic ? !nullColumns.isEmpty() : !hasExpiredValue && !hasRowExpiry) {
+            // Cassandra cannot select the TTL of a row that has only a key.
             columnsByTtl.put(DEFAULT_TTL, nullColumns);
         }
         return columnsByTtl.entrySet().stream()

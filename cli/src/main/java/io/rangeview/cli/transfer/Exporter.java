@@ -17,7 +17,6 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletionService;
@@ -41,10 +40,7 @@ public final class Exporter {
     private final RetryingSession session;
     private final TablePart part;
     private final List<TableColumn> columns;
-
-    /** The columns whose TTLs are selected after {@link #columns}, and must be null. */
-    private final List<TableColumn> ttlCheckedColumns;
-
+    private final ExportCheck check;
     private final RowEncoder encoder;
     private final String query;
     private final String identity;
@@ -56,17 +52,18 @@ public final class Exporter {
     public Exporter(RetryingSession session, TableLayout table, ExportOptions options, PrintWriter log) {
         this.session = session;
         this.part = options.part();
-        this.columns = options.columnNames().isEmpty() ? table.columns() : findColumns(table, options.columnNames());
-        this.ttlCheckedColumns = columns.stream()
-                .filter(column -> options.refusesTtl() && !column.isKey())
-                .toList();
+        TableLayout readableTable = table.withReadableColumns();
+        this.columns = options.columnNames().isEmpty()
+                ? readableTable.columns()
+                : findColumns(readableTable, options.columnNames());
+        this.check = new ExportCheck(readableTable, columns, options.refusesTtl());
         this.encoder = new RowEncoder(options.format(), columns, options.isForSpreadsheet());
-        String selectors = RowSelection.formatSelectors(
-                Stream.concat(columns.stream(), ttlCheckedColumns.stream().map(TimeColumns::createExpiryColumn))
+        String selectors =
+                RowSelection.formatSelectors(Stream.concat(columns.stream(), check.getExtraColumns().stream())
                         .toList());
         this.query = "SELECT " + selectors + " FROM " + table.name() + " WHERE " + table.formatTokenRestriction();
-        this.identity =
-                options.format() + " " + table.id() + " " + query + " " + part + " " + options.isForSpreadsheet();
+        this.identity = options.format() + " " + table.id() + " " + query + " " + part + " "
+                + options.isForSpreadsheet() + " " + TableLayout.joinNames(columns);
         this.log = log;
     }
 
@@ -109,7 +106,7 @@ public final class Exporter {
             if (columns.contains(TimeColumns.EXPORT_TIME)) {
                 throw CellReader.createWriteTimeRefusal(failure);
             }
-            if (ttlCheckedColumns.isEmpty()) {
+            if (check.getExtraColumns().isEmpty()) {
                 throw failure;
             }
             throw new TransferException(
@@ -172,7 +169,7 @@ public final class Exporter {
         List<List<byte @Nullable []>> rows = new ArrayList<>(result.remaining());
         long nowSeconds = Instant.now().getEpochSecond();
         for (Row row : result.currentPage()) {
-            checkNoTtl(row);
+            check.checkRow(row);
             rows.add(RowSelection.convertRow(row, columns, nowSeconds));
         }
         var content = new ByteArrayOutputStream();
@@ -184,32 +181,18 @@ public final class Exporter {
                 RowSelection.copyBytes(result.getExecutionInfo().getPagingState()));
     }
 
-    private void checkNoTtl(Row row) {
-        for (int index = 0; index < ttlCheckedColumns.size(); index++) {
-            int ttlIndex = columns.size() + index;
-            byte[] ttls = RowSelection.copyBytes(row.getBytesUnsafe(ttlIndex));
-            if (ttls != null
-                    && Arrays.stream(TimeColumns.decodeTimes(ttls, row.getType(ttlIndex)))
-                            .anyMatch(ttl -> ttl != 0)) {
-                throw new TransferException(
-                        "a value of column " + ttlCheckedColumns.get(index).name()
-                                + " has a TTL, which the file would lose; pass --keep-ttl to export and import, or --drop-ttl");
-            }
-        }
-    }
-
     /** Appends the time columns of the named columns, if {@code table} has them. */
     private static List<TableColumn> findColumns(TableLayout table, List<String> names) {
         List<TableColumn> namedColumns = names.stream()
                 .map(name -> findColumn(table, name))
-                .filter(column -> column.kind() != ColumnKind.EXPORT_TIME)
+                .filter(column -> column.kind() != ColumnKind.EXPORT_TIME && column.kind() != ColumnKind.ROW_TIME)
                 .toList();
         List<CqlIdentifier> identifiers =
                 namedColumns.stream().map(TableColumn::name).toList();
         Stream<TableColumn> timeColumns = table.columns().stream().filter(column -> switch (column.kind()) {
             case EXPIRY, WRITE_TIME ->
                 identifiers.contains(TimeColumns.getSourceName(column)) && !namedColumns.contains(column);
-            case EXPORT_TIME -> true;
+            case ROW_TIME, EXPORT_TIME -> true;
             default -> false;
         });
         return Stream.concat(namedColumns.stream(), timeColumns).toList();

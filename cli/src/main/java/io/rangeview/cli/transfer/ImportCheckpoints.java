@@ -26,10 +26,12 @@ public final class ImportCheckpoints {
         this.log = log;
     }
 
+    /** {@code options} describes every option that changes what is written. */
     public static ImportCheckpoints createForFile(
-            Path checkpointPath, Path inputFile, TableLayout table, PrintWriter log) throws IOException {
+            Path checkpointPath, Path inputFile, TableLayout table, String options, PrintWriter log)
+            throws IOException {
         String identity = table.name() + " " + table.id() + ", " + Files.size(inputFile) + " bytes modified at "
-                + Files.getLastModifiedTime(inputFile);
+                + Files.getLastModifiedTime(inputFile) + ", " + options;
         return new ImportCheckpoints(new CheckpointFile(checkpointPath), identity, log);
     }
 
@@ -44,7 +46,7 @@ public final class ImportCheckpoints {
         State state = file.loadState(State.class);
         if (!identity.equals(state.identity())) {
             throw new TransferException(
-                    "the file or the table has changed since the checkpoint; run the command without --resume");
+                    "the file, the table or an option has changed since the checkpoint; run the command without --resume");
         }
         return state.position();
     }

@@ -10,6 +10,7 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -141,11 +142,6 @@ public final class ImportCommand extends TransferCommand {
     int transferRows(RetryingSession session, TableLayout table) throws IOException, InterruptedException {
         boolean isRegularFile = !isStandardStream() && Files.isRegularFile(file);
         Path checkpointPath = Objects.requireNonNullElse(checkpointFile, Path.of(file + ".checkpoint"));
-        ImportCheckpoints checkpoints = isRegularFile
-                ? ImportCheckpoints.createForFile(checkpointPath, file, table, getErrorOutput())
-                : ImportCheckpoints.createDisabled(getErrorOutput());
-        var limits = new Importer.Limits(concurrency, maxRejectedCount);
-        var importer = new Importer(createSink(session, table), table, limits, checkpoints, getErrorOutput());
         var notation = new Notation(dateOrder, timeZone, decimalSeparator, false);
         var options = new InputOptions(
                 getFormat(),
@@ -156,6 +152,12 @@ public final class ImportCommand extends TransferCommand {
                 ignoresExtraColumns,
                 hasLiteralBackslashes,
                 notation);
+        String optionText = options + " " + List.of(keepsTtl, keepsWriteTime, omitsRowMarkers);
+        ImportCheckpoints checkpoints = isRegularFile
+                ? ImportCheckpoints.createForFile(checkpointPath, file, table, optionText, getErrorOutput())
+                : ImportCheckpoints.createDisabled(getErrorOutput());
+        var limits = new Importer.Limits(concurrency, maxRejectedCount);
+        var importer = new Importer(createSink(session, table), table, limits, checkpoints, getErrorOutput());
         Importer.Result result;
         try (InputStream input = isStandardStream() ? System.in : Files.newInputStream(file)) {
             result = importer.importRows(input, isRegularFile ? Files.size(file) : 0, options, isResumed);
@@ -178,7 +180,7 @@ public final class ImportCommand extends TransferCommand {
                 CqlSessions.isRangeview(session.session()) ? Math.ceilDiv(concurrency, MIN_CONCURRENT_BATCH_COUNT) : 1;
         var batcher = new WriteBatcher(session, maxWriteCount);
         if (!keepsWriteTime) {
-            return new RowInserter(session, table, batcher);
+            return new RowInserter(session, table, batcher, InstantSource.system());
         }
         List<TableColumn> lists =
                 table.columns().stream().filter(TableColumn::isMultiCellList).toList();

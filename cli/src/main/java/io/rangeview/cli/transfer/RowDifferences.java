@@ -7,10 +7,14 @@ import com.datastax.oss.driver.api.core.type.MapType;
 import com.datastax.oss.driver.api.core.type.UserDefinedType;
 import io.rangeview.cli.transfer.TableLayout.TableColumn;
 import io.rangeview.cli.value.ValueFormatter;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,11 +29,15 @@ final class RowDifferences {
     /** Stands for the existence of the row among column indexes. */
     static final int EXISTENCE = -1;
 
+    /** Stands for the marker of a row that has only a key, where both clusters can select it. */
+    static final int MARKER = -2;
+
     /** A TTL starts when its write arrives, which is at another time in each cluster. */
     private static final long EXPIRY_TOLERANCE_SECONDS = 60;
 
     private final List<TableColumn> columns;
     private final ValueFormatter formatter = new ValueFormatter();
+    private final Map<DataType, ValueNormalizer> normalizers = new ConcurrentHashMap<>();
 
     RowDifferences(TableLayout table) {
         this.columns = table.columns();
@@ -37,16 +45,36 @@ final class RowDifferences {
 
     /** A null row does not exist. */
     SortedSet<Integer> findDifferentColumns(@Nullable CellRow source, @Nullable CellRow target) {
-        return findColumns(
+        SortedSet<Integer> indexes = findColumns(
                 source,
                 target,
                 index -> !areEquivalent(columns.get(index), getCells(source, index), getCells(target, index)));
+        Cell sourceMarker = findSoleMarker(source);
+        Cell targetMarker = findSoleMarker(target);
+        if (sourceMarker != null && targetMarker != null && !expireTogether(sourceMarker, targetMarker)) {
+            indexes.add(MARKER);
+        }
+        return indexes;
     }
 
     /** Returns the columns that a write or an expiry has changed between two reads from one cluster. */
     static SortedSet<Integer> findChangedColumns(@Nullable CellRow earlier, @Nullable CellRow later) {
-        return findColumns(
+        SortedSet<Integer> indexes = findColumns(
                 earlier, later, index -> !listVersions(earlier, index).equals(listVersions(later, index)));
+        Cell earlierMarker = findSoleMarker(earlier);
+        Cell laterMarker = findSoleMarker(later);
+        if (earlierMarker != null && laterMarker != null && earlierMarker.writeMicros() != laterMarker.writeMicros()) {
+            indexes.add(MARKER);
+        }
+        return indexes;
+    }
+
+    private static @Nullable Cell findSoleMarker(@Nullable CellRow row) {
+        return row == null || !row.cells().isEmpty() ? null : row.marker();
+    }
+
+    private static boolean expireTogether(Cell source, Cell target) {
+        return Math.abs(source.expirySeconds() - target.expirySeconds()) <= EXPIRY_TOLERANCE_SECONDS;
     }
 
     private static SortedSet<Integer> findColumns(
@@ -65,15 +93,40 @@ final class RowDifferences {
         if (sourceCells.equals(targetCells)) {
             return true;
         }
-        return sourceCells.size() == targetCells.size()
-                && IntStream.range(0, sourceCells.size())
-                        .allMatch(index -> areEquivalent(column, sourceCells.get(index), targetCells.get(index)));
+        if (sourceCells.size() != targetCells.size()) {
+            return false;
+        }
+        List<Cell> source = normalizeCells(column, sourceCells);
+        List<Cell> target = normalizeCells(column, targetCells);
+        return IntStream.range(0, source.size())
+                .allMatch(index -> areEquivalent(column, source.get(index), target.get(index)));
     }
 
-    /** A frozen user type has several encodings, with and without its last null fields, so unequal bytes are compared as text. */
+    /** The order of a set or map depends on the encoding of its keys, so this sorts them again. */
+    private List<Cell> normalizeCells(TableColumn column, List<Cell> cells) {
+        Stream<Cell> normalizedCells = cells.stream()
+                .map(cell -> new Cell(
+                        cell.path() != null && column.type() instanceof MapType map
+                                ? normalizeValue(map.getKeyType(), cell.path())
+                                : cell.path(),
+                        normalizeValue(getValueType(column, cell), cell.value()),
+                        cell.writeMicros(),
+                        cell.expirySeconds()));
+        return column.isMultiCellList()
+                ? normalizedCells.toList()
+                : normalizedCells
+                        .sorted(Comparator.comparing(cell -> Objects.requireNonNullElse(cell.path(), cell.value())))
+                        .toList();
+    }
+
+    private ByteBuffer normalizeValue(DataType type, ByteBuffer value) {
+        return normalizers.computeIfAbsent(type, ValueNormalizer::new).normalizeValue(value);
+    }
+
+    /** A scalar such as {@code NaN} has several encodings, of which a file keeps one, so unequal bytes are compared as text. */
     private boolean areEquivalent(TableColumn column, Cell source, Cell target) {
         return Objects.equals(source.path(), target.path())
-                && Math.abs(source.expirySeconds() - target.expirySeconds()) <= EXPIRY_TOLERANCE_SECONDS
+                && expireTogether(source, target)
                 && (source.value().equals(target.value())
                         || Objects.equals(formatValue(column, source), formatValue(column, target)));
     }

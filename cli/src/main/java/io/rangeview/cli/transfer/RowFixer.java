@@ -1,13 +1,16 @@
 package io.rangeview.cli.transfer;
 
+import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import io.rangeview.cli.transfer.TableLayout.TableColumn;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -18,47 +21,79 @@ import java.util.stream.Stream;
  * <p>The fix has the timestamp of the read that found the difference. Earlier writes had arrived by the end of the settle
  * time without changing those columns, and later writes beat the fix. The source's own write times would lose to a value
  * or tombstone that only the target has.
+ *
+ * <p>A fix is one batch on one partition, so neither a reader nor an interruption separates its delete from its writes.
  */
 final class RowFixer {
     /** The year 2000. An application with lower timestamps does not count microseconds, and could never overwrite a fix. */
     private static final long MIN_CLOCK_MICROS = 946_684_800_000_000L;
 
+    /** The limit of a batch. Only a row with more distinct expiries takes further batches. */
+    private static final int MAX_BATCH_SIZE = 10_000;
+
     private final RetryingSession session;
     private final TableLayout table;
-    private final CellWriter writer;
+    private final CellBinder binder;
+    private final boolean writesMarkers;
 
-    RowFixer(RetryingSession session, TableLayout table, CellWriter writer) {
+    /** Without {@code writesMarkers}, only a row without cells gets a marker. */
+    RowFixer(RetryingSession session, TableLayout table, boolean writesMarkers) {
         this.session = session;
         this.table = table;
-        this.writer = writer;
+        this.binder = new CellBinder(session.session(), table);
+        this.writesMarkers = writesMarkers;
     }
 
     void fixRow(RowVerifier.Difference difference) {
-        List<ByteBuffer> key = difference.key();
+        long deleteMicros =
+                chooseTimestamp(difference.rows(), difference.columnIndexes().tailSet(0));
+        Optional<BoundStatement> delete = bindDelete(difference, deleteMicros);
+        // Each attempt binds the cells again, because their TTLs shrink.
+        session.retryOperation(() -> {
+                    List<List<BoundStatement>> groups = new ArrayList<>();
+                    delete.map(List::of).ifPresent(groups::add);
+                    groups.addAll(bindWrites(difference, deleteMicros + 1));
+                    return session.sendBatches(groups, MAX_BATCH_SIZE);
+                })
+                .join();
+    }
+
+    private List<List<BoundStatement>> bindWrites(RowVerifier.Difference difference, long micros) {
         CellRow source = difference.rows().source();
-        Set<Integer> columnIndexes = difference.columnIndexes().tailSet(0);
-        boolean differsInExistence = difference.columnIndexes().contains(RowDifferences.EXISTENCE);
-        long deleteMicros = chooseTimestamp(difference.rows(), columnIndexes);
-        if (source == null
-                && differsInExistence
-                && key.size() == table.getPrimaryKey().size()) {
-            deleteCells(key, List.of(), deleteMicros);
-        } else if (!columnIndexes.isEmpty()) {
-            deleteCells(key, columnIndexes.stream().map(table.columns()::get).toList(), deleteMicros);
-        }
         if (source == null) {
-            return;
+            return List.of();
+        }
+        long nowSeconds = Instant.now().getEpochSecond();
+        List<List<BoundStatement>> groups = new ArrayList<>();
+        if (needsMarker(difference, source)) {
+            binder.bindMarker(source, micros, CellBinder.UNKNOWN_READ_MICROS, nowSeconds)
+                    .map(List::of)
+                    .ifPresent(groups::add);
         }
         Map<Integer, List<Cell>> cells = new TreeMap<>(source.cells());
-        cells.keySet().retainAll(columnIndexes);
-        cells.replaceAll((_, column) -> column.stream()
-                .map(cell -> cell.withWriteTime(deleteMicros + 1))
-                .toList());
-        if (!cells.isEmpty() || source.cells().isEmpty()) {
-            var row = new CellRow(key, cells);
-            boolean needsMarker = differsInExistence || cells.isEmpty();
-            (needsMarker ? writer.mergeRow(row, deleteMicros + 1) : writer.mergeCells(row)).join();
+        cells.keySet().retainAll(difference.columnIndexes());
+        cells.replaceAll((_, column) ->
+                column.stream().map(cell -> cell.withWriteTime(micros)).toList());
+        groups.addAll(
+                binder.bindCells(new CellRow(difference.key(), cells), CellBinder.UNKNOWN_READ_MICROS, nowSeconds));
+        return groups;
+    }
+
+    /** An estimate of the source's marker must not replace the target's own. */
+    private boolean needsMarker(RowVerifier.Difference difference, CellRow source) {
+        if (!writesMarkers && !source.cells().isEmpty()) {
+            return false;
         }
+        if (source.marker() != null || difference.columnIndexes().contains(RowDifferences.EXISTENCE)) {
+            return true;
+        }
+        return source.cells().isEmpty() && findTargetMarker(difference.rows()).isEmpty();
+    }
+
+    private static Optional<Cell> findTargetMarker(RowVerifier.RowPair rows) {
+        return Optional.ofNullable(rows.target())
+                .map(CellRow::marker)
+                .filter(marker -> !marker.equals(Cell.ABSENT_MARKER));
     }
 
     private static long chooseTimestamp(RowVerifier.RowPair rows, Set<Integer> columnIndexes) {
@@ -71,17 +106,27 @@ final class RowFixer {
             throw new TransferException(
                     "--fix needs write times in microseconds since 1970, got " + writeTimes.getMin());
         }
+        if (rows.source() == null || rows.source().cells().isEmpty()) {
+            findTargetMarker(rows).ifPresent(marker -> writeTimes.accept(marker.writeMicros()));
+        }
         return Math.max(ChronoUnit.MICROS.between(Instant.EPOCH, rows.startTime()), writeTimes.getMax());
     }
 
-    /** Deletes the whole row if {@code columns} is empty. */
-    private void deleteCells(List<ByteBuffer> key, List<TableColumn> columns, long micros) {
+    private Optional<BoundStatement> bindDelete(RowVerifier.Difference difference, long micros) {
+        List<ByteBuffer> key = difference.key();
+        boolean deletesRow = difference.rows().source() == null
+                && difference.columnIndexes().contains(RowDifferences.EXISTENCE)
+                && key.size() == table.getPrimaryKey().size();
+        List<TableColumn> columns = difference.columnIndexes().tailSet(0).stream()
+                .map(table.columns()::get)
+                .toList();
+        if (!deletesRow && columns.isEmpty()) {
+            return Optional.empty();
+        }
         PreparedStatement delete = session.session()
-                .prepare("DELETE " + TableLayout.joinNames(columns) + " FROM " + table.name()
+                .prepare("DELETE " + (deletesRow ? "" : TableLayout.joinNames(columns)) + " FROM " + table.name()
                         + " USING TIMESTAMP ? WHERE "
                         + TableLayout.formatKeyRestriction(table.getPrimaryKey().subList(0, key.size())));
-        session.executeStatement(
-                        BoundKeys.bindKey(delete, 1, key).setLong(0, micros).build())
-                .join();
+        return Optional.of(BoundKeys.bindKey(delete, 1, key).setLong(0, micros).build());
     }
 }

@@ -8,13 +8,15 @@ import io.rangeview.cli.transfer.TableLayout.ColumnKind;
 import io.rangeview.cli.transfer.TableLayout.TableColumn;
 import io.rangeview.cli.value.ValueTypes;
 import java.nio.ByteBuffer;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,15 +28,17 @@ final class RowInserter implements RowSink {
     private final @Nullable Insert staticInsert;
     private final @Nullable ExpiringRowSplitter splitter;
     private final WriteBatcher batcher;
+    private final InstantSource clock;
     private final int[] conflictKeyIndexes;
 
     private record Insert(PreparedStatement statement, int[] columnIndexes) {}
 
-    RowInserter(RetryingSession session, TableLayout table, WriteBatcher batcher) {
+    RowInserter(RetryingSession session, TableLayout table, WriteBatcher batcher, InstantSource clock) {
+        this.clock = clock;
         this.session = session;
         this.batcher = batcher;
         this.columns = table.columns();
-        this.rowInsert = prepareInsert(session, table, column -> column.kind() != ColumnKind.EXPIRY);
+        this.rowInsert = prepareInsert(session, table, TableColumn::isInTable);
         this.splitter = table.hasExpiryColumns() ? new ExpiringRowSplitter(columns) : null;
         boolean hasStaticColumns = columns.stream().anyMatch(column -> column.kind() == ColumnKind.STATIC);
         this.staticInsert = hasStaticColumns ? prepareInsert(session, table, RowInserter::belongsToPartition) : null;
@@ -56,15 +60,25 @@ final class RowInserter implements RowSink {
             return CompletableFuture.completedFuture(null);
         }
         if (splitter == null) {
-            return sendStatement(row, bindValues(insert, row, _ -> true));
+            BoundStatement statement = bindValues(insert, row, _ -> true).build();
+            return sendStatement(row, statement, () -> Optional.of(statement));
         }
-        long nowSeconds = Instant.now().getEpochSecond();
+        long nowSeconds = clock.instant().getEpochSecond();
         return CompletableFuture.allOf(splitter.splitRow(row, hasOnlyPartitionValues(row), nowSeconds).stream()
-                .map(part -> insertPart(row, part))
+                .map(part -> insertPart(row, part, nowSeconds))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    private CompletableFuture<?> insertPart(InputRow row, ExpiringRowSplitter.Part part) {
+    /** Each attempt binds the part again, because its TTL counts from {@code splitSeconds}. */
+    private CompletableFuture<?> insertPart(InputRow row, ExpiringRowSplitter.Part part, long splitSeconds) {
+        return sendStatement(
+                row,
+                bindPart(row, part),
+                () -> Optional.ofNullable(part.advanceTime(row, clock.instant().getEpochSecond() - splitSeconds))
+                        .map(remainingPart -> bindPart(row, remainingPart)));
+    }
+
+    private BoundStatement bindPart(InputRow row, ExpiringRowSplitter.Part part) {
         Insert insert = getInsert(part.isStatic());
         BoundStatementBuilder builder = bindValues(
                 insert,
@@ -73,7 +87,7 @@ final class RowInserter implements RowSink {
         if (part.ttl() != ExpiringRowSplitter.DEFAULT_TTL) {
             builder = builder.setInt(insert.columnIndexes().length, part.ttl());
         }
-        return sendStatement(row, builder);
+        return builder.build();
     }
 
     private Insert getInsert(boolean isStatic) {
@@ -91,16 +105,19 @@ final class RowInserter implements RowSink {
         return builder;
     }
 
-    private CompletableFuture<?> sendStatement(InputRow row, BoundStatementBuilder builder) {
+    private CompletableFuture<?> sendStatement(
+            InputRow row, BoundStatement statement, Supplier<Optional<BoundStatement>> attemptBinder) {
         List<ByteBuffer> conflictKey = new ArrayList<>(conflictKeyIndexes.length);
         for (int columnIndex : conflictKeyIndexes) {
             conflictKey.add(Objects.requireNonNull(row.getValue(columnIndex)));
         }
-        BoundStatement statement = builder.build();
         return batcher.addOrderedWrite(new WriteBatcher.Write(
                 conflictKey,
                 List.of(statement),
-                micros -> session.session().executeAsync(statement.setQueryTimestamp(micros))));
+                micros -> attemptBinder
+                        .get()
+                        .map(attempt -> session.session().executeAsync(attempt.setQueryTimestamp(micros)))
+                        .orElseGet(() -> CompletableFuture.completedFuture(null))));
     }
 
     /**
@@ -116,7 +133,7 @@ final class RowInserter implements RowSink {
     /** A partition with static values and no rows is exported as one row without a clustering key. */
     private boolean hasOnlyPartitionValues(InputRow row) {
         return IntStream.range(0, columns.size())
-                        .filter(index -> columns.get(index).kind() != ColumnKind.EXPIRY)
+                        .filter(index -> columns.get(index).isInTable())
                         .allMatch(index -> belongsToPartition(columns.get(index)) || !row.hasValue(index))
                 && IntStream.range(0, columns.size())
                         .anyMatch(index -> columns.get(index).kind() == ColumnKind.STATIC && row.hasValue(index));

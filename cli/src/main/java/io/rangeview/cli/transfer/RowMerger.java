@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Writes records with their write times. A null is skipped, because its tombstone has no readable write time. */
@@ -17,6 +18,8 @@ final class RowMerger implements RowSink {
             Duration.ofSeconds(Stamp.TOMBSTONE_LIFETIME_SECONDS).minusDays(1);
 
     private final int columnCount;
+    private final int markerIndex;
+    private final int readTimeIndex;
     private final CellDecoder decoder;
     private final CellWriter writer;
     private final boolean checksExportAge;
@@ -29,6 +32,8 @@ final class RowMerger implements RowSink {
 
     RowMerger(TableLayout table, CellWriter writer, boolean checksExportAge, PrintWriter log) {
         this.columnCount = table.columns().size();
+        this.markerIndex = table.columns().indexOf(TimeColumns.MARKER_WRITE_TIME);
+        this.readTimeIndex = table.columns().indexOf(TimeColumns.READ_TIME);
         this.decoder = new CellDecoder(table);
         this.writer = writer;
         this.checksExportAge = checksExportAge;
@@ -41,19 +46,31 @@ final class RowMerger implements RowSink {
         if (cellRows.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        if (cellRows.getLast().cells().isEmpty() && !hasReportedKeyOnlyRow) {
+        if (cellRows.getLast().cells().isEmpty() && cellRows.getLast().marker() == null && !hasReportedKeyOnlyRow) {
             hasReportedKeyOnlyRow = true;
-            log.println(
-                    "warning: line " + row.getLineNumber() + " has only a key. CQL cannot read the TTL of such rows,"
-                            + " so they get the table's default TTL");
+            log.println("warning: line " + row.getLineNumber()
+                    + " has only a key, and the file lacks the times of such rows."
+                    + " They get the table's default TTL, and lose to every delete of the last 10 days");
         }
-        CompletableFuture<?> write = writer.mergeRow(cellRows.getLast());
-        return cellRows.size() == 1 ? write : CompletableFuture.allOf(write, mergeStaticCells(cellRows.getFirst()));
+        long readMicros = getReadMicros(row);
+        CompletableFuture<?> write = writer.mergeRow(cellRows.getLast(), readMicros);
+        return cellRows.size() == 1
+                ? write
+                : CompletableFuture.allOf(write, mergeStaticCells(cellRows.getFirst(), readMicros));
     }
 
-    private CompletableFuture<?> mergeStaticCells(CellRow cells) {
+    /** Returns the end of the millisecond in which {@code row} was read. */
+    private long getReadMicros(InputRow row) {
+        if (!row.hasValue(readTimeIndex)) {
+            return CellBinder.UNKNOWN_READ_MICROS;
+        }
+        return TimeUnit.MILLISECONDS.toMicros(
+                TimeColumns.decodeTime(RowSelection.copyBytes(row.getValue(readTimeIndex))) + 1);
+    }
+
+    private CompletableFuture<?> mergeStaticCells(CellRow cells, long readMicros) {
         if (lastStaticWrite == null || !lastStaticWrite.cells().equals(cells)) {
-            lastStaticWrite = new StaticWrite(cells, writer.mergeRow(cells));
+            lastStaticWrite = new StaticWrite(cells, writer.mergeRow(cells, readMicros));
         }
         return lastStaticWrite.completion();
     }
@@ -68,7 +85,7 @@ final class RowMerger implements RowSink {
             checkExportAge(row.getLineNumber(), values.getLast());
         }
         try {
-            return decoder.decodeRecord(values);
+            return decoder.decodeRecord(values, row.isSet(markerIndex));
         } catch (IllegalArgumentException failure) {
             row.reject(String.valueOf(failure.getMessage()));
             return List.of();

@@ -9,11 +9,19 @@ import io.rangeview.schema.Values;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the columns of a file from a table, and converts the results to the values that the file holds. */
 final class RowSelection {
+    private static final Map<TableColumn, String> ROW_TIME_SELECTORS = Map.of(
+            TimeColumns.READ_TIME, "toUnixTimestamp(now())",
+            TimeColumns.MARKER_WRITE_TIME, "marker_writetime()",
+            TimeColumns.MARKER_EXPIRY, "marker_ttl()",
+            TimeColumns.ROW_EXPIRY, "row_ttl()");
+
     private RowSelection() {}
 
     /** {@link TimeColumns#EXPORT_TIME} has no selector, so it must be the last of {@code columns}. */
@@ -42,7 +50,7 @@ final class RowSelection {
             return Values.encodeBigint(nowSeconds);
         }
         byte[] value = copyBytes(row.getBytesUnsafe(index));
-        if (value != null && column.kind() == ColumnKind.EXPIRY) {
+        if (value != null && isExpiry(column)) {
             return TimeColumns.encodeExpiries(
                     TimeColumns.decodeTimes(value, row.getType(index)), column.type(), nowSeconds);
         }
@@ -52,11 +60,18 @@ final class RowSelection {
         return value;
     }
 
+    private static boolean isExpiry(TableColumn column) {
+        return column.kind() == ColumnKind.ROW_TIME
+                ? column.equals(TimeColumns.ROW_EXPIRY) || column.equals(TimeColumns.MARKER_EXPIRY)
+                : column.kind() == ColumnKind.EXPIRY;
+    }
+
     private static String formatSelector(TableColumn column) {
         return switch (column.kind()) {
-            case EXPIRY -> "TTL(" + TimeColumns.getSourceName(column).asCql(true) + ")";
-            case WRITE_TIME -> "WRITETIME(" + TimeColumns.getSourceName(column).asCql(true) + ")";
-            default -> column.name().asCql(true);
+            case EXPIRY -> "TTL(" + TableLayout.formatName(TimeColumns.getSourceName(column)) + ")";
+            case WRITE_TIME -> "WRITETIME(" + TableLayout.formatName(TimeColumns.getSourceName(column)) + ")";
+            case ROW_TIME -> Objects.requireNonNull(ROW_TIME_SELECTORS.get(column));
+            default -> TableLayout.formatName(column.name());
         };
     }
 }

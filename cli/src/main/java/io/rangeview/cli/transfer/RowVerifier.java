@@ -3,7 +3,6 @@ package io.rangeview.cli.transfer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
@@ -29,6 +28,11 @@ final class RowVerifier {
 
     interface RowLookup {
         CompletableFuture<Optional<CellRow>> readRow(List<ByteBuffer> key);
+    }
+
+    interface DifferenceHandler {
+        /** Returns whether it has written the source's columns to the target. */
+        boolean handleDifference(Difference difference);
     }
 
     interface Timer {
@@ -57,16 +61,20 @@ final class RowVerifier {
         this.timer = timer;
     }
 
-    /** Returns one difference for each group of columns that was decided together, and none if the row is equal. */
-    List<Difference> verifyRow(List<ByteBuffer> key) throws InterruptedException {
-        List<Difference> result = new ArrayList<>();
+    /**
+     * Passes each group of columns to {@code handler} as soon as it is decided, and none if the row is equal.
+     *
+     * <p>A fix writes a list as new elements, which a concurrent removal or index write does not affect. So a fixed column is
+     * undecided again if the source has changed it by the end of the fix.
+     */
+    void verifyRow(List<ByteBuffer> key, DifferenceHandler handler) throws InterruptedException {
         RowPair rows = readRows(key);
         SortedSet<Integer> undecidedColumns = differences.findDifferentColumns(rows.source(), rows.target());
         Duration remainingTime = settleTime.multipliedBy(TIMEOUT_IN_SETTLE_TIMES);
         boolean isSettling = false;
         while (!undecidedColumns.isEmpty()) {
             if (!remainingTime.isPositive()) {
-                result.add(new Difference(key, rows, undecidedColumns, false));
+                handler.handleDifference(new Difference(key, rows, undecidedColumns, false));
                 break;
             }
             Duration delay = isSettling ? settleTime : POLL_INTERVAL;
@@ -78,13 +86,18 @@ final class RowVerifier {
             unchangedColumns.removeAll(RowDifferences.findChangedColumns(rows.source(), laterRows.source()));
             unchangedColumns.removeAll(RowDifferences.findChangedColumns(rows.target(), laterRows.target()));
             if (isSettling && !unchangedColumns.isEmpty()) {
-                result.add(new Difference(key, rows, unchangedColumns, true));
                 undecidedColumns.removeAll(unchangedColumns);
+                if (handler.handleDifference(new Difference(key, rows, unchangedColumns, true))) {
+                    laterRows = readRows(key);
+                    SortedSet<Integer> outdatedColumns =
+                            RowDifferences.findChangedColumns(rows.source(), laterRows.source());
+                    outdatedColumns.retainAll(unchangedColumns);
+                    undecidedColumns.addAll(outdatedColumns);
+                }
             }
             isSettling = !isSettling && !unchangedColumns.isEmpty();
             rows = laterRows;
         }
-        return result;
     }
 
     private RowPair readRows(List<ByteBuffer> key) {

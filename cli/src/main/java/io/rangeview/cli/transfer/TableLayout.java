@@ -6,6 +6,7 @@ import com.datastax.oss.driver.api.core.metadata.schema.ColumnMetadata;
 import com.datastax.oss.driver.api.core.metadata.schema.KeyspaceMetadata;
 import com.datastax.oss.driver.api.core.metadata.schema.RelationMetadata;
 import com.datastax.oss.driver.api.core.metadata.schema.ViewMetadata;
+import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import com.datastax.oss.driver.api.core.type.DataType;
 import com.datastax.oss.driver.api.core.type.DataTypes;
 import com.datastax.oss.driver.api.core.type.ListType;
@@ -13,6 +14,7 @@ import com.datastax.oss.driver.api.core.type.MapType;
 import com.datastax.oss.driver.api.core.type.SetType;
 import com.datastax.oss.driver.api.core.type.UserDefinedType;
 import io.rangeview.cli.value.NameMatcher;
+import io.rangeview.schema.Names;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -23,8 +25,19 @@ import java.util.stream.Stream;
  *
  * @param name qualified, and quoted where CQL needs it
  * @param id changes when the table is dropped and created again
+ * @param supportsCopies whether the server can select row markers and has {@code USING READTIME}, unlike Cassandra
  */
-public record TableLayout(String name, String id, List<TableColumn> columns, boolean isView) {
+public record TableLayout(
+        String name,
+        String id,
+        List<TableColumn> columns,
+        boolean isView,
+        boolean hasDefaultTtl,
+        boolean supportsCopies) {
+    TableLayout(String name, String id, List<TableColumn> columns, boolean isView) {
+        this(name, id, columns, isView, false, false);
+    }
+
     enum ColumnKind {
         PARTITION_KEY,
         CLUSTERING,
@@ -33,12 +46,18 @@ public record TableLayout(String name, String id, List<TableColumn> columns, boo
         /** This and the following kinds are only in files; see {@link TimeColumns}. */
         EXPIRY,
         WRITE_TIME,
+        ROW_TIME,
         EXPORT_TIME
     }
 
     record TableColumn(CqlIdentifier name, DataType type, ColumnKind kind) {
         boolean isKey() {
             return kind == ColumnKind.PARTITION_KEY || kind == ColumnKind.CLUSTERING;
+        }
+
+        /** Returns false for the {@link TimeColumns} of a file. */
+        boolean isInTable() {
+            return isKey() || kind == ColumnKind.STATIC || kind == ColumnKind.REGULAR;
         }
 
         /** Returns whether each element or field has its own write time and TTL. */
@@ -68,18 +87,32 @@ public record TableLayout(String name, String id, List<TableColumn> columns, boo
                 .or(() -> keyspace.getView(identifier))
                 .orElseThrow(
                         () -> new TransferException("table " + keyspaceName + "." + tableName + " does not exist"));
+        String name = formatName(keyspace.getName()) + "." + formatName(identifier);
+        Object defaultTtl = table.getOptions().get(CqlIdentifier.fromInternal("default_time_to_live"));
         return new TableLayout(
-                keyspace.getName().asCql(true) + "." + identifier.asCql(true),
+                name,
                 table.getId().map(Object::toString).orElse(""),
                 table.getColumns().values().stream()
                         .map(column -> new TableColumn(column.getName(), column.getType(), getKind(table, column)))
                         .toList(),
-                table instanceof ViewMetadata);
+                table instanceof ViewMetadata,
+                defaultTtl instanceof Integer seconds && seconds > 0,
+                canSelectRowTtl(session, name));
+    }
+
+    private static boolean canSelectRowTtl(CqlSession session, String name) {
+        try {
+            session.prepare("SELECT row_ttl() FROM " + name);
+            return true;
+        } catch (InvalidQueryException _) {
+            return false;
+        }
     }
 
     /** Returns the layout of a file that also holds when each value expires. */
     public TableLayout withExpiryColumns() {
-        return withColumns(streamValueColumns().map(TimeColumns::createExpiryColumn));
+        return withColumns(streamValueColumns().map(TimeColumns::createExpiryColumn))
+                .withColumns(Stream.of(TimeColumns.ROW_EXPIRY));
     }
 
     /** Returns the layout of a file that also holds the write time and the expiry of each cell. */
@@ -92,11 +125,27 @@ public record TableLayout(String name, String id, List<TableColumn> columns, boo
         }
         return withColumns(streamValueColumns().map(TimeColumns::createWriteTimeColumn))
                 .withColumns(streamValueColumns().map(TimeColumns::createCellExpiryColumn))
-                .withColumns(Stream.of(TimeColumns.EXPORT_TIME));
+                .withColumns(Stream.of(
+                        TimeColumns.MARKER_WRITE_TIME,
+                        TimeColumns.MARKER_EXPIRY,
+                        TimeColumns.READ_TIME,
+                        TimeColumns.EXPORT_TIME));
+    }
+
+    /** Omits the time columns that the server cannot select. The table's own columns keep their indexes. */
+    TableLayout withReadableColumns() {
+        return replaceColumns(columns.stream()
+                .filter(column ->
+                        supportsCopies || column.kind() != ColumnKind.ROW_TIME || column.equals(TimeColumns.READ_TIME))
+                .toList());
+    }
+
+    TableLayout replaceColumns(List<TableColumn> newColumns) {
+        return new TableLayout(name, id, newColumns, isView, hasDefaultTtl, supportsCopies);
     }
 
     boolean hasExpiryColumns() {
-        return !listColumns(ColumnKind.EXPIRY).isEmpty();
+        return columns.contains(TimeColumns.ROW_EXPIRY) || hasWriteTimeColumns();
     }
 
     boolean hasWriteTimeColumns() {
@@ -125,7 +174,7 @@ public record TableLayout(String name, String id, List<TableColumn> columns, boo
     }
 
     static String formatKeyRestriction(List<TableColumn> key) {
-        return key.stream().map(column -> column.name().asCql(true) + " = ?").collect(Collectors.joining(" AND "));
+        return key.stream().map(column -> formatName(column.name()) + " = ?").collect(Collectors.joining(" AND "));
     }
 
     NameMatcher createMatcher() {
@@ -142,8 +191,14 @@ public record TableLayout(String name, String id, List<TableColumn> columns, boo
         return name + " has no column '" + columnName + "' (" + advice + ")";
     }
 
+    /** The driver does not quote all reserved words. */
+    static String formatName(CqlIdentifier name) {
+        String text = name.asCql(true);
+        return text.equals(name.asInternal()) ? Names.formatName(text) : text;
+    }
+
     static String joinNames(List<TableColumn> columns) {
-        return columns.stream().map(column -> column.name().asCql(true)).collect(Collectors.joining(", "));
+        return columns.stream().map(column -> formatName(column.name())).collect(Collectors.joining(", "));
     }
 
     private Stream<TableColumn> streamValueColumns() {
@@ -155,9 +210,9 @@ public record TableLayout(String name, String id, List<TableColumn> columns, boo
                 Stream.concat(columns.stream(), timeColumns).toList();
         if (allColumns.stream().map(TableColumn::name).distinct().count() < allColumns.size()) {
             throw new TransferException("TTLs and write times cannot be kept, because " + name
-                    + " has a column named expiry(...), writetime(...) or exporttime()");
+                    + " has a column named expiry(...), writetime(...), or like another time column of the file");
         }
-        return new TableLayout(name, id, allColumns, isView);
+        return replaceColumns(allColumns);
     }
 
     private static ColumnKind getKind(RelationMetadata table, ColumnMetadata column) {

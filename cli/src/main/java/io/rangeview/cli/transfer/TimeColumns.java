@@ -10,6 +10,7 @@ import io.rangeview.cli.value.ValueFormatter;
 import io.rangeview.schema.Values;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +22,19 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code writetime(c)}: the value's timestamp. In a file with these, both columns are lists for a multi-cell
  *       {@code c}, with one entry for each element or field and 0 in place of null.
  *   <li>{@code exporttime()}: when the row was read, in seconds since 1970. Only in a file with write times.
+ *   <li>{@code readtime()}: the same by the server's clock, in milliseconds.
+ *   <li>{@code markerwritetime()} and {@code markerexpiry()}: the times of the marker that an {@code INSERT} leaves, or null
+ *       for a row without one. Only in a file with write times.
+ *   <li>{@code rowexpiry()}: when the whole row expires. Only in a file without write times.
  * </ul>
  */
 final class TimeColumns {
     static final TableColumn EXPORT_TIME =
             new TableColumn(CqlIdentifier.fromInternal("exporttime()"), DataTypes.BIGINT, ColumnKind.EXPORT_TIME);
+    static final TableColumn READ_TIME = createRowTimeColumn("readtime()");
+    static final TableColumn MARKER_WRITE_TIME = createRowTimeColumn("markerwritetime()");
+    static final TableColumn MARKER_EXPIRY = createRowTimeColumn("markerexpiry()");
+    static final TableColumn ROW_EXPIRY = createRowTimeColumn("rowexpiry()");
     static final long NO_EXPIRY = 0;
     static final int MAX_TTL = 630_720_000;
 
@@ -49,12 +58,14 @@ final class TimeColumns {
     }
 
     static boolean isExpiryName(String name) {
-        return name.startsWith(EXPIRY_PREFIX) && name.endsWith(SUFFIX);
+        return (name.startsWith(EXPIRY_PREFIX) && name.endsWith(SUFFIX))
+                || name.equals(ROW_EXPIRY.name().asInternal());
     }
 
     static boolean isWriteTimeName(String name) {
         return (name.startsWith(WRITE_TIME_PREFIX) && name.endsWith(SUFFIX))
-                || name.equals(EXPORT_TIME.name().asInternal());
+                || Stream.of(MARKER_WRITE_TIME, MARKER_EXPIRY, READ_TIME, EXPORT_TIME)
+                        .anyMatch(column -> name.equals(column.name().asInternal()));
     }
 
     /** Returns the name of the column that an expiry or write time column describes. */
@@ -96,7 +107,11 @@ final class TimeColumns {
                 Arrays.stream(times).mapToObj(Values::encodeBigint).toList());
     }
 
-    private static long decodeTime(byte @Nullable [] value) {
+    private static TableColumn createRowTimeColumn(String name) {
+        return new TableColumn(CqlIdentifier.fromInternal(name), DataTypes.BIGINT, ColumnKind.ROW_TIME);
+    }
+
+    static long decodeTime(byte @Nullable [] value) {
         return value == null || value.length == 0 ? 0 : Values.decodeInteger(value);
     }
 

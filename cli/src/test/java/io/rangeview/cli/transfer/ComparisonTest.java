@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +58,32 @@ class ComparisonTest {
         assertThat(verifyRow(() -> createRow(0, elapsedMillis < 1000 ? 1 : 2, 1), () -> createRow(0, 3, 3)))
                 .extracting(Difference::columnIndexes, Difference::isStable)
                 .containsExactly(tuple(Set.of(2), true), tuple(Set.of(1), true));
+    }
+
+    @Test
+    void fixesAColumnWhileAnotherIsUndecided() throws InterruptedException {
+        List<Integer> fixMillis = new ArrayList<>();
+
+        verifyRow(
+                () -> createRow(0, elapsedMillis, 1),
+                () -> createRow(0, elapsedMillis - 1, 2),
+                difference -> difference.isStable() && fixMillis.add(elapsedMillis));
+
+        assertThat(fixMillis).containsExactly(5050);
+    }
+
+    @Test
+    void fixesAColumnAgainIfTheSourceChangesItDuringTheFix() throws InterruptedException {
+        var source = new AtomicReference<>(createRow(0, 0, 1));
+        var target = new AtomicReference<>(createRow(0, 0, 0));
+
+        verifyRow(source::get, target::get, difference -> {
+            source.set(createRow(0, 0, 2));
+            target.set(difference.rows().source());
+            return true;
+        });
+
+        assertThat(target).hasValue(createRow(0, 0, 2));
     }
 
     @ParameterizedTest
@@ -103,13 +130,24 @@ class ComparisonTest {
     }
 
     private List<Difference> verifyRow(Supplier<CellRow> source, Supplier<CellRow> target) throws InterruptedException {
+        return verifyRow(source, target, _ -> false);
+    }
+
+    private List<Difference> verifyRow(
+            Supplier<CellRow> source, Supplier<CellRow> target, RowVerifier.DifferenceHandler fixer)
+            throws InterruptedException {
         var verifier = new RowVerifier(
                 _ -> CompletableFuture.completedFuture(Optional.of(source.get())),
                 _ -> CompletableFuture.completedFuture(Optional.of(target.get())),
                 DIFFERENCES,
                 Duration.ofSeconds(5),
                 duration -> elapsedMillis += (int) duration.toMillis());
-        return verifier.verifyRow(KEY);
+        List<Difference> differences = new ArrayList<>();
+        verifier.verifyRow(KEY, difference -> {
+            differences.add(difference);
+            return fixer.handleDifference(difference);
+        });
+        return differences;
     }
 
     private static CellRow createRow(int id, int a, int b) {

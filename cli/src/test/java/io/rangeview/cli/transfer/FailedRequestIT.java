@@ -1,0 +1,189 @@
+package io.rangeview.cli.transfer;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.DriverTimeoutException;
+import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.Statement;
+import io.rangeview.cli.client.CqlSessions;
+import io.rangeview.cli.fixture.ProcessCluster;
+import io.rangeview.schema.Values;
+import io.rangeview.testing.ExpectedFailure;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+
+/** Observes, fails and delays the requests of the transfer's writers to one node process. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class FailedRequestIT {
+    private static final List<ByteBuffer> KEY = List.of(ByteBuffer.wrap(Values.encodeInt(1)));
+
+    private ProcessCluster cluster;
+    private CqlSession session;
+
+    @BeforeAll
+    void startCluster() throws Exception {
+        cluster = ProcessCluster.startCluster("failed-request", 1, 2);
+        session = CqlSessions.openSession(
+                List.of(cluster.getNode(1).getCqlAddress()), null, ProcessCluster.TIMEOUT, null);
+        session.execute("CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy'}");
+    }
+
+    @AfterAll
+    void stopCluster() throws IOException {
+        if (session != null) {
+            session.close();
+        }
+        cluster.close();
+    }
+
+    @Test
+    void attemptThatArrivesAfterItsRetryAddsNoListElement() {
+        session.execute(importRouteWithRetry());
+
+        assertThat(readRows("SELECT stops FROM k.routes")).containsExactly("[stops:[1,1,2]]");
+    }
+
+    @Test
+    @ExpectedFailure(message = "[list after the delayed attempt]")
+    void attemptThatArrivesAfterARemovalAddsNoListElement() {
+        Statement<?> delayedAttempt = importRouteWithRetry();
+
+        session.execute("UPDATE k.routes SET stops -= [2] WHERE id = 1");
+        session.execute(delayedAttempt);
+
+        assertThat(readRows("SELECT stops FROM k.routes"))
+                .as("list after the delayed attempt")
+                .containsExactly("[stops:[1,1]]");
+    }
+
+    @Test
+    @ExpectedFailure(message = "[list after the first fix]")
+    void fixKeepsAConcurrentListRemoval() {
+        session.execute("CREATE TABLE k.tours (id int PRIMARY KEY, stops list<int>)");
+        TableLayout table = TableLayout.loadLayout(session, "k", "tours").withWriteTimeColumns();
+        session.execute("UPDATE k.tours SET stops = [1, 2, 3] WHERE id = 1");
+        CellRow sourceRow = readCells(table);
+        session.execute("UPDATE k.tours SET stops -= [3] WHERE id = 1");
+        var rows = new RowVerifier.RowPair(Instant.now(), sourceRow, readCells(table));
+
+        session.execute("UPDATE k.tours SET stops -= [2] WHERE id = 1");
+        fixValueColumn(interceptRequests(_ -> false), table, rows);
+
+        assertThat(readRows("SELECT stops FROM k.tours"))
+                .as("list after the first fix")
+                .containsExactly("[stops:[1,3]]");
+    }
+
+    /** Imports the list {@code [1, 1, 2]}, and returns the first attempt, which has not been sent. */
+    private Statement<?> importRouteWithRetry() {
+        session.execute("CREATE TABLE IF NOT EXISTS k.routes (id int PRIMARY KEY, stops list<int>)");
+        session.execute("INSERT INTO k.routes (id, stops) VALUES (1, [1, 1, 2])");
+        TableLayout table = TableLayout.loadLayout(session, "k", "routes").withWriteTimeColumns();
+        CellRow row = readCells(table);
+        session.execute("TRUNCATE k.routes");
+        var delayedAttempt = new AtomicReference<Statement<?>>();
+        RetryingSession target = interceptRequests(request -> delayedAttempt.compareAndSet(null, request));
+
+        new CellWriter(target, table, true, new WriteBatcher(target, 1))
+                .mergeRow(row, CellBinder.UNKNOWN_READ_MICROS)
+                .join();
+        return requireNonNull(delayedAttempt.get());
+    }
+
+    @Test
+    void noRequestOfAFixLeavesTheColumnDeleted() {
+        session.execute("CREATE TABLE k.scans (id int PRIMARY KEY, depots set<int>)");
+        TableLayout table = TableLayout.loadLayout(session, "k", "scans").withWriteTimeColumns();
+        session.execute("UPDATE k.scans SET depots = {1, 2} WHERE id = 1");
+        CellRow sourceRow = readCells(table);
+        session.execute("UPDATE k.scans SET depots = depots - {2} WHERE id = 1");
+        var rows = new RowVerifier.RowPair(Instant.now(), sourceRow, readCells(table));
+        List<List<String>> statesBeforeRequests = new ArrayList<>();
+        RetryingSession target = interceptRequests(_ -> {
+            statesBeforeRequests.add(readRows("SELECT depots FROM k.scans"));
+            return false;
+        });
+
+        fixValueColumn(target, table, rows);
+
+        assertThat(statesBeforeRequests).containsOnly(List.of("[depots:{1}]"));
+        assertThat(readRows("SELECT depots FROM k.scans")).containsExactly("[depots:{1,2}]");
+    }
+
+    @Test
+    void fixFromASourceWithoutMarkersKeepsTheMarkerOfTheTarget() {
+        session.execute("CREATE TABLE k.notes (id int PRIMARY KEY, note int) WITH default_time_to_live = 9000");
+        session.execute("INSERT INTO k.notes (id, note) VALUES (1, 1) USING TTL 0");
+        TableLayout table = TableLayout.loadLayout(session, "k", "notes").withWriteTimeColumns();
+        var rows = new RowVerifier.RowPair(Instant.now(), new CellRow(KEY, Map.of()), readCells(table));
+
+        fixValueColumn(interceptRequests(_ -> false), table, rows);
+
+        assertThat(readRows("SELECT note, row_ttl() AS t FROM k.notes")).containsExactly("[note:NULL, t:NULL]");
+    }
+
+    @Test
+    void retryShortensTtlsByTheOutage() {
+        session.execute("CREATE TABLE k.holds (id int PRIMARY KEY, brief int, lasting int)");
+        TableLayout table = TableLayout.loadLayout(session, "k", "holds").withExpiryColumns();
+        for (int columnIndex = 1; columnIndex <= 2; columnIndex++) {
+            var nowSeconds = new AtomicLong(0);
+            RetryingSession target = interceptRequests(_ -> nowSeconds.compareAndSet(0, 4000));
+            var row = new InputRow(1, table.columns().size());
+            row.setValue(0, Values.encodeInt(1));
+            row.setValue(columnIndex, Values.encodeInt(7));
+            row.setValue(columnIndex + 2, Values.encodeBigint(columnIndex == 1 ? 3000 : 9500));
+
+            new RowInserter(target, table, new WriteBatcher(target, 1), () -> Instant.ofEpochSecond(nowSeconds.get()))
+                    .writeRow(row)
+                    .join();
+        }
+
+        assertThat(readRows("SELECT brief, ttl(lasting) / 1000 AS t FROM k.holds"))
+                .containsExactly("[brief:NULL, t:5]");
+    }
+
+    /** A request that matches {@code isTimedOut} is not sent. */
+    private RetryingSession interceptRequests(Predicate<Statement<?>> isTimedOut) {
+        InvocationHandler handler = (_, method, arguments) ->
+                method.getName().equals("executeAsync") && isTimedOut.test((Statement<?>) arguments[0])
+                        ? CompletableFuture.failedFuture(new DriverTimeoutException("injected"))
+                        : method.invoke(session, arguments);
+        Object proxy = Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {CqlSession.class}, handler);
+        return new RetryingSession((CqlSession) proxy, ProcessCluster.TIMEOUT);
+    }
+
+    private static void fixValueColumn(RetryingSession target, TableLayout table, RowVerifier.RowPair rows) {
+        new RowFixer(target, table, true).fixRow(new RowVerifier.Difference(KEY, rows, new TreeSet<>(Set.of(1)), true));
+    }
+
+    private CellRow readCells(TableLayout table) {
+        return new CellReader(new RetryingSession(session, Duration.ZERO), table)
+                .readRow(KEY)
+                .join()
+                .orElseThrow();
+    }
+
+    private List<String> readRows(String query) {
+        return session.execute(query).map(Row::getFormattedContents).all();
+    }
+}
