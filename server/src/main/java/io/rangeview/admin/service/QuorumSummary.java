@@ -84,7 +84,7 @@ final class QuorumSummary {
                 "the log of " + nodes
                         + " names a table with damaged rows, which no running replica can replace. Start the other"
                         + " replicas; or drop or truncate the table; or, to continue with the rows that are left, run '"
-                        + wait.command() + " " + nodes + "'";
+                        + wait.command() + " " + nodes + " --ranges N-N' for each range N";
             case SOLE_VOTER ->
                 "waiting because " + nodes
                         + " is the only voter, and its data directory may be a copy from before other"
