@@ -72,6 +72,26 @@ class StoredDataIT {
 
     @ParameterizedTest
     @ValueSource(strings = "format-3")
+    void continuesTheRecordedBackup(String fixtureName) throws Exception {
+        Path archive = RESOURCE_DIRECTORY.resolve(fixtureName + ".tar.gz");
+        try (var lockChannel = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                var _ = lockChannel.lock();
+                var cluster = ProcessCluster.startFromArchive("continued-backup", archive, true)) {
+            Path location = cluster.getDirectory().resolve("backup").toAbsolutePath();
+
+            assertThat(runAsAdmin(cluster, "backup", "--to", location)
+                            .assertSuccess()
+                            .output())
+                    .contains("Backup 00000003-");
+
+            runAsAdmin(cluster, "shell", "-e", "DROP KEYSPACE k").assertSuccess();
+            runAsAdmin(cluster, "restore", "--from", location).assertSuccess();
+            assertRecordedAnswers(cluster);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = "format-3")
     void finishesAnInterruptedDeleteAndInterruptedBatches(String fixtureName) throws Exception {
         Path archive = RESOURCE_DIRECTORY.resolve(fixtureName + "-interrupted.tar.gz");
         try (var lockChannel = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE);

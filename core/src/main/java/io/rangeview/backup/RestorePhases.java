@@ -3,12 +3,10 @@ package io.rangeview.backup;
 import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.BackupFile;
 import io.rangeview.backup.format.Manifest;
-import io.rangeview.backup.task.Steps;
 import io.rangeview.backup.task.Task;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.JobKind;
-import io.rangeview.cluster.role.Role;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import java.util.List;
@@ -24,7 +22,8 @@ import java.util.function.UnaryOperator;
  * <pre>
  * 0  reads and checks the whole backup, and changes nothing
  * 1  adds staged tables, which clients cannot see, and fills them
- * 2  publishes the tables in one schema change, adds the roles, and waits until the views are built
+ * 2  publishes the tables and the roles in one command, which also ends the phase
+ * 3  waits until all ranges have the tables, and the views are built
  * </pre>
  *
  * The metadata drops the staged tables if the job fails or is cancelled.
@@ -43,7 +42,8 @@ record RestorePhases(Driver driver) {
                     return switch (driver.job().phase()) {
                         case 0 -> verifyRanges(manifest, plan);
                         case 1 -> loadRanges(manifest, plan);
-                        default -> publishTables(manifest, plan);
+                        case 2 -> driver.steps().repeatStep(() -> publishTables(manifest, plan));
+                        default -> awaitViews(plan);
                     };
                 });
     }
@@ -60,8 +60,7 @@ record RestorePhases(Driver driver) {
                     plan.checkConflicts(schema);
                     return plan.stageTables(schema, driver.job().id());
                 })
-                .thenCompose(
-                        _ -> driver.steps().awaitResult(driver.getDatabase().refreshMetadata()))
+                .thenCompose(_ -> refreshMetadata())
                 .thenCompose(metadata -> {
                     Schema schema = metadata.schema();
                     Map<Integer, Integer> tableIds =
@@ -76,33 +75,39 @@ record RestorePhases(Driver driver) {
                 });
     }
 
+    /** Yields whether a concurrent schema change requires another attempt. */
     private CompletableFuture<Boolean> publishTables(Manifest manifest, RestorePlan plan) {
-        return changeSchema(schema -> plan.publishTables(schema, driver.job().id()))
-                .thenCompose(_ -> createRoles(manifest))
+        return refreshMetadata().thenCompose(metadata -> {
+            long oldVersion = metadata.schema().version();
+            Schema schema = plan.publishTables(metadata.schema(), driver.job().id());
+            if (schema.version() == oldVersion) {
+                return CompletableFuture.completedFuture(false);
+            }
+            var command = new MetadataCommand.PublishRestore(
+                    driver.job().id(),
+                    new MetadataCommand.UpdateSchema(oldVersion, schema),
+                    driver.getOptions().table() == null ? manifest.roles() : List.of());
+            return driver.steps()
+                    .awaitResult(driver.getDatabase().submitRoleCommand(command))
+                    .thenCompose(result -> refreshMetadata().thenApply(newMetadata -> {
+                        if (!result.isAccepted() && newMetadata.schema().version() == oldVersion) {
+                            throw BackupException.createInvalid(result.message());
+                        }
+                        return !result.isAccepted();
+                    }));
+        });
+    }
+
+    private CompletableFuture<Boolean> awaitViews(RestorePlan plan) {
+        return driver.steps()
+                .awaitResult(driver.getDatabase().awaitSchemaInAllRanges())
                 .thenCompose(_ -> driver.steps()
                         .repeatStep(() ->
                                 driver.steps().awaitDelay(BUILD_POLL_NANOS).thenApply(_ -> isBuilding(plan))));
     }
 
-    /** An existing role keeps its password and grants, so a restore locks nobody out. */
-    private CompletableFuture<?> createRoles(Manifest manifest) {
-        return driver.steps()
-                .awaitResult(Steps.collectResults(manifest.roles().stream()
-                        .filter(role -> driver.getOptions().table() == null
-                                && driver.getMetadata().findRole(role.name()) == null)
-                        .map(this::createRole)
-                        .toList()));
-    }
-
-    private CompletableFuture<Void> createRole(Role role) {
-        return driver.getDatabase()
-                .submitRoleCommand(new MetadataCommand.CreateRole(role))
-                .thenCompose(result -> driver.getDatabase().refreshMetadata().thenAccept(metadata -> {
-                    if (!result.isAccepted() && metadata.findRole(role.name()) == null) {
-                        throw BackupException.createInvalid(
-                                "the tables are restored, but role " + role.name() + " is not: " + result.message());
-                    }
-                }));
+    private CompletableFuture<ClusterMetadata> refreshMetadata() {
+        return driver.steps().awaitResult(driver.getDatabase().refreshMetadata());
     }
 
     private boolean isBuilding(RestorePlan plan) {

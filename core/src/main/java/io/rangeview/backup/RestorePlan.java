@@ -81,7 +81,7 @@ public final class RestorePlan {
         return tableIds;
     }
 
-    /** Returns {@code schema} if an earlier call has published the tables. */
+    /** Returns {@code schema} if the tables are published already, or the job has ended. */
     Schema publishTables(Schema schema, long jobId) {
         Map<Integer, Integer> stagedIds = findStagedTableIds(schema, jobId);
         if (stagedIds.size() != sourceTables.size()) {

@@ -18,6 +18,7 @@ public sealed interface MetadataCommand
                 MetadataCommand.RunStatement,
                 MetadataCommand.RunAsRole,
                 MetadataCommand.UpdateSchema,
+                MetadataCommand.PublishRestore,
                 MetadataCommand.RemoveNode,
                 MetadataCommand.OverrideRange,
                 MetadataCommand.StartJob,
@@ -46,6 +47,9 @@ public sealed interface MetadataCommand
      * returns the id of the last.
      */
     record UpdateSchema(long expectedVersion, Schema schema) implements MetadataCommand {}
+
+    /** Applies {@code update}, creates those of {@code roles} that do not exist, and ends the phase of the restore, all or none. */
+    record PublishRestore(long jobId, UpdateSchema update, List<Role> roles) implements MetadataCommand {}
 
     /** Moves a live or dead member's replicas to the others, then removes it. */
     record RemoveNode(long nodeId) implements MetadataCommand {}

@@ -11,10 +11,10 @@ public enum JobKind {
     /** Phase 0 copies the ranges, and phase 1 adds their changes up to one instant. */
     BACKUP(2),
     /**
-     * Phase 0 checks a backup, and ends a dry run. Phase 1 loads its rows, and phase 2 publishes its tables and builds their
-     * views.
+     * Phase 0 checks a backup, and ends a dry run. Phase 1 loads its rows, phase 2 publishes its tables and roles, and phase
+     * 3 waits for their views.
      */
-    RESTORE(3);
+    RESTORE(4);
 
     private final int phaseCount;
 

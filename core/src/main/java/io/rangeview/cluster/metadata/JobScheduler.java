@@ -130,8 +130,12 @@ record JobScheduler(MetadataDraft draft) {
                 .isPresent();
     }
 
-    private void endPhase(Job job) {
-        if (job.phase() + 1 == job.getPhaseCount()) {
+    void endPhase(Job job) {
+        // In logs of format 1, a restore waits for its views in the phase that publishes its tables.
+        boolean endsOldRestore = draft.formatVersion == 1
+                && job.getKind() == JobKind.RESTORE
+                && job.phase() == RestoreTransitions.PUBLISH_PHASE;
+        if (job.phase() + 1 == job.getPhaseCount() || endsOldRestore) {
             endJob(job, JobState.DONE, null);
             return;
         }

@@ -22,6 +22,7 @@ import io.rangeview.cluster.MetadataCommand.CreateRole;
 import io.rangeview.cluster.MetadataCommand.DropRole;
 import io.rangeview.cluster.MetadataCommand.GrantPermission;
 import io.rangeview.cluster.MetadataCommand.OverrideRange;
+import io.rangeview.cluster.MetadataCommand.PublishRestore;
 import io.rangeview.cluster.MetadataCommand.RemoveNode;
 import io.rangeview.cluster.MetadataCommand.ReportBaseDrift;
 import io.rangeview.cluster.MetadataCommand.ReportDriftedReplica;
@@ -139,6 +140,7 @@ record MetadataState(
             case ReorderSlots reorder -> ranges.reorderSlots(reorder);
             case OverrideRange override -> ranges.overrideRange(override);
             case UpdateSchema update -> jobs.updateSchema(update);
+            case PublishRestore publish -> new RestoreTransitions(draft).publishRestore(publish);
             case StartJob start -> jobs.startOperatorJob(start.specification());
             case SetJobState change -> jobs.setJobState(change.jobId(), change.state());
             case ReportJobProgress report -> jobs.recordProgress(report);

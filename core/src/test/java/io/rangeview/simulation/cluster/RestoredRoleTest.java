@@ -16,7 +16,6 @@ import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.schema.Schema;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,7 +40,6 @@ final class RestoredRoleTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[roles after the restore]")
     void roleThatIsDroppedDuringTheViewBuildStaysDropped() {
         cluster.getMachines()
                 .forEach(machine -> machine.callNode(node -> {
@@ -63,13 +61,11 @@ final class RestoredRoleTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[roles after the cancellation]")
     void cancellationBeforeTheTablesAppearLeavesNoRole() {
-        // The cancellation commits while the last phase reads the manifest, and before the job's next tick.
+        // The cancellation commits while phase 2 reads the manifest, and before the job's next tick.
         cluster.getCluster().getBackupStorage().setLatency(Duration.ofMillis(40));
         long jobId = startJob(cluster, JobKind.RESTORE, WHOLE_BACKUP);
-        cluster.waitUntil(
-                "the last phase is committed", () -> findJob(cluster, jobId).phase() == 2);
+        cluster.waitUntil("phase 2 is committed", () -> findJob(cluster, jobId).phase() == 2);
         MemoryBackupStorage storage = cluster.getCluster().getBackupStorage();
         storage.takeReadFileNames();
         cluster.waitUntil(
