@@ -33,6 +33,7 @@ import io.rangeview.transport.netty.InternodeServer;
 import io.rangeview.transport.netty.TransportOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -128,6 +129,8 @@ final class NodeInstance {
                 identity.nodeId(), clusterIdentity.shardCount(), SocketProvider.selectFastest(), failStop);
         openResources.push(() -> shutDownRuntime(runtime));
         InternodeServer internodeServer = bindInternodeServer(runtime, security);
+        checkPortIsFree("admin_port", configuration.adminPort());
+        checkPortIsFree("cql_port", configuration.cqlPort());
 
         NodeEnvironment environment = new NodeEnvironmentFactory(configuration, clusterIdentity, directory, diskMeter)
                 .createEnvironment(identity, origin, runtime.getShards(), internodeServer.getTransports(), storage);
@@ -222,6 +225,16 @@ final class NodeInstance {
             throw createBindFailure("internode_port", address, exception);
         }
         return server;
+    }
+
+    /** Fails before the node joins the cluster. The socket does not listen, so no client connects to it. */
+    private void checkPortIsFree(String key, int port) {
+        try (Socket socket = new Socket()) {
+            socket.setReuseAddress(true);
+            socket.bind(getAddress(port));
+        } catch (IOException exception) {
+            throw createBindFailure(key, getAddress(port), exception);
+        }
     }
 
     private AdminServer startAdminServer(AdministeredNodeAdapter adapter, @Nullable NodeSecurity security) {

@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The duties of the metadata group's leader: it proposes forwarded batches, maintains the group's membership and runs
- * the {@link Planner}. It does nothing on other nodes. Not thread-safe.
+ * the {@link Planner}. Other voters only time failures, so that an election restarts no timeout.
+ * Not thread-safe.
  */
 final class MetadataLeader {
     private static final Logger LOGGER = LoggerFactory.getLogger(MetadataLeader.class);
@@ -115,22 +116,27 @@ final class MetadataLeader {
     void performDuties() {
         RaftGroup group = replica.getGroup();
         MetadataSnapshot applied = replica.getApplied();
-        // Until it has applied an entry of its own term, a leader's state may be stale.
-        if (group == null
-                || applied == null
-                || !group.isLeader()
-                || applied.position().term() != group.getTerm()) {
+        if (group == null || applied == null) {
             return;
         }
-        if (observedTerm != group.getTerm() || runtime.getNowNanos() - observedAtNanos > MAX_OBSERVATION_GAP_NANOS) {
-            observedTerm = group.getTerm();
+        if (!group.isLeader() && !group.getMembership().isVoter(runtime.nodeId())) {
             failureDetector.resetTimers();
+            return;
+        }
+        long gapNanos = runtime.getNowNanos() - observedAtNanos;
+        if (observedTerm != group.getTerm() || gapNanos > MAX_OBSERVATION_GAP_NANOS) {
+            observedTerm = group.getTerm();
+            failureDetector.postponeTimeouts(gapNanos, runtime.getNowNanos());
             lastTrigger = null;
         }
         observedAtNanos = runtime.getNowNanos();
         ClusterMetadata metadata = applied.getMetadata();
         ClusterHealth health = failureDetector.observeMembers(
                 metadata.members(), transport::isReachable, diskUsages, runtime.getNowNanos());
+        // Until it has applied an entry of its own term, a leader's state may be stale.
+        if (!group.isLeader() || applied.position().term() != group.getTerm()) {
+            return;
+        }
         nodeFailures = failureDetector.listFailures(runtime.getNowNanos());
         if (isPlanning) {
             return;

@@ -23,11 +23,17 @@ import java.util.function.LongPredicate;
 public final class FailureDetector {
     private static final int OUTAGE_DIVISOR = 5;
 
+    /** Long enough to connect to a member that is running. */
+    private static final long RECONNECT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final long timeoutNanos;
     private final Map<Long, Long> downSinceNanos = new TreeMap<>();
 
-    /** Like {@code downSinceNanos}, but restarted by an outage, so that the last node to return is not dead at once. */
+    /** Like {@code downSinceNanos}, but restarted by a long outage, so that the last node to return is not dead at once. */
     private final Map<Long, Long> isolatedSinceNanos = new TreeMap<>();
+
+    /** When each member of {@code isolatedSinceNanos} became part of the current outage. */
+    private final Map<Long, Long> outageSinceNanos = new TreeMap<>();
 
     public FailureDetector(Duration nodeDownTimeout) {
         timeoutNanos = nodeDownTimeout.toNanos();
@@ -37,6 +43,16 @@ public final class FailureDetector {
     public void resetTimers() {
         downSinceNanos.clear();
         isolatedSinceNanos.clear();
+        outageSinceNanos.clear();
+    }
+
+    /** Leaves the last {@code unobservedNanos} out of all timers, and lets none expire before a reconnect is possible. */
+    public void postponeTimeouts(long unobservedNanos, long nowNanos) {
+        long maxElapsedNanos = Math.max(0, timeoutNanos - RECONNECT_NANOS);
+        for (Map<Long, Long> timers : List.of(downSinceNanos, isolatedSinceNanos)) {
+            timers.replaceAll((_, sinceNanos) ->
+                    nowNanos - Math.clamp(nowNanos - sinceNanos - unobservedNanos, 0, maxElapsedNanos));
+        }
     }
 
     /** Records one observation of {@code members} and returns their health. */
@@ -52,7 +68,7 @@ public final class FailureDetector {
         downSinceNanos.keySet().retainAll(downDurations.keySet());
 
         List<Long> isolatedIds = listIsolatedFailures(members, downDurations.keySet());
-        isolatedSinceNanos.keySet().retainAll(isolatedIds);
+        updateOutages(isolatedIds, nowNanos);
         List<Long> deadNodeIds = new ArrayList<>();
         for (long nodeId : isolatedIds) {
             if (nowNanos - isolatedSinceNanos.computeIfAbsent(nodeId, _ -> nowNanos) >= timeoutNanos) {
@@ -62,11 +78,24 @@ public final class FailureDetector {
         return new ClusterHealth(downDurations, deadNodeIds, new TreeMap<>(diskUsages));
     }
 
+    /** In a small cluster, a pause or restart of a second node is an outage. One that short restarts no timeout. */
+    private void updateOutages(List<Long> isolatedIds, long nowNanos) {
+        long maxOutageNanos = Math.max(RECONNECT_NANOS, timeoutNanos / 10);
+        isolatedSinceNanos
+                .keySet()
+                .removeIf(nodeId -> !downSinceNanos.containsKey(nodeId)
+                        || nowNanos - outageSinceNanos.getOrDefault(nodeId, nowNanos) > maxOutageNanos);
+        isolatedSinceNanos.keySet().forEach(nodeId -> outageSinceNanos.putIfAbsent(nodeId, nowNanos));
+        outageSinceNanos
+                .keySet()
+                .removeIf(nodeId -> !isolatedSinceNanos.containsKey(nodeId) || isolatedIds.contains(nodeId));
+    }
+
     /** Returns the members that were unreachable in the last observation. */
     public List<NodeFailure> listFailures(long nowNanos) {
         List<NodeFailure> failures = new ArrayList<>();
         downSinceNanos.forEach((nodeId, sinceNanos) -> {
-            Long timeoutStartNanos = isolatedSinceNanos.get(nodeId);
+            Long timeoutStartNanos = outageSinceNanos.containsKey(nodeId) ? null : isolatedSinceNanos.get(nodeId);
             Long remainingMillis = timeoutStartNanos == null
                     ? null
                     : TimeUnit.NANOSECONDS.toMillis(Math.max(0, timeoutNanos - (nowNanos - timeoutStartNanos)));

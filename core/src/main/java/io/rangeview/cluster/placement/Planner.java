@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Computes the next commands of the metadata leader. It keeps no state, so a new leader continues from the metadata
@@ -84,7 +85,7 @@ public record Planner(Duration nodeDownTimeout, int maxMovesPerReceiver) {
         return movePlanner.planMoves().isEmpty() && !movePlanner.hasMoves();
     }
 
-    private static List<MetadataCommand> planNodeChanges(
+    private List<MetadataCommand> planNodeChanges(
             ClusterMetadata metadata, ClusterHealth health, List<Long> metadataVoters) {
         List<MetadataCommand> commands = new ArrayList<>();
         for (Member member : metadata.members()) {
@@ -93,7 +94,13 @@ public record Planner(Duration nodeDownTimeout, int maxMovesPerReceiver) {
             }
         }
         int spareNodeCount = metadata.countActiveMembers() - metadata.getRequiredNodeCount();
-        health.deadNodeIds().stream()
+        // An outage delays only the copying of a share, and a member without one still counts in majorities.
+        Stream<Long> emptyDeadNodeIds = metadata.members().stream()
+                .filter(Member::isActive)
+                .map(Member::getId)
+                .filter(nodeId -> health.isDownFor(nodeId, nodeDownTimeout) && !metadata.hasRangesOn(nodeId));
+        Stream.concat(emptyDeadNodeIds, health.deadNodeIds().stream())
+                .distinct()
                 .limit(Math.max(0, spareNodeCount))
                 .forEach(nodeId -> commands.add(new MarkNodeDown(nodeId)));
         return commands;
