@@ -72,6 +72,23 @@ class CopiedClusterTest {
     }
 
     @Test
+    void cloneThatWasCreatedOnAnOutdatedNodeRefusesNodesThatKnowMoreMembers() throws Exception {
+        original = EmbeddedCluster.startCluster(root.resolve("original"), 3, Map.of());
+        resources.add(original);
+        original.stopNode(3);
+        original.startNode(4);
+        original.waitUntil(() -> original.getClient(4).describeNode().serving());
+        List.of(1, 2, 4).forEach(original::stopNode);
+        copy = original.copyTo(root.resolve("copy"));
+        Files.move(getConfiguration(1).clusterDirectory(), root.resolve("unused"));
+
+        cloneNode(getConfiguration(3));
+
+        assertThatThrownBy(() -> cloneNode(getConfiguration(4)))
+                .hasMessageContaining("did not know the original's node " + original.getAddress(4));
+    }
+
+    @Test
     void wholeClusterMovesToNewAddresses() throws Exception {
         copyCluster(3);
         for (int number : NODE_NUMBERS) {

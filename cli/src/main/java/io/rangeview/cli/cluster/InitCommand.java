@@ -7,6 +7,7 @@ import io.rangeview.server.config.ConfigurationFile;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.ClusterDirectory;
 import io.rangeview.server.directory.ClusterSettings;
+import io.rangeview.server.directory.DataDirectory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -58,6 +59,10 @@ public final class InitCommand extends BaseCommand {
                 : ConfigurationFile.writeSettings(configurationFile, Map.of("address", "127.0.0.1"));
         ClusterIdentity identity = new ClusterDirectory(configuration.clusterDirectory())
                 .initializeCluster(settings, configuration.dataDirectory());
+        // Without an address, each copy of the directory would found a cluster with the same ids.
+        try (DataDirectory directory = DataDirectory.lockDirectory(configuration.dataDirectory())) {
+            directory.recordLocation(identity.clusterId(), configuration.getInternodeAddress());
+        }
         getOutput()
                 .printf(
                         "Created cluster %s (%s) with %d ranges. It serves once its node count reaches %d (--nodes).%n",

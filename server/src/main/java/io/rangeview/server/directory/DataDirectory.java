@@ -113,10 +113,10 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
-    /** Returns whether the files were copied since {@code identity} recorded its location. */
+    /** Returns whether the files of a started node were copied since {@code identity} recorded its location. */
     public boolean isCopied(NodeIdentity identity) {
         NodeLocation location = identity.location();
-        return location != null && location.directoryBirthMillis() != readBirthMillis();
+        return identity.hasStarted() && location != null && location.directoryBirthMillis() != readBirthMillis();
     }
 
     /** Returns the stored identity, of whichever cluster and format version. */

@@ -34,7 +34,8 @@ public final class NodeCloner {
         if (!cluster.isInitialized()) {
             OriginalCluster original = new OriginalCluster(
                     storedClusterId,
-                    metadata.members().stream().map(Member::info).toList());
+                    metadata.members().stream().map(Member::info).toList(),
+                    metadata.version());
             original.checkIsNotReferencedBy(configuration);
             cluster.initializeClone(createCloneIdentity(metadata.identity()), original);
         }
@@ -45,6 +46,7 @@ public final class NodeCloner {
                     + " copy, name a directory that does not exist yet; on the others, a copy of that directory");
         }
         original.checkIsNotReferencedBy(configuration);
+        original.checkListsMembersOf(metadata);
         ClusterIdentity identity = cluster.readIdentity();
         MetadataRecovery.replaceIdentity(metadataFile, identity);
         directory.recordLocation(identity.clusterId(), configuration.getInternodeAddress());
