@@ -85,6 +85,21 @@ public record ClusterMetadata(
         return (int) members.stream().filter(Member::isActive).count();
     }
 
+    /** Returns the number of active members that are not {@linkplain Member#isJoining joining}. */
+    public int countJoinedMembers() {
+        return (int) members.stream()
+                .filter(member -> member.isActive() && !member.isJoining())
+                .count();
+    }
+
+    /**
+     * Returns whether a range with one voter may acknowledge writes. That is so in a cluster of one joined member, and
+     * after all ranges were overridden, until a move to a second node starts.
+     */
+    public boolean acceptsSingleCopy() {
+        return members.size() <= 1 || countJoinedMembers() <= 1 || getRequiredNodeCount() == 1;
+    }
+
     /** Returns whether the cluster is so large that {@link Transport#sendDeferrable} delays messages. */
     public boolean defersMessages() {
         return members.size() - 1 > Transport.MAX_PEER_COUNT_WITHOUT_DEFERRAL;

@@ -7,16 +7,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number counts from 1 in joining order and is never reused
  * @param leaveCause null while {@code state} is {@code ACTIVE}
- * @param wasUnreachableAtRemoval an operator removed it while it was unreachable, and it has not returned since
+ * @param wasUnreachableAtRemoval an operator removed it while it was unreachable, and it has not returned  since
+ * @param isJoining it joined while a range had fewer than three replicas, and not every range has gained one since. It
+ *     does not count toward the copies that a write needs
  */
 public record Member(
         NodeInfo info,
         int number,
         MemberState state,
         @Nullable LeaveCause leaveCause,
-        boolean wasUnreachableAtRemoval) {
+        boolean wasUnreachableAtRemoval,
+        boolean isJoining) {
     public Member(NodeInfo info, int number, MemberState state) {
-        this(info, number, state, state == MemberState.ACTIVE ? null : LeaveCause.OPERATOR, false);
+        this(info, number, state, state == MemberState.ACTIVE ? null : LeaveCause.OPERATOR, false, false);
     }
 
     public long getId() {
@@ -29,12 +32,17 @@ public record Member(
 
     /** Returns this member as leaving, or as active if {@code cause} is null. */
     public Member withLeaveCause(@Nullable LeaveCause cause) {
-        return new Member(info, number, cause == null ? MemberState.ACTIVE : MemberState.LEAVING, cause, false);
+        return new Member(
+                info, number, cause == null ? MemberState.ACTIVE : MemberState.LEAVING, cause, false, isJoining);
     }
 
     /** Returns this member as removed by an operator. */
     public Member withRemoval(boolean isUnreachable) {
-        return new Member(info, number, MemberState.LEAVING, LeaveCause.OPERATOR, isUnreachable);
+        return new Member(info, number, MemberState.LEAVING, LeaveCause.OPERATOR, isUnreachable, isJoining);
+    }
+
+    public Member withJoining(boolean newIsJoining) {
+        return new Member(info, number, state, leaveCause, wasUnreachableAtRemoval, newIsJoining);
     }
 
     /** Returns whether another node has taken its address, or an operator has given it up. */

@@ -298,7 +298,7 @@ final class Shard {
         var cleanupSteps = new StepScheduler(runtime.loop(), maintenanceBudget, MaintenancePriority.SCRUB, loads);
         return new ProposerEnvironment(
                 runtime,
-                () -> metadata.schema(),
+                () -> metadata,
                 loads,
                 new ProposalQuota(queueBytes),
                 shared.partSender(),

@@ -92,8 +92,8 @@ public final class AdminClient {
     }
 
     /** Starts to move a node's share to the others. It has ended when {@link #getStatus} no longer lists the node. */
-    public void removeNode(String address) {
-        sendRequest("POST", "/v1/nodes/" + address + "/remove", Map.of(), MessageResponse.class);
+    public RemovalResponse removeNode(String address) {
+        return sendRequest("POST", "/v1/nodes/" + address + "/remove", Map.of(), RemovalResponse.class);
     }
 
     /** May lose acknowledged writes if a running node was restored from an old copy of its disk. */

@@ -41,7 +41,8 @@ public record ClusterStatus(
      * One member of the cluster.
      *
      * @param address the IP address, followed by the internode port unless that is 7000. It names the node everywhere
-     * @param state {@code ACTIVE}, or {@code LEAVING} while its share is being moved away
+     * @param state {@code ACTIVE}; {@code JOINING} until every range has the replica that this node adds to a cluster of
+     *     fewer than three; or {@code LEAVING} while its share is being moved away
      * @param live whether it answered this status request
      * @param replicaCount the ranges that the metadata assigns to it
      * @param leaderCount the ranges that it leads
@@ -60,13 +61,19 @@ public record ClusterStatus(
             int leaderCount,
             long diskBytes,
             long freeDiskBytes,
-            @Nullable String version) {}
+            @Nullable String version) {
+        /** Returns {@link #address} without the internode port. */
+        public String getIpAddress() {
+            return address.replaceFirst("^(?:([0-9.]+)|\\[(.+)]):\\d+$", "$1$2");
+        }
+    }
 
     /**
      * One range.
      *
      * @param replicas node addresses in slot order
-     * @param liveReplicas the replicas on live nodes. A node with a new disk is not the replica that had its address
+     * @param liveReplicas the replicas on live nodes. A node with a new disk is not the replica that had its address.
+     *     In a range without a leader, the highest applied index is first
      * @param restoringReplicas the live replicas that are drifted or are copying a snapshot
      * @param readyReplicaCount the replicas that are on live nodes and serve
      * @param leader a node address, or empty if the range has no leader

@@ -4,7 +4,6 @@ import io.rangeview.admin.AdminClient;
 import io.rangeview.admin.AdminException;
 import io.rangeview.admin.ClientCredentials;
 import io.rangeview.admin.ClusterStatus;
-import io.rangeview.admin.ClusterStatus.NodeSummary;
 import io.rangeview.admin.JobStatus;
 import io.rangeview.cli.console.Poller;
 import java.io.PrintWriter;
@@ -27,18 +26,19 @@ public final class ClusterClient {
     /** How long a wait without a timeout of its own tolerates that no node answers. */
     private static final Duration UNREACHABLE_TIMEOUT = Duration.ofMinutes(2);
 
-    private final int adminPort;
+    private record AdminEndpoint(String host, int port) {}
+
     private final @Nullable ClientCredentials credentials;
     private final Poller poller;
-    private String currentAddress;
-    private List<String> memberAddresses = List.of();
+    private AdminEndpoint currentEndpoint;
+    private List<AdminEndpoint> memberEndpoints = List.of();
+    private boolean isClusterIdCheckDue;
     private @Nullable String clusterId;
     private long lastResponseNanos = System.nanoTime();
 
     public ClusterClient(
             String address, int adminPort, @Nullable ClientCredentials credentials, PrintWriter progressOutput) {
-        this.currentAddress = address;
-        this.adminPort = adminPort;
+        this.currentEndpoint = new AdminEndpoint(address, adminPort);
         this.credentials = credentials;
         this.poller = new Poller(progressOutput);
     }
@@ -46,23 +46,16 @@ public final class ClusterClient {
     /** Returns the client of a node that has just answered. Use it for requests that must not be repeated. */
     public AdminClient connectToLiveNode() {
         getStatus();
-        return new AdminClient(currentAddress, adminPort, credentials);
+        return createAdminClient();
     }
 
     public ClusterStatus getStatus() {
         ClusterStatus status = readWithFailover(AdminClient::getStatus);
-        // A clone lists its original's addresses until all its nodes have started, so a failover can reach the
-        // original.
-        if (clusterId != null && !clusterId.equals(status.clusterId())) {
-            throw new AdminException(
-                    HttpURLConnection.HTTP_CONFLICT,
-                    "node " + currentAddress + " belongs to cluster " + status.clusterId() + ", expected " + clusterId);
-        }
-        clusterId = status.clusterId();
+        checkClusterId(status);
         if (!status.nodes().isEmpty()) {
-            memberAddresses = status.nodes().stream()
+            memberEndpoints = status.nodes().stream()
                     .sorted(Comparator.comparing(node -> !node.live()))
-                    .map(NodeSummary::address)
+                    .map(node -> new AdminEndpoint(node.getIpAddress(), node.adminPort()))
                     .toList();
         }
         return status;
@@ -87,17 +80,19 @@ public final class ClusterClient {
         return waitForStatus("the cluster is healthy", timeout, ClusterClient::findHealthProblem);
     }
 
-    /** Returns when the node with {@code nodeId} is no longer a member. */
-    public void waitUntilRemoved(long nodeId, Duration timeout) throws InterruptedException {
-        waitForStatus(
+    /** Returns the first status that lists members, but not the one with {@code nodeId}. */
+    public ClusterStatus waitUntilRemoved(long nodeId, Duration timeout) throws InterruptedException {
+        return waitForStatus(
                 "the node is removed",
                 timeout,
-                status -> status.nodes().stream()
-                        .filter(node -> node.id() == nodeId)
-                        .findFirst()
-                        .map(node -> node.replicaCount() == 0
-                                ? node.address() + " holds no replica; waiting for the views of its successors"
-                                : node.address() + " still holds " + node.replicaCount() + " replicas"));
+                status -> status.nodes().isEmpty()
+                        ? findHealthProblem(status)
+                        : status.nodes().stream()
+                                .filter(node -> node.id() == nodeId)
+                                .findFirst()
+                                .map(node -> node.replicaCount() == 0
+                                        ? node.address() + " holds no replica; waiting for the views of its successors"
+                                        : node.address() + " still holds " + node.replicaCount() + " replicas"));
     }
 
     /** Returns the job when it is done, failed or cancelled. */
@@ -143,19 +138,41 @@ public final class ClusterClient {
     }
 
     private <T> T readWithFailover(Function<AdminClient, T> request) {
-        List<String> fallbackAddresses = new ArrayList<>(memberAddresses);
-        fallbackAddresses.remove(currentAddress);
+        List<AdminEndpoint> fallbackEndpoints = new ArrayList<>(memberEndpoints);
+        fallbackEndpoints.remove(currentEndpoint);
         while (true) {
             try {
-                T response = request.apply(new AdminClient(currentAddress, adminPort, credentials));
+                AdminClient client = createAdminClient();
+                if (isClusterIdCheckDue) {
+                    checkClusterId(client.getStatus());
+                    isClusterIdCheckDue = false;
+                }
+                T response = request.apply(client);
                 lastResponseNanos = System.nanoTime();
                 return response;
             } catch (AdminException failure) {
-                if (!failure.isTransient() || fallbackAddresses.isEmpty()) {
+                if (!failure.isTransient() || fallbackEndpoints.isEmpty()) {
                     throw failure;
                 }
-                currentAddress = fallbackAddresses.removeFirst();
+                currentEndpoint = fallbackEndpoints.removeFirst();
+                isClusterIdCheckDue = true;
             }
         }
+    }
+
+    private void checkClusterId(ClusterStatus status) {
+        // A clone lists its original's addresses until all its nodes have started, so a failover can reach the
+        // original.
+        if (clusterId != null && !clusterId.equals(status.clusterId())) {
+            throw new AdminException(
+                    HttpURLConnection.HTTP_CONFLICT,
+                    "node " + currentEndpoint.host() + " belongs to cluster " + status.clusterId() + ", expected "
+                            + clusterId);
+        }
+        clusterId = status.clusterId();
+    }
+
+    private AdminClient createAdminClient() {
+        return new AdminClient(currentEndpoint.host(), currentEndpoint.port(), credentials);
     }
 }

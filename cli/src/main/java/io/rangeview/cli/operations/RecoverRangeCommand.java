@@ -8,10 +8,13 @@ import io.rangeview.cli.command.CommandException;
 import io.rangeview.cli.command.ConnectionArguments;
 import io.rangeview.cli.command.RangeInterval;
 import io.rangeview.cli.console.Poller;
+import io.rangeview.replication.QuorumStatus.WaitCause;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -26,6 +29,8 @@ import picocli.CommandLine.Option;
                     + " only lists the affected ranges and exits 1."
         })
 public final class RecoverRangeCommand extends BaseCommand {
+    private static final Duration SECOND_REPLICA_TIMEOUT = Duration.ofSeconds(20);
+
     @Option(
             names = "--ranges",
             required = true,
@@ -93,12 +98,40 @@ public final class RecoverRangeCommand extends BaseCommand {
         getOutput()
                 .println("Recovered " + recoveries.size()
                         + " ranges. Now run remove-node for each lost node that has not rejoined.");
+        waitForSecondReplicas(client, recoveries);
         return ExitCode.OK;
+    }
+
+    /** The copy of a large range takes long, and the remaining steps of the recovery need not wait for it. */
+    private void waitForSecondReplicas(ClusterClient client, List<Recovery> recoveries) throws InterruptedException {
+        try {
+            client.waitForStatus(
+                    "the ranges have a second replica",
+                    SECOND_REPLICA_TIMEOUT,
+                    status -> findPendingCopies(status, recoveries));
+        } catch (Poller.WaitTimeoutException _) {
+            getOutput()
+                    .println(
+                            "Some ranges still have one replica, and refuse writes until a second node has copied them. Wait for that with 'rangeview status --wait-healthy 3600'.");
+        }
+    }
+
+    private static Optional<String> findPendingCopies(ClusterStatus status, List<Recovery> recoveries) {
+        long liveNodeCount =
+                status.nodes().stream().filter(ClusterStatus.NodeSummary::live).count();
+        long rangeCount = recoveries.stream()
+                .filter(recovery ->
+                        status.ranges().get(recovery.range()).replicas().size() == 1)
+                .count();
+        return liveNodeCount == 1 || rangeCount == 0
+                ? Optional.empty()
+                : Optional.of(rangeCount + " ranges have one replica");
     }
 
     static List<Recovery> planRecoveries(ClusterStatus status, RangeInterval interval) {
         List<Recovery> recoveries = listRanges(status, interval).stream()
-                .flatMap(range -> planRecovery(range).stream())
+                .filter(range -> hasLostMajority(status, range))
+                .map(RecoverRangeCommand::planRecovery)
                 .toList();
         if (recoveries.isEmpty()) {
             throw new CommandException("every range in --ranges has a live majority; use remove-node for a dead node");
@@ -130,18 +163,28 @@ public final class RecoverRangeCommand extends BaseCommand {
         return status.ranges().subList(interval.firstRange(), interval.lastRange() + 1);
     }
 
-    private static Optional<Recovery> planRecovery(RangeSummary range) {
+    /** The target of a move can be a voter before it is one of the range's replicas. */
+    private static boolean hasLostMajority(ClusterStatus status, RangeSummary range) {
+        return 2 * range.liveReplicas().size() <= range.replicas().size()
+                || (!range.moveTarget().isEmpty()
+                        && status.waits().stream()
+                                .anyMatch(wait -> wait.cause() == WaitCause.NO_MAJORITY
+                                        && wait.ranges().contains(range.range())));
+    }
+
+    private static Recovery planRecovery(RangeSummary range) {
         List<String> survivors = range.liveReplicas();
-        if (2 * survivors.size() > range.replicas().size()) {
-            return Optional.empty();
-        }
         if (survivors.isEmpty()) {
             throw new CommandException("range " + range.range() + " has no live replica among " + range.replicas());
         }
-        List<String> lostAddresses = range.replicas().stream()
-                .filter(address -> !survivors.contains(address))
+        String survivor = survivors.stream()
+                .filter(address -> !range.restoringReplicas().contains(address))
+                .findFirst()
+                .orElseGet(survivors::getFirst);
+        List<String> lostAddresses = Stream.concat(range.replicas().stream(), Stream.of(range.moveTarget()))
+                .filter(address -> !address.isEmpty() && !address.equals(survivor))
+                .distinct()
                 .toList();
-        return Optional.of(new Recovery(
-                range.range(), survivors.getFirst(), range.restoringReplicas().isEmpty(), lostAddresses));
+        return new Recovery(range.range(), survivor, !range.restoringReplicas().contains(survivor), lostAddresses);
     }
 }

@@ -1,5 +1,6 @@
 package io.rangeview.cli.operations;
 
+import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.ClusterStatus.NodeSummary;
 import io.rangeview.cli.client.ClusterClient;
 import io.rangeview.cli.command.BaseCommand;
@@ -30,17 +31,20 @@ public final class RemoveNodeCommand extends BaseCommand {
     public Integer call() throws IOException, InterruptedException {
         ClusterClient client = connection.createClusterClient();
         List<NodeSummary> nodes = client.getStatus().nodes();
-        client.connectToLiveNode().removeNode(address);
+        long nodeId = client.connectToLiveNode().removeNode(address).nodeId();
         getErrorOutput().println("Removing " + address + "; the removal continues if this command is interrupted.");
         if (isWaitSkipped) {
             return ExitCode.OK;
         }
-        for (NodeSummary node : nodes) {
-            if (node.address().equals(address)) {
-                client.waitUntilRemoved(node.id(), Poller.NO_TIMEOUT);
-            }
-        }
+        ClusterStatus status = client.waitUntilRemoved(nodeId, Poller.NO_TIMEOUT);
         getOutput().println("Removed " + address + ".");
+        nodes.stream()
+                .filter(removed -> removed.id() == nodeId)
+                .flatMap(removed -> status.nodes().stream()
+                        .filter(other -> other.live() && other.address().equals(removed.address())))
+                .forEach(other -> getOutput()
+                        .println("That was the dead member " + nodeId + ". Node " + other.id()
+                                + " runs at the same address, and is still a member."));
         return ExitCode.OK;
     }
 }

@@ -8,13 +8,11 @@ import io.rangeview.cli.command.RangeInterval;
 import io.rangeview.cli.operations.RecoverRangeCommand.Recovery;
 import io.rangeview.node.PartitionReport;
 import io.rangeview.replication.QuorumStatus.WaitCause;
-import io.rangeview.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class RecoveryDuringMoveTest {
     @Test
-    @ExpectedFailure(message = "every range in --ranges has a live majority")
     void recoversARangeWhoseLostVoterIsTheTargetOfAMove() {
         List<String> replicas = List.of("a");
         RangeSummary range = new RangeSummary(0, replicas, replicas, List.of(), 1, "", "b");

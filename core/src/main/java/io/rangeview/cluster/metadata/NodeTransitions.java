@@ -38,15 +38,30 @@ record NodeTransitions(MetadataDraft draft) {
             }
         }
         if (member == null) {
-            draft.members =
-                    MetadataDraft.append(draft.members, new Member(info, draft.nextMemberNumber++, MemberState.ACTIVE));
+            boolean isJoining = draft.formatVersion >= 2 && getMinReplicaCount() < RangePlacement.REPLICA_COUNT;
+            Member newMember = new Member(info, draft.nextMemberNumber++, MemberState.ACTIVE);
+            draft.members = MetadataDraft.append(draft.members, newMember.withJoining(isJoining));
         } else {
             boolean isRemovedByOperator = member.leaveCause() == LeaveCause.OPERATOR;
             replaceMember(
                     member,
-                    new Member(info, member.number(), isRemovedByOperator ? MemberState.LEAVING : MemberState.ACTIVE));
+                    new Member(info, member.number(), isRemovedByOperator ? MemberState.LEAVING : MemberState.ACTIVE)
+                            .withJoining(member.isJoining()));
         }
+        completeJoins();
         return CommandResult.ACCEPTED;
+    }
+
+    /** Ends the joins, oldest first, for which every range has the replica count that the new node count requires. */
+    void completeJoins() {
+        for (Member member : draft.members) {
+            if (member.isJoining() && member.isActive()) {
+                int nodeCount = draft.getMetadata().countJoinedMembers() + 1;
+                if (getMinReplicaCount() >= Math.min(RangePlacement.REPLICA_COUNT, nodeCount)) {
+                    replaceMember(member, member.withJoining(false));
+                }
+            }
+        }
     }
 
     CommandResult removeNode(long nodeId) {
@@ -96,8 +111,16 @@ record NodeTransitions(MetadataDraft draft) {
         draft.removedNodes = MetadataDraft.append(
                 draft.removedNodes, new RemovedNode(nodeId, wasAlive, member.info(), draft.timeMillis));
         draft.sessions.remove(nodeId);
+        completeJoins();
         new JobScheduler(draft).advanceJobs();
         return CommandResult.ACCEPTED;
+    }
+
+    private int getMinReplicaCount() {
+        return draft.ranges.stream()
+                .mapToInt(placement -> placement.replicas().size())
+                .min()
+                .orElse(RangePlacement.REPLICA_COUNT);
     }
 
     private void replaceMember(Member member, Member replacement) {

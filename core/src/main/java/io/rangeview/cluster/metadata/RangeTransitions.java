@@ -74,7 +74,9 @@ record RangeTransitions(MetadataDraft draft) {
                         leaderId);
             }
         };
-        return setPlacement(command.range(), next);
+        CommandResult result = setPlacement(command.range(), next);
+        new NodeTransitions(draft).completeJoins();
+        return result;
     }
 
     CommandResult cancelMove(CancelMove command) {

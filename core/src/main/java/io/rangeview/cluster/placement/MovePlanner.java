@@ -3,6 +3,7 @@ package io.rangeview.cluster.placement;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.InternalCommand.CancelMove;
 import io.rangeview.cluster.InternalCommand.StartMove;
+import io.rangeview.cluster.LeaveCause;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaMove;
@@ -16,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +78,13 @@ final class MovePlanner {
     }
 
     List<MetadataCommand> planMoves() {
-        for (int range = 0; range < ranges.size(); range++) {
+        // A range with one replica refuses writes, so it goes first.
+        List<Integer> orderedRanges = IntStream.range(0, ranges.size())
+                .boxed()
+                .sorted(Comparator.comparing(
+                        range -> ranges.get(range).replicas().size() > 1))
+                .toList();
+        for (int range : orderedRanges) {
             RangePlacement placement = ranges.get(range);
             ReplicaMove move = placement.move();
             if (move == null) {
@@ -135,17 +143,31 @@ final class MovePlanner {
         if (isComplete || !placement.hasLiveMajority(health::isLive)) {
             return;
         }
-        PlacementModel.Node target = model.findTarget(range, source, this::isReceiver);
+        PlacementModel.Node target =
+                model.findTarget(range, source, this::isReceiver, node -> isIgnoredTarget(placement, source, node));
         if (target != null) {
             addTransfer(new PlacementModel.Transfer(range, source, target), getRestoreReason(source));
         }
+    }
+
+    /** Returns whether the range takes a node with more rack conflicts rather than wait for {@code target}. */
+    private boolean isIgnoredTarget(
+            RangePlacement placement, PlacementModel.@Nullable Node source, PlacementModel.Node target) {
+        if (placement.replicas().size() == 1) {
+            return !isReceiver(target);
+        }
+        boolean isRequested = source == null || source.member.leaveCause() == LeaveCause.OPERATOR;
+        return isRequested && health.isDownFor(target.getId(), targetTimeout);
     }
 
     private ReplicaMove.Reason getRestoreReason(PlacementModel.@Nullable Node source) {
         if (source == null) {
             return ReplicaMove.Reason.GROW;
         }
-        return health.isLive(source.getId()) ? ReplicaMove.Reason.RESTORE : ReplicaMove.Reason.REPLACE;
+        // A member whose address was just taken can still count as reachable.
+        return health.isLive(source.getId()) && source.member.leaveCause() != LeaveCause.REPLACED
+                ? ReplicaMove.Reason.RESTORE
+                : ReplicaMove.Reason.REPLACE;
     }
 
     private void planSpreading() {

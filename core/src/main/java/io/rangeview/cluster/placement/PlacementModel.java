@@ -104,9 +104,15 @@ final class PlacementModel {
      */
     @Nullable
     Node findTarget(int range, @Nullable Node source, Predicate<Node> isReceiver) {
+        return findTarget(range, source, isReceiver, _ -> false);
+    }
+
+    /** Like {@link #findTarget(int, Node, Predicate)}, but does not wait for the nodes that satisfy {@code isIgnored}. */
+    @Nullable
+    Node findTarget(int range, @Nullable Node source, Predicate<Node> isReceiver, Predicate<Node> isIgnored) {
         Comparator<Node> order = Comparator.comparingInt(Node::getReplicaCount)
                 .thenComparingInt(node -> countNewPeers(range, source, node));
-        return listCandidates(range, source).stream()
+        return listCandidates(range, source, isIgnored).stream()
                 .filter(isReceiver)
                 .min(order)
                 .orElse(null);
@@ -114,11 +120,15 @@ final class PlacementModel {
 
     /** Returns the active nodes outside the range that have the fewest conflicts as a replacement of {@code source}. */
     List<Node> listCandidates(int range, @Nullable Node source) {
+        return listCandidates(range, source, _ -> false);
+    }
+
+    private List<Node> listCandidates(int range, @Nullable Node source, Predicate<Node> isIgnored) {
         List<Node> candidates = new ArrayList<>();
         int lowestCost = Integer.MAX_VALUE;
         for (Node node : activeNodes) {
             int cost = getConflictCost(range, source, node);
-            if (cost > lowestCost || getReplicas(range).contains(node)) {
+            if (cost > lowestCost || getReplicas(range).contains(node) || isIgnored.test(node)) {
                 continue;
             }
             if (cost < lowestCost) {

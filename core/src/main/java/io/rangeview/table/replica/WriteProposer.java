@@ -214,7 +214,7 @@ public final class WriteProposer {
     }
 
     private void proposeSchema() {
-        Schema schema = environment.schemaSupplier().get();
+        Schema schema = environment.metadataSupplier().get().schema();
         if (schema.version() > getSchemaVersion()
                 && propose(Command.encodeSetSchema(
                                 getLeaderTimeMicros(), replica.getSchemaCache().getRangeSchema(schema)))
@@ -252,6 +252,12 @@ public final class WriteProposer {
         }
         if (!isClockSynchronized()) {
             return createRetry(RequestException.Kind.UNAVAILABLE, "its leader " + ClusterClock.UNSYNCHRONIZED_CAUSE);
+        }
+        if (group.getMembership().voters().size() == 1
+                && !environment.metadataSupplier().get().acceptsSingleCopy()) {
+            return createRetry(
+                    RequestException.Kind.UNAVAILABLE,
+                    "it has one replica, and accepts writes once a second node has copied it");
         }
         if (replica.getVerifier().hasUnresolvedMismatch()) {
             // Its rows decide whether a write is refused, so a leader that may have drifted could report a false

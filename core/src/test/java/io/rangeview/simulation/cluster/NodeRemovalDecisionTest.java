@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 /** Which nodes the metadata leader removes after faults other than the death of one node. */
 final class NodeRemovalDecisionTest {
     @Test
-    @ExpectedFailure(message = "[ranges of the removed node]")
     void removalOfOneNodeOfALostRackMovesItsShare() {
         ShipmentCluster cluster = new ShipmentCluster(1, 7, 8);
         long removedId = getNodeId(cluster.getMachine(0));

@@ -6,7 +6,9 @@ import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import io.rangeview.admin.AdminException;
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.MessageResponse;
+import io.rangeview.admin.RemovalResponse;
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.LeaveCause;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.NodeInfo;
@@ -14,6 +16,7 @@ import io.rangeview.node.NodeStatus;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -37,10 +40,13 @@ final class ClusterOperations {
                 metadata, statuses, node.getMetadataService().getLeaderId());
     }
 
-    MessageResponse removeNode(String address) {
-        Member member = findNewestMember(metadataAccess.readLatest(), address);
+    /** If a live node has moved to a dead member's address, the address means the dead one. */
+    RemovalResponse removeNode(String address) {
+        Member member = selectMember(
+                listMembersAt(metadataAccess.readLatest(), address),
+                candidate -> candidate.leaveCause() != LeaveCause.REPLACED && !node.isReachable(candidate.getId()));
         metadataAccess.submitCommand(new MetadataCommand.RemoveNode(member.getId()));
-        return new MessageResponse("node " + address + " (id " + member.getId() + ") is leaving");
+        return new RemovalResponse("node " + address + " (id " + member.getId() + ") is leaving", member.getId());
     }
 
     MessageResponse confirmDisks() {
@@ -55,7 +61,9 @@ final class ClusterOperations {
                     HTTP_NOT_FOUND,
                     "range " + range + " must be below " + metadata.ranges().size());
         }
-        long survivorId = findNewestMember(metadata, survivorAddress).getId();
+        long survivorId = selectMember(
+                        listMembersAt(metadata, survivorAddress), candidate -> node.isReachable(candidate.getId()))
+                .getId();
         int epoch = metadata.ranges().get((int) range).epoch();
         metadataAccess.submitCommand(new MetadataCommand.OverrideRange((int) range, epoch, survivorId, isForced));
         return new MessageResponse(
@@ -71,11 +79,16 @@ final class ClusterOperations {
         }
     }
 
+    /** Returns the newest of {@code members} that is preferred, or else the newest. */
+    private static Member selectMember(List<Member> members, Predicate<Member> isPreferred) {
+        return members.reversed().stream().filter(isPreferred).findFirst().orElseGet(members::getLast);
+    }
+
     /**
-     * Finds a member by {@code ADDRESS:INTERNODE_PORT}, or by an address that has one node or one on the default port. A
+     * Lists the members at {@code ADDRESS:INTERNODE_PORT}, or at an address that has one node or one on the default port. A
      * member whose disk was replaced shares its endpoint with the newer member until its share has moved.
      */
-    private static Member findNewestMember(ClusterMetadata metadata, @Nullable String nodeName) {
+    private static List<Member> listMembersAt(ClusterMetadata metadata, @Nullable String nodeName) {
         Matcher endpoint = ENDPOINT.matcher(String.valueOf(nodeName));
         boolean hasPort = endpoint.matches();
         InetAddress address = parseAddress(hasPort ? endpoint.group(1) : nodeName);
@@ -87,7 +100,7 @@ final class ClusterOperations {
                 .filter(member -> member.info().internodePort() == port)
                 .toList();
         if (!endpointMatches.isEmpty()) {
-            return endpointMatches.getLast();
+            return endpointMatches;
         }
         if (hasPort || addressMatches.isEmpty()) {
             throw new AdminException(HTTP_NOT_FOUND, "no node of the cluster has the address " + nodeName);
@@ -99,6 +112,6 @@ final class ClusterOperations {
                     HTTP_BAD_REQUEST,
                     "several nodes have the address " + nodeName + "; add the internode port, as status does");
         }
-        return addressMatches.getLast();
+        return addressMatches;
     }
 }

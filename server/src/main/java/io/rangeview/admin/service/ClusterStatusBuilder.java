@@ -19,6 +19,7 @@ import io.rangeview.schema.Table;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -113,7 +114,9 @@ final class ClusterStatusBuilder {
                 info.adminPort(),
                 info.rack(),
                 info.machine(),
-                member.state().name(),
+                member.isActive() && member.isJoining()
+                        ? "JOINING"
+                        : member.state().name(),
                 status != null,
                 status != null && info.id() == metadataLeaderId,
                 replicaCountsByNodeId.getOrDefault(info.id(), 0),
@@ -140,13 +143,15 @@ final class ClusterStatusBuilder {
                 leader = getAddress(nodeId);
             }
         }
+        List<Long> liveNodeIds = new ArrayList<>(placement.replicas());
+        liveNodeIds.retainAll(statuses.keySet());
+        if (leader.isEmpty()) {
+            liveNodeIds.sort(Comparator.comparingLong(nodeId -> -getAppliedIndex(nodeId, range)));
+        }
         return new RangeSummary(
                 range,
                 placement.replicas().stream().map(this::getAddress).toList(),
-                placement.replicas().stream()
-                        .filter(statuses::containsKey)
-                        .map(this::getAddress)
-                        .toList(),
+                liveNodeIds.stream().map(this::getAddress).toList(),
                 restoringReplicas,
                 readyReplicaCount,
                 leader,
@@ -206,10 +211,18 @@ final class ClusterStatusBuilder {
     }
 
     private void checkNodes(List<NodeSummary> nodes) {
+        long downCount = metadata.members().stream()
+                .filter(member -> member.isActive() && !statuses.containsKey(member.getId()))
+                .count();
+        boolean isMajorityLive = 2 * downCount < metadata.countActiveMembers();
         for (NodeSummary node : nodes) {
             NodeStatus status = statuses.get(node.id());
             if (status != null && !status.isAddressRecorded()) {
                 problems.add("node " + node.address() + " runs at a new address, which the metadata does not list yet");
+            }
+            if (!node.live() && node.replicaCount() == 0 && !isMajorityLive) {
+                problems.add("node " + node.address() + " (id " + node.id()
+                        + ") is down, and a restart needs a majority of the members; start it or run remove-node");
             }
             if (!node.live() && node.replicaCount() > 0) {
                 problems.add("node " + node.address() + " (id " + node.id() + ") is down and holds "
@@ -293,6 +306,11 @@ final class ClusterStatusBuilder {
                 .limit(MAX_LISTED_RANGES)
                 .map(String::valueOf)
                 .collect(Collectors.joining(", ", "", ranges.size() > MAX_LISTED_RANGES ? ", ..." : ""));
+    }
+
+    private long getAppliedIndex(long nodeId, int range) {
+        NodeStatus.Replica replica = reportedReplicas.get(new ReplicaKey(nodeId, range));
+        return replica == null ? 0 : replica.appliedIndex();
     }
 
     private boolean isLeader(long nodeId, int range) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.admin.AdminClient;
 import io.rangeview.cluster.MetadataCommand;
-import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -12,7 +11,6 @@ import org.junit.jupiter.api.Test;
 
 final class AmbiguousNodeAddressTest {
     @Test
-    @ExpectedFailure(message = "[submitted commands]")
     void removalSparesALiveNodeThatHasMovedToADeadMembersAddress() throws IOException {
         FakeNode node = new FakeNode();
         node.statuses.remove(2L);
