@@ -53,6 +53,7 @@ public final class BaseReplica {
     private final ApplyCost applyCost;
     private final DeletedSpans deletedSpans;
     private final PendingDeleteTracker pendingDeletes;
+    private final ChangeLogReadLimiter changeLogReads;
     private final IndexWaiters appliedWaiters = new IndexWaiters();
     private final long[] chainHistory = new long[CHAIN_HISTORY_LENGTH];
     private final long openingIndex;
@@ -88,6 +89,7 @@ public final class BaseReplica {
         this.pendingDeletes = new PendingDeleteTracker(state);
         this.position = state.getPosition();
         this.openingIndex = position.index();
+        this.changeLogReads = new ChangeLogReadLimiter(environment.largeEntryPermits(), openingIndex);
         this.schema = state.getSchema();
         this.changeLogExtent = new ChangeLogExtent(state.getCheckpointIndex(), state.getChangeLogBytes());
         this.pendingWork = state.getPendingWork().getSummary();
@@ -246,12 +248,15 @@ public final class BaseReplica {
             return;
         }
         ChangeLog changeLog = new ChangeLog(store, getKeyspace());
-        environment
-                .runtime()
-                .foregroundWorkers()
+        limitChangeLogReads(environment.runtime().foregroundWorkers(), index)
                 .submit(
                         () -> Optional.ofNullable(changeLog.findChain(index)),
                         chain -> callback.accept(isClosed ? null : chain.orElse(null)));
+    }
+
+    /** Returns {@code workers} for tasks that read the change log from {@code firstIndex} on, within a limit of memory. */
+    public WorkerPool limitChangeLogReads(WorkerPool workers, long firstIndex) {
+        return changeLogReads.limitWorkers(workers, firstIndex);
     }
 
     /**
@@ -369,6 +374,7 @@ public final class BaseReplica {
             chainHistory[getHistorySlot(index)] = record.getChain(index);
         }
         pendingDeletes.finishStoreWrite();
+        changeLogReads.addRecord(record.getLastIndex(), state.getChangeLogBytes() - record.byteOffset());
         position = batch.position();
         schema = state.getSchema();
         changeLogExtent = new ChangeLogExtent(state.getCheckpointIndex(), state.getChangeLogBytes());

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the catch-up chunks of one feed, each from a new store snapshot. One worker uses it at a time.
@@ -85,31 +86,33 @@ final class CatchUpReader {
      */
     Result readChunk(StoreReader snapshot, ViewFunction view, List<Integer> baseLargeColumnIds) {
         ChangeLog changeLog = new ChangeLog(snapshot, keyspace);
-        ChangeLogRecord lastRecord = changeLog.findLastRecord();
+        FeedPosition logEnd = findLogEnd(changeLog);
         long endIndex = pendingRows.getScannedIndex() + (long) maxChunkRows * SCANNED_ENTRIES_PER_CHUNK_ROW;
         boolean isReachable = changeLog.visitEntries(pendingRows.getScannedIndex(), (index, changes) -> {
             pendingRows.addEntry(index, changes);
             return index < endIndex && !pendingRows.hasTooManyRemovedKeys();
         });
-        if (!isReachable || lastRecord == null) {
+        if (!isReachable || logEnd == null) {
             return NoChunk.CHANGE_LOG_TRIMMED;
         }
         List<Integer> largeColumnIds =
                 baseLargeColumnIds.stream().filter(view::copiesLargeCell).toList();
-        if (pendingRows.getScannedIndex() < lastRecord.getLastIndex()) {
+        if (pendingRows.getScannedIndex() < logEnd.cursor()) {
             return pendingRows.hasTooManyRemovedKeys() ? deleteRemovedKeys(largeColumnIds) : NoChunk.SCANNING;
         }
         List<RowMutation> mutations = readRows(snapshot, view, largeColumnIds);
-        position = new FeedPosition(
-                SegmentState.COMPLETE,
-                pendingRows.getCursor(),
-                lastRecord.getLastIndex(),
-                lastRecord.getLastChain(),
-                null);
+        position =
+                new FeedPosition(SegmentState.COMPLETE, pendingRows.getCursor(), logEnd.cursor(), logEnd.chain(), null);
         if (pendingRows.isEmpty()) {
             pendingRows = createPendingRows();
         }
         return new Chunk(position, mutations);
+    }
+
+    /** Does not retain the last record, which may be large. */
+    private static @Nullable FeedPosition findLogEnd(ChangeLog changeLog) {
+        ChangeLogRecord record = changeLog.findLastRecord();
+        return record == null ? null : FeedPosition.createExact(record.getLastIndex(), record.getLastChain());
     }
 
     private PendingRows createPendingRows() {

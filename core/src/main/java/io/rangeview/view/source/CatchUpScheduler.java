@@ -136,10 +136,17 @@ final class CatchUpScheduler {
             ViewFunction view = replica.getLatestSchema().findView(feed.getViewId());
             return view == null ? CatchUpReader.NoChunk.VIEW_DROPPED : reader.readChunk(snapshot, view, largeColumnIds);
         };
+        long cursor = feed.getPosition().cursor();
         if (countMissingEntries(feed) <= MAX_FOREGROUND_ENTRIES) {
-            replica.readSnapshot(environment.runtime().foregroundWorkers(), read, result -> handleResult(feed, result));
+            replica.readSnapshot(
+                    replica.limitChangeLogReads(environment.runtime().foregroundWorkers(), cursor),
+                    read,
+                    result -> handleResult(feed, result));
         } else {
-            replica.readSnapshot(environment.runtime().backgroundWorkers(), read, result -> paceResult(feed, result));
+            replica.readSnapshot(
+                    replica.limitChangeLogReads(environment.runtime().backgroundWorkers(), cursor),
+                    read,
+                    result -> paceResult(feed, result));
         }
     }
 
