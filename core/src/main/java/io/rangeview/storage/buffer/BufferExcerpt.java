@@ -14,6 +14,7 @@ final class BufferExcerpt {
     private static final int PAGE_VERSION_COUNT = 256;
     private static final long EXPECTED_BYTES = 2 << 20;
     private static final long VERSION_OVERHEAD_BYTES = 64;
+    private static final long FIRST_CHUNK_BYTES = 64 << 10;
 
     private final WriteBuffer excerpt = new WriteBuffer(new ChunkPool(EXPECTED_BYTES));
     private final Map<Family, List<KeyRange>> rangesByFamily;
@@ -38,13 +39,11 @@ final class BufferExcerpt {
     static long estimatePeakBytes(WriteBuffer buffer, long sequence, Map<Family, List<KeyRange>> rangesByFamily) {
         Versions versions = buffer.getVersions();
         LongSummaryStatistics sizes = new LongSummaryStatistics();
-        LongConsumer counter = version -> sizes.accept(VERSION_OVERHEAD_BYTES
-                + versions.copyKey(version).length
-                + (versions.isDeletion(version) ? 0 : versions.copyValue(version).length));
+        LongConsumer counter = version -> sizes.accept(VERSION_OVERHEAD_BYTES + versions.countBytes(version));
         rangesByFamily.forEach(
                 (family, ranges) -> ranges.forEach(keys -> forEachVersion(buffer, sequence, family, keys, counter)));
         // Each version is copied into a write set, and from there into the excerpt.
-        return 2 * sizes.getSum();
+        return 2 * sizes.getSum() + (sizes.getCount() == 0 ? 0 : FIRST_CHUNK_BYTES);
     }
 
     WriteBuffer getBuffer() {

@@ -72,6 +72,12 @@ final class Versions {
         return arena.readInt(version + VALUE_LENGTH_OFFSET) == DELETION;
     }
 
+    /** Returns the length of the key and the value. */
+    int countBytes(long version) {
+        return arena.readInt(version + KEY_LENGTH_OFFSET)
+                + (isDeletion(version) ? 0 : arena.readInt(version + VALUE_LENGTH_OFFSET));
+    }
+
     byte[] copyKey(long version) {
         return arena.readBytes(version + KEY_OFFSET, arena.readInt(version + KEY_LENGTH_OFFSET));
     }

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class RetainedSnapshots {
     static final int MAX_SNAPSHOT_COUNT = 4096;
 
-    /** Narrowing a snapshot scans its range's part of the write buffers. The store limits the memory. */
-    private static final int MAX_NARROWED_COUNT = 4;
+    /** Narrowing a snapshot scans its range's part of the write buffers. A view has up to 64 buckets. */
+    private static final int MAX_NARROWED_COUNT = 256;
 
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);

@@ -39,7 +39,7 @@ final class PageSnapshotTest {
     private ReadRequest request;
 
     @ParameterizedTest(name = "{0} buckets, references: {1}, reversed: {2}")
-    @CsvSource({"1, false, false", "1, true, true", "3, false, true", "3, true, false"})
+    @CsvSource({"1, false, false", "1, true, true", "3, false, true", "3, true, false", "64, false, false"})
     void returnsEachMovedRowOnce(int bucketCount, boolean hasReferences, boolean isReversed) {
         createView(bucketCount, hasReferences, isReversed);
         ReadResult firstResult = readRows(request);
@@ -112,10 +112,10 @@ final class PageSnapshotTest {
                                 .getRange(RowKeys.getToken(request.keys().start())))
                 .getFirst();
         List<ReadResult> firstResults =
-                Stream.generate(() -> readRows(request)).limit(5).toList();
+                Stream.generate(() -> readRows(request)).limit(257).toList();
         cluster.runFor(Duration.ofSeconds(1));
 
-        assertThat(countOpenSnapshots()).isEqualTo(4);
+        assertThat(countOpenSnapshots()).isEqualTo(256);
         assertThat(readAllIds(firstResults.getFirst())).isEqualTo(ALL_IDS);
         assertUnavailable(firstResults.getLast(), "has expired");
     }
