@@ -1,6 +1,5 @@
 package io.rangeview.cli;
 
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
@@ -19,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -65,7 +65,7 @@ class MaximaIT {
     }
 
     static Stream<Shape> listShapes() {
-        long firstSeed = Long.getLong("maxima.seed", 1);
+        long firstSeed = Long.getLong("maxima.seed", 2);
         return LongStream.range(firstSeed, firstSeed + Long.getLong("maxima.count", 1))
                 .mapToObj(Shape::createShape);
     }

@@ -190,8 +190,9 @@ public final class ViewRangeScan implements AutoCloseable {
     private void addUnscannedCells(byte[] key, byte[] storedRecord) {
         try {
             if (cells == null) {
+                LargeCellKeys cellKeys = new LargeCellKeys(key);
                 for (Cell cell : ViewRow.listLargeCells(GenerationTag.removeTag(storedRecord))) {
-                    byte[] hiddenCellKey = LargeCells.encodeKey(key, cell.columnId());
+                    byte[] hiddenCellKey = cellKeys.encodeKey(cell.columnId());
                     garbage.add(new HiddenRowCollector.Candidate(Family.LARGE_CELLS, hiddenCellKey));
                 }
             }
@@ -202,10 +203,11 @@ public final class ViewRangeScan implements AutoCloseable {
 
     private boolean areLargeCellsIntact(byte[] key, byte[] record) {
         try {
+            LargeCellKeys cellKeys = new LargeCellKeys(key);
             for (Cell cell : ViewRow.listLargeCells(record)) {
                 byte[] value = LargeCellKeys.needsHashedKey(key, cell.columnId())
-                        ? LargeCells.findStoredValue(snapshot, key, cell.columnId())
-                        : readCell(LargeCells.encodeKey(key, cell.columnId()));
+                        ? LargeCells.findStoredValue(snapshot, cellKeys, cell.columnId())
+                        : readCell(cellKeys.encodeKey(cell.columnId()));
                 if (value == null || !LargeCells.isValueOf(cell, value)) {
                     return false;
                 }

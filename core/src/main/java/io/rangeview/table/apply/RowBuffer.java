@@ -6,6 +6,7 @@ import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.row.Cell;
+import io.rangeview.table.row.LargeCellKeys;
 import io.rangeview.table.row.LargeCells;
 import io.rangeview.table.row.RowMutation;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ final class RowBuffer {
     private final NavigableMap<byte[], RowMutation> lastMutations = new TreeMap<>(Arrays::compareUnsigned);
     private final NavigableMap<byte[], Map<Integer, byte[]>> largeValues = new TreeMap<>(Arrays::compareUnsigned);
     private final WriteSet writes = new WriteSet();
+    private @Nullable LargeCellKeys lastCellKeys;
 
     RowBuffer(StoreReader store, ApplyBudget budget) {
         this.store = store;
@@ -47,7 +49,8 @@ final class RowBuffer {
     /** Returns the value of a live cell of the record that {@link #getRecord} returns. */
     byte[] loadValue(byte[] rowKey, Cell cell) {
         byte[] value = largeValues.getOrDefault(rowKey, Map.of()).get(cell.columnId());
-        return value == null ? LargeCells.loadValue(store, rowKey, cell) : value;
+        lastCellKeys = LargeCellKeys.reuseOrCreate(lastCellKeys, rowKey);
+        return value == null ? LargeCells.loadValue(store, lastCellKeys, cell) : value;
     }
 
     /**

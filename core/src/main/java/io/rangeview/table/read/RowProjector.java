@@ -12,6 +12,7 @@ import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.CellSection;
+import io.rangeview.table.row.LargeCellKeys;
 import io.rangeview.table.row.LargeCells;
 import io.rangeview.table.row.OmittedRow;
 import io.rangeview.table.row.Stamp;
@@ -36,6 +37,7 @@ public final class RowProjector {
     private final boolean selectsOnlyOwnValues;
     private byte @Nullable [] staticRowKey;
     private @Nullable VisibleRow staticRow;
+    private @Nullable LargeCellKeys lastCellKeys;
     private long referencedBytes;
 
     public RowProjector(StoreReader store, ReadRequest request) {
@@ -126,7 +128,8 @@ public final class RowProjector {
         if (cell.isBaseReference()) {
             appendBaseReference(cell, output);
         } else {
-            appendValue(LargeCells.loadValue(store, iterator.getKey(), cell), output);
+            lastCellKeys = LargeCellKeys.reuseOrCreate(lastCellKeys, iterator.getKey());
+            appendValue(LargeCells.loadValue(store, lastCellKeys, cell), output);
         }
     }
 

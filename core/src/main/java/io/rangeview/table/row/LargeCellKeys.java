@@ -3,6 +3,7 @@ package io.rangeview.table.row;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Sha256;
 import io.rangeview.schema.RowKeys;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +24,17 @@ public final class LargeCellKeys {
     private final byte[] rowKey;
     private byte @Nullable [] hashedPrefix;
 
-    LargeCellKeys(byte[] rowKey) {
+    public LargeCellKeys(byte[] rowKey) {
         this.rowKey = rowKey;
+    }
+
+    /** Returns {@code previous} if it has {@code rowKey}, so that the cells of one row need only one hash of a long key. */
+    public static LargeCellKeys reuseOrCreate(@Nullable LargeCellKeys previous, byte[] rowKey) {
+        return previous != null && Arrays.equals(previous.rowKey, rowKey) ? previous : new LargeCellKeys(rowKey);
+    }
+
+    byte[] getRowKey() {
+        return rowKey;
     }
 
     public static boolean needsHashedKey(byte[] rowKey, int columnId) {
@@ -39,7 +49,7 @@ public final class LargeCellKeys {
         return (needsHashedKey(rowKey, columnId) ? HASHED_PREFIX_BYTES : rowKey.length) + Integer.BYTES;
     }
 
-    byte[] encodeKey(int columnId) {
+    public byte[] encodeKey(int columnId) {
         if (!needsHashedKey(rowKey, columnId)) {
             return encodeFullKey(columnId);
         }

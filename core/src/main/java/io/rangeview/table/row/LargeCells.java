@@ -36,9 +36,12 @@ public final class LargeCells {
 
     /** Returns what {@code store} holds for the large cell, unchecked, or null. */
     public static byte @Nullable [] findStoredValue(StoreReader store, byte[] rowKey, int columnId) {
-        LargeCellKeys keys = new LargeCellKeys(rowKey);
+        return findStoredValue(store, new LargeCellKeys(rowKey), columnId);
+    }
+
+    public static byte @Nullable [] findStoredValue(StoreReader store, LargeCellKeys keys, int columnId) {
         byte[] value = store.get(Family.LARGE_CELLS, keys.encodeKey(columnId));
-        return value == null && LargeCellKeys.needsHashedKey(rowKey, columnId)
+        return value == null && LargeCellKeys.needsHashedKey(keys.getRowKey(), columnId)
                 ? store.get(Family.LARGE_CELLS, keys.encodeFullKey(columnId))
                 : value;
     }
@@ -90,10 +93,15 @@ public final class LargeCells {
      * @throws DriftException if the stored value is missing or does not match its hash
      */
     public static byte[] loadValue(StoreReader store, byte[] rowKey, Cell cell) {
+        return loadValue(store, new LargeCellKeys(rowKey), cell);
+    }
+
+    public static byte[] loadValue(StoreReader store, LargeCellKeys keys, Cell cell) {
         if (!cell.isLarge()) {
             return cell.payload();
         }
-        byte[] value = findStoredValue(store, rowKey, cell.columnId());
+        byte[] rowKey = keys.getRowKey();
+        byte[] value = findStoredValue(store, keys, cell.columnId());
         if (value == null || !isValueOf(cell, value)) {
             throw new DriftException("large cell of column " + cell.columnId() + " in table "
                     + RowKeys.getTableId(rowKey) + " at token " + RowKeys.getToken(rowKey) + " is missing or damaged");

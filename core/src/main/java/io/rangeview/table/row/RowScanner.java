@@ -31,6 +31,7 @@ public final class RowScanner implements ValueLoader, AutoCloseable {
     private byte @Nullable [] cellKey;
     private byte @Nullable [] key;
     private byte[] record = new byte[0];
+    private @Nullable LargeCellKeys lastCellKeys;
     private long iteratorBytes;
 
     /** Creates a scanner. Without {@code loadsMostCells}, it loads each requested large cell by its key. */
@@ -79,7 +80,8 @@ public final class RowScanner implements ValueLoader, AutoCloseable {
         if (value == null) {
             value = loadsMostCells ? findScannedValue(cell) : null;
             if (value == null || !LargeCells.isValueOf(cell, value)) {
-                value = LargeCells.loadValue(snapshot, getKey(), cell);
+                lastCellKeys = LargeCellKeys.reuseOrCreate(lastCellKeys, getKey());
+                value = LargeCells.loadValue(snapshot, lastCellKeys, cell);
             }
             checkedValues.put(cell.columnId(), value);
         }

@@ -12,8 +12,9 @@ public interface ValueLoader {
     /** Returns a loader that reads each large value of the row at {@code rowKey} at most once. */
     static ValueLoader forStoredRow(StoreReader store, byte[] rowKey) {
         Map<Integer, byte[]> largeValues = new HashMap<>();
+        LargeCellKeys cellKeys = new LargeCellKeys(rowKey);
         return cell -> cell.isLarge()
-                ? largeValues.computeIfAbsent(cell.columnId(), _ -> LargeCells.loadValue(store, rowKey, cell))
+                ? largeValues.computeIfAbsent(cell.columnId(), _ -> LargeCells.loadValue(store, cellKeys, cell))
                 : cell.payload();
     }
 }
