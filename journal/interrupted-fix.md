@@ -10,6 +10,6 @@
 
 **Rejected, and what remains.** A row with over 10,000 distinct expiries exceeds a batch, and takes several.
 
-**Test.** `FailedRequestIT.noRequestOfAFixLeavesTheColumnDeleted`.
+**Test.** `FailedRequestIT.fixIsCompleteAfterItsFirstRequest`.
 
 **Cost.** A row's fix must fit one request.

@@ -11,4 +11,6 @@ existing files load.
 
 **Test.** `TransferTimesIT.copiesValuesWhoseTypeHasGainedAField`.
 
+**What failed.** The change broke `StoredDataIT`, whose recorded answers hold the short lists. It now expects the added null.
+
 **Cost.** Both functions copy their result for a user type.

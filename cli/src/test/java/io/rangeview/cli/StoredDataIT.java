@@ -123,12 +123,17 @@ class StoredDataIT {
     }
 
     private static void assertRecordedAnswers(ProcessCluster cluster) throws Exception {
-        List<String> expectedRows =
-                listJsonRows(Files.readString(cluster.getDirectory().resolve("answers.txt")));
+        List<String> expectedRows = listJsonRows(
+                addWriteTimeOfAddedField(Files.readString(cluster.getDirectory().resolve("answers.txt"))));
         CommandResult result = runAsAdmin(cluster, "shell", "-f", RESOURCE_DIRECTORY.resolve("queries.cql"));
 
         assertThat(expectedRows).hasSizeGreaterThan(100);
         assertThat(listJsonRows(result.assertSuccess().output())).containsExactlyElementsOf(expectedRows);
+    }
+
+    /** Up to release 0.2.0, {@code writetime()} omitted the null of the third field, which the type gained after the write. */
+    private static String addWriteTimeOfAddedField(String answers) {
+        return answers.replaceAll("(\"writetime\\(receiver\\)\": \\[\\w+, \\w+)]", "$1, null]");
     }
 
     private static void assertRecordedRole(ProcessCluster cluster) throws Exception {

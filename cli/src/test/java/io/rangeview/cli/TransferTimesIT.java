@@ -9,6 +9,7 @@ import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import io.rangeview.cli.client.CqlSessions;
 import io.rangeview.cli.fixture.CommandResult;
 import io.rangeview.cli.fixture.ProcessCluster;
+import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,6 +71,19 @@ class TransferTimesIT {
         copyWithWriteTimes();
 
         assertThat(readRows("id", target)).containsExactly("[id:1]");
+    }
+
+    @Test
+    @ExpectedFailure(message = "[rows from Cassandra]")
+    void rowFromCassandraWithOnlyAKeyBeatsAnEarlierDelete() throws IOException {
+        session.execute("CREATE TABLE " + target + " (id int PRIMARY KEY)");
+        session.execute("DELETE FROM " + target + " WHERE id = 1");
+        long readMillis = System.currentTimeMillis();
+        Files.writeString(file, "id,readtime(),exporttime()\n1," + readMillis + "," + readMillis / 1000);
+
+        runTransfer("import", target, "--keep-writetime").assertSuccess();
+
+        assertThat(readRows("id", target)).as("rows from Cassandra").containsExactly("[id:1]");
     }
 
     @Test

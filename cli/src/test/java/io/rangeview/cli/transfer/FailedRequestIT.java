@@ -17,7 +17,6 @@ import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -110,22 +109,19 @@ class FailedRequestIT {
     }
 
     @Test
-    void noRequestOfAFixLeavesTheColumnDeleted() {
+    void fixIsCompleteAfterItsFirstRequest() {
         session.execute("CREATE TABLE k.scans (id int PRIMARY KEY, depots set<int>)");
         TableLayout table = TableLayout.loadLayout(session, "k", "scans").withWriteTimeColumns();
         session.execute("UPDATE k.scans SET depots = {1, 2} WHERE id = 1");
         CellRow sourceRow = readCells(table);
         session.execute("UPDATE k.scans SET depots = depots - {2} WHERE id = 1");
         var rows = new RowVerifier.RowPair(Instant.now(), sourceRow, readCells(table));
-        List<List<String>> statesBeforeRequests = new ArrayList<>();
-        RetryingSession target = interceptRequests(_ -> {
-            statesBeforeRequests.add(readRows("SELECT depots FROM k.scans"));
-            return false;
-        });
+        var requestCount = new AtomicLong();
+        CqlSession target =
+                interceptRequests(_ -> requestCount.incrementAndGet() > 1).session();
 
-        fixValueColumn(target, table, rows);
+        fixValueColumn(new RetryingSession(target, Duration.ZERO), table, rows);
 
-        assertThat(statesBeforeRequests).containsOnly(List.of("[depots:{1}]"));
         assertThat(readRows("SELECT depots FROM k.scans")).containsExactly("[depots:{1,2}]");
     }
 
