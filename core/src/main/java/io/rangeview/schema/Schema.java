@@ -3,6 +3,7 @@ package io.rangeview.schema;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,7 @@ public final class Schema {
     private final int nextTableId;
     /** By table id. A table that was never altered has no entry. */
     private final Map<Integer, Long> planVersions;
-    /** The version that created each user type, by its qualified name. A type of release 0.1.0 has no entry. */
+    /** The version that created each user type or last renamed a field, by its qualified name. A type of release 0.1.0 has no entry. */
     private final Map<String, Long> typeVersions;
     /** The version that last dropped a table or view, by a hash bucket of its name, which bounds the size. */
     private final Map<Integer, Long> dropVersions;
@@ -117,7 +118,7 @@ public final class Schema {
         return (tableId < nextTableId && findTable(tableId) == null) || plannedVersion < getPlanVersion(tableId);
     }
 
-    /** Returns a number that tells {@code type} from every dropped type of its name, and that no alteration changes. */
+    /** Returns a number that tells {@code type} from every dropped type of its name, and from itself before a field was renamed. */
     public long getCreationVersion(UserType type) {
         return typeVersions.getOrDefault(type.getQualifiedName(), 0L);
     }
@@ -235,7 +236,9 @@ public final class Schema {
         for (Keyspace keyspace : newKeyspaces) {
             Keyspace oldKeyspace = findKeyspace(keyspace.name());
             for (UserType type : keyspace.userTypes()) {
-                boolean isNew = oldKeyspace == null || oldKeyspace.findUserType(type.name()) == null;
+                UserType oldType = oldKeyspace == null ? null : oldKeyspace.findUserType(type.name());
+                boolean isNew =
+                        oldType == null || Collections.indexOfSubList(type.fieldNames(), oldType.fieldNames()) != 0;
                 newTypeVersions.put(type.getQualifiedName(), isNew ? version + 1 : getCreationVersion(type));
             }
         }

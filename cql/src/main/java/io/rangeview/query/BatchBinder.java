@@ -64,6 +64,6 @@ record BatchBinder(StatementCache cache, Planner planner, Authorizer authorizer,
             throw createInvalid("a batch can hold only INSERT, UPDATE and DELETE");
         }
         authorizer.checkAccess(write, client);
-        return (WritePlan) statement.getPlan(metadata.schema(), planner, preparedId);
+        return (WritePlan) cache.getPlan(statement, metadata.schema(), planner, preparedId, client.writerId());
     }
 }

@@ -4,6 +4,7 @@ import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.parse.ParsedStatement;
 import io.rangeview.query.plan.Plan;
 import io.rangeview.schema.Schema;
+import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,12 @@ final class CachedStatement {
             Objects.requireNonNull(versionedPlan.ids()).checkId(preparedId);
         }
         return versionedPlan.plan();
+    }
+
+    /** Returns {@link PreparedIds#findFieldsId} of a prepared statement. */
+    @Nullable
+    ByteBuffer findFieldsId(Schema schema, Planner planner) {
+        return Objects.requireNonNull(getVersionedPlan(schema, planner).ids()).findFieldsId();
     }
 
     /** Returns the answer to {@code PREPARE}. */

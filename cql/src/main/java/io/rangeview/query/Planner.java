@@ -73,7 +73,7 @@ final class Planner {
 
     private Plan planSelect(Statement.Select select, Schema schema) {
         if (!virtualKeyspaces.contains(select.table().keyspace())) {
-            return new SelectPlan(select, SchemaLookup.getTable(schema, select.table()));
+            return new SelectPlan(select, schema, SchemaLookup.getTable(schema, select.table()));
         }
         VirtualTable virtualTable = virtualTables.get(select.table());
         if (virtualTable == null) {

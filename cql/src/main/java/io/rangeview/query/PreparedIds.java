@@ -11,6 +11,7 @@ import io.rangeview.schema.Schema;
 import io.rangeview.schema.TupleType;
 import io.rangeview.schema.UserType;
 import io.rangeview.schema.Values;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
@@ -37,6 +38,7 @@ final class PreparedIds {
 
     private final byte[] markerId;
     private final byte[] fullId;
+    private final boolean hasUserTypeMarker;
 
     PreparedIds(UUID textHash, Plan plan, Schema schema) {
         ByteWriter metadata = new ByteWriter();
@@ -47,6 +49,17 @@ final class PreparedIds {
                     columns, (column, output) -> writeDefinition(column.type(), output.writeString(column.name())));
         }
         this.fullId = encodeId(textHash, true, metadata);
+        this.hasUserTypeMarker = plan.getVariables().stream().anyMatch(variable -> hasUserType(variable.type()));
+    }
+
+    /** Returns what identifies the fields of the markers' user types, or null if they have none. */
+    @Nullable
+    ByteBuffer findFieldsId() {
+        return hasUserTypeMarker ? ByteBuffer.wrap(fullId) : null;
+    }
+
+    private static boolean hasUserType(CqlType type) {
+        return type instanceof UserType || type.getSubtypes().stream().anyMatch(PreparedIds::hasUserType);
     }
 
     /** The hash is cryptographic so that no client can replace another's statement by a collision. */
@@ -75,11 +88,11 @@ final class PreparedIds {
         }
         // After UNPREPARED, the Node driver would prepare the text and send the old id again, without end.
         throw QueryException.createUndefined(
-                "the statement was prepared for other types of its bind markers, or by release"
+                "the statement was prepared for other types or field names of its bind markers, or by release"
                         + " 0.1.0. Prepare it again, in a new session if the driver caches prepared statements");
     }
 
-    /** Writes what determines the meaning of a value's bytes. An added or renamed field changes none. */
+    /** Writes what determines the meaning of a value's bytes. An added field changes none. A renamed one does, as drivers encode objects by name. */
     private static void writeEncoding(CqlType type, Schema schema, ByteWriter writer) {
         if (type instanceof UserType userType) {
             writer.writeString(userType.getQualifiedName()).writeLong(schema.getCreationVersion(userType));

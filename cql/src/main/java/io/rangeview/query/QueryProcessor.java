@@ -159,6 +159,7 @@ public final class QueryProcessor {
         PreparedStatement description =
                 statement.describeStatement(metadata.schema(), planner, client.readsResultMetadata());
         cache.addPrepared(textHash, text, statement, description.resultColumns().size());
+        cache.addPreparation(client.writerId(), statement.findFieldsId(metadata.schema(), planner));
         return CompletableFuture.completedFuture(description);
     }
 
@@ -191,7 +192,7 @@ public final class QueryProcessor {
             @Nullable StatementAttempt attempt) {
         ClusterMetadata metadata = database.getMetadata();
         authorizer.checkAccess(statement.getParsedStatement().statement(), client);
-        Plan plan = statement.getPlan(metadata.schema(), planner, preparedId);
+        Plan plan = cache.getPlan(statement, metadata.schema(), planner, preparedId, client.writerId());
         return runWithBudget(budget -> {
             Scope scope = Scope.bindValues(plan.getVariables(), options, generator, budget);
             return plan.executeStatement(createExecution(metadata, scope, options, client, attempt));

@@ -2,8 +2,12 @@ package io.rangeview.query;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.rangeview.query.api.QueryException;
 import io.rangeview.query.parse.ParsedStatement;
 import io.rangeview.query.parse.StatementParser;
+import io.rangeview.query.plan.Plan;
+import io.rangeview.schema.Schema;
+import java.nio.ByteBuffer;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +28,20 @@ final class StatementCache {
     /** Stands in for the plan's result columns where an entry is weighed before it is planned. */
     private static final int TYPICAL_RESULT_COLUMN_COUNT = 32;
 
+    private static final int MAX_PREPARATION_COUNT = 20_000;
+
+    private record Preparation(long writerId, ByteBuffer fieldsId) {}
+
     private record TextKey(String text, @Nullable String clientKeyspace) {}
 
     private record Entry(CachedStatement statement, int byteCount) {}
 
     private final Cache<UUID, Entry> preparedStatements = createCache(MAX_PREPARED_BYTES);
     private final Cache<TextKey, Entry> unpreparedStatements = createCache(MAX_UNPREPARED_BYTES);
+    private final Cache<Preparation, Boolean> preparations = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(MAX_PREPARATION_COUNT)
+            .build();
 
     /** Parses {@code text} unless it is cached. Only text with markers is likely to recur, so only that is stored. */
     CachedStatement getUnprepared(String text, @Nullable String clientKeyspace, boolean hasValues) {
@@ -59,6 +71,26 @@ final class StatementCache {
         UUID textHash = PreparedIds.findTextHash(id);
         Entry entry = textHash == null ? null : preparedStatements.getIfPresent(textHash);
         return entry == null ? null : entry.statement();
+    }
+
+    /** Records that a client was sent the fields that {@code fieldsId} identifies. */
+    void addPreparation(long writerId, @Nullable ByteBuffer fieldsId) {
+        if (fieldsId != null) {
+            preparations.put(new Preparation(writerId, fieldsId), true);
+        }
+    }
+
+    /** As {@link CachedStatement#getPlan}. A client that may not know an added field, and would omit it, must prepare again. */
+    Plan getPlan(
+            CachedStatement statement, Schema schema, Planner planner, byte @Nullable [] preparedId, long writerId) {
+        Plan plan = statement.getPlan(schema, planner, preparedId);
+        ByteBuffer fieldsId = preparedId == null ? null : statement.findFieldsId(schema, planner);
+        if (fieldsId != null && preparations.getIfPresent(new Preparation(writerId, fieldsId)) == null) {
+            throw new QueryException(
+                    QueryException.Kind.UNPREPARED,
+                    "the client has not prepared the statement with the current fields of its bind markers");
+        }
+        return plan;
     }
 
     private static Entry createEntry(String text, CachedStatement statement, int resultColumnCount) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.testing.ExpectedFailure;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -40,7 +41,6 @@ final class ChangeBetweenPagesTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the paging state is damaged")
     void nextPageIsAnsweredAfterATimeBoundHasPassedItsPosition() {
         fixture.executeQuery("CREATE TABLE scans (depot int, at timestamp, age int, PRIMARY KEY (depot, at))"
                 + " WITH CLUSTERING ORDER BY (at DESC)");
@@ -56,5 +56,22 @@ final class ChangeBetweenPagesTest {
 
         assertThat(QueryFixture.decodeRows(fixture.selectPage(query, PAGE_SIZE, pagingState)))
                 .isSubsetOf(List.of(List.of(3), List.of(4)));
+    }
+
+    @Test
+    void laterPagesSelectTheKeysOfTheFirstPagesTime() {
+        fixture.executeQuery("CREATE TABLE scans (day date, id int, PRIMARY KEY (day, id))");
+        for (int id = 1; id <= 6; id++) {
+            fixture.executeQuery(
+                    "INSERT INTO scans (day, id) VALUES (currentDate() - %dd, %d)".formatted(id <= 1 ? 1 : 0, id));
+        }
+        String query = "SELECT id FROM scans WHERE day IN (currentDate() - 1d, currentDate())";
+        QueryResult.Rows firstPage = fixture.selectPage(query, PAGE_SIZE, null);
+        List<List<Object>> rows = QueryFixture.decodeRows(firstPage);
+
+        fixture.database.clusterTime = QueryFixture.NOW.plus(Duration.ofDays(1));
+        rows.addAll(QueryFixture.decodeRows(fixture.selectPage(query, 100, firstPage.pagingState())));
+
+        assertThat(rows.stream().map(List::getFirst)).containsExactlyInAnyOrder(1, 2, 3, 4, 5, 6);
     }
 }

@@ -105,6 +105,18 @@ class ExactValueTest {
                         createRow(new BigDecimal("12345678901234569.39"), new BigDecimal("1e-400"), 1.1, Double.NaN));
     }
 
+    @Test
+    void resolvesAHintOfATypeThatNoColumnUses() {
+        fixture.executeQuery("CREATE TYPE dock (number int)");
+        fixture.executeQuery("CREATE MATERIALIZED VIEW docked AS SELECT id FROM parcels"
+                + " WHERE depot = toJson((dock) {number: 1}) PRIMARY KEY (depot, id)");
+
+        fixture.executeQuery("INSERT INTO parcels (id, depot) VALUES ('a', toJson((dock) {number: 1}))");
+
+        assertThat(fixture.selectValues("SELECT id FROM docked WHERE depot = toJson((dock) {number: 1})"))
+                .containsExactly("a");
+    }
+
     private boolean isConditionMet(String id, String condition) {
         fixture.executeQuery("DELETE depot FROM parcels WHERE id = '" + id + "'");
         fixture.executeQuery("UPDATE parcels SET depot = 'a' WHERE id = '" + id + "' IF " + condition);

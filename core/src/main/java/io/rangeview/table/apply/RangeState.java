@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class RangeState {
     static final int CHECKPOINT_INTERVAL_ENTRIES = 2048;
 
+    /** The change log after the checkpoint cannot be trimmed. */
+    private static final long CHECKPOINT_INTERVAL_BYTES = 4 << 20;
+
     /** Precedes the {@link RecentWrites} of a checkpoint, which are absent while there are none. */
     private static final long RECENT_WRITES_MARKER = 0x5245_4345_4E54_0004L;
 
@@ -51,6 +54,7 @@ public final class RangeState {
     private EntryFormat entryFormat = EntryFormat.CURRENT;
     private long changeLogBytes;
     private long checkpointIndex;
+    private long checkpointChangeLogBytes;
     private boolean needsCheckpoint = true;
     private boolean isSchemaStored;
     private volatile RangeSchema schema = new RangeSchema(Schema.EMPTY);
@@ -98,6 +102,7 @@ public final class RangeState {
         state.chain = reader.readLong();
         state.leaderTimeMicros = reader.readLong();
         state.changeLogBytes = reader.readVarLong();
+        state.checkpointChangeLogBytes = state.changeLogBytes;
         state.tableDigests.readDigests(reader);
         state.largeColumns.readColumns(reader);
         state.sessions = SessionTable.readFrom(reader, formatVersion);
@@ -152,9 +157,12 @@ public final class RangeState {
             writes.put(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.SCHEMA), encodeSchema());
             isSchemaStored = true;
         }
-        if (needsCheckpoint || position.index() - checkpointIndex >= intervalEntries) {
+        if (needsCheckpoint
+                || position.index() - checkpointIndex >= intervalEntries
+                || changeLogBytes - checkpointChangeLogBytes >= CHECKPOINT_INTERVAL_BYTES) {
             writes.put(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.CHECKPOINT), encodeCheckpoint());
             checkpointIndex = position.index();
+            checkpointChangeLogBytes = changeLogBytes;
             needsCheckpoint = false;
         }
     }

@@ -81,6 +81,16 @@ class BatchApplierTest {
     }
 
     @Test
+    void writesACheckpointAfterALargeChangeLogSoThatItCanBeTrimmed() {
+        range.write(WriteTimestamp.NONE, update(1, DEPOT, "north"));
+        range.state.addChangeLogBytes(8 << 20);
+
+        range.write(WriteTimestamp.NONE, update(1, DEPOT, "south"));
+
+        assertThat(range.state.getCheckpointIndex()).isEqualTo(range.getAppliedIndex());
+    }
+
+    @Test
     void deletesLargePartitionInBoundedStepsAndAnswersAfterTheLast() {
         int rowCount = 2 * PartitionEditor.MAX_DELETED_ROWS_PER_ENTRY + 1;
         range.write(

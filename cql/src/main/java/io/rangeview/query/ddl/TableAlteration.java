@@ -132,7 +132,7 @@ final class TableAlteration {
     }
 
     private Column getColumn(String name) {
-        return new TermCompiler(table).getColumn(name);
+        return new TermCompiler(Schema.EMPTY, table).getColumn(name);
     }
 
     private void checkUnusedName(String name) {

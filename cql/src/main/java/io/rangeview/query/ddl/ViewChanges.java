@@ -37,7 +37,7 @@ final class ViewChanges {
             return schema;
         }
         Table baseTable = getBaseTable(schema, statement);
-        TermCompiler compiler = new TermCompiler(baseTable);
+        TermCompiler compiler = new TermCompiler(schema, baseTable);
         List<ColumnFilter> filters = statement.relations().stream()
                 .map(relation -> compileFilter(relation, compiler))
                 .toList();

@@ -11,6 +11,7 @@ import io.rangeview.query.restriction.ReadRestrictions.Filtering;
 import io.rangeview.query.term.TermCompiler;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
+import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -46,11 +47,11 @@ final class CompiledSelect {
     /** The indexes of the {@code ORDER BY} columns if the rows of several partitions may need sorting, otherwise empty. */
     final int[] sortIndexes;
 
-    CompiledSelect(Statement.Select statement, Table table, boolean isStored) {
+    CompiledSelect(Statement.Select statement, Schema schema, Table table, boolean isStored) {
         if (!isStored && !statement.orderings().isEmpty()) {
             throw createUnsupported("ORDER BY on a system table");
         }
-        TermCompiler compiler = new TermCompiler(table);
+        TermCompiler compiler = new TermCompiler(schema, table);
         Filtering filtering = statement.allowsFiltering() ? Filtering.ALLOWED : Filtering.REFUSED;
         this.table = table;
         layout = new RowLayout(isStored && !table.isView());

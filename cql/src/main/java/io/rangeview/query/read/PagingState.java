@@ -16,7 +16,7 @@ import java.util.List;
  *
  * <pre>
  * version (1 byte), table id (varint), returned row count (varint), range index (varint), resume key (bytes),
- * partition key (bytes), its row count (varint), CRC-32C of all before (4)
+ * partition key (bytes), its row count (varint), key time unless 0 (8), CRC-32C of all before (4)
  * </pre>
  *
  * <p>It comes from the client, and the checksum detects only accidents. It is safe to forge because it can only narrow
@@ -26,23 +26,39 @@ import java.util.List;
  * @param returnedRowCount the rows of all earlier pages, which count towards {@code LIMIT}
  * @param resumeKey the start of the unread keys of range {@code rangeIndex}, or their end in a reversed scan, without
  *     the table id; for a table that is paged by offset, a hash of the returned rows
+ * @param keyTimeMicros the time with which the first page evaluated its keys, or 0 if they do not depend on it
  */
-record PagingState(int tableId, long returnedRowCount, int rangeIndex, byte[] resumeKey, PartitionProgress partition) {
+record PagingState(
+        int tableId,
+        long returnedRowCount,
+        int rangeIndex,
+        byte[] resumeKey,
+        PartitionProgress partition,
+        long keyTimeMicros) {
     private static final int VERSION = 2;
     private static final int TABLE_ID_BYTES = Integer.BYTES;
 
     static PagingState createAt(
-            ScanPosition position, boolean isReversed, long returnedRowCount, PartitionProgress partition) {
+            ScanPosition position,
+            boolean isReversed,
+            long returnedRowCount,
+            PartitionProgress partition,
+            long keyTimeMicros) {
         KeyRange keys = position.remainingKeys();
         byte[] key = isReversed ? keys.end() : keys.start();
         byte[] resumeKey = Arrays.copyOfRange(key, TABLE_ID_BYTES, key.length);
         return new PagingState(
-                RowKeys.getTableId(keys.start()), returnedRowCount, position.rangeIndex(), resumeKey, partition);
+                RowKeys.getTableId(keys.start()),
+                returnedRowCount,
+                position.rangeIndex(),
+                resumeKey,
+                partition,
+                keyTimeMicros);
     }
 
     /** Returns the state of a table that is paged by offset. */
     static PagingState createAtOffset(Table table, long returnedRowCount, byte[] rowsHash) {
-        return new PagingState(table.id(), returnedRowCount, 0, rowsHash, PartitionProgress.NONE);
+        return new PagingState(table.id(), returnedRowCount, 0, rowsHash, PartitionProgress.NONE, 0);
     }
 
     static PagingState decodeState(byte[] bytes, Table table) {
@@ -54,7 +70,8 @@ record PagingState(int tableId, long returnedRowCount, int rangeIndex, byte[] re
                     reader.readVarLong(),
                     reader.readVarInt(),
                     reader.readBytes(),
-                    new PartitionProgress(reader.readBytes(), reader.readVarLong()));
+                    new PartitionProgress(reader.readBytes(), reader.readVarLong()),
+                    reader.getRemaining() > Integer.BYTES ? reader.readLong() : 0);
             int expectedChecksum = Checksums.computeCrc32c(bytes, 0, reader.getPosition());
             boolean isIntact = reader.readInt() == expectedChecksum && !reader.hasRemaining();
             if (!isIntact || version != VERSION || state.returnedRowCount < 0 || state.partition.rowCount() < 0) {
@@ -75,6 +92,9 @@ record PagingState(int tableId, long returnedRowCount, int rangeIndex, byte[] re
                 new ByteWriter().writeByte(VERSION).writeVarLong(tableId).writeVarLong(returnedRowCount);
         writer.writeVarLong(rangeIndex).writeBytes(resumeKey);
         writer.writeBytes(partition.partitionKey()).writeVarLong(partition.rowCount());
+        if (keyTimeMicros != 0) {
+            writer.writeLong(keyTimeMicros);
+        }
         return writer.writeInt(Checksums.computeCrc32c(writer.getArray(), 0, writer.getLength()))
                 .toByteArray();
     }

@@ -6,6 +6,7 @@ import io.rangeview.query.api.VirtualTable;
 import io.rangeview.query.parse.Statement;
 import io.rangeview.query.plan.Execution;
 import io.rangeview.query.plan.Plan;
+import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,13 +16,13 @@ public final class SelectPlan implements Plan {
     private final CompiledSelect select;
     private final Plan reader;
 
-    public SelectPlan(Statement.Select statement, Table table) {
-        select = new CompiledSelect(statement, table, true);
+    public SelectPlan(Statement.Select statement, Schema schema, Table table) {
+        select = new CompiledSelect(statement, schema, table, true);
         reader = new StoredTableReader(select)::readPage;
     }
 
     public SelectPlan(Statement.Select statement, VirtualTable table) {
-        select = new CompiledSelect(statement, table.getTable(), false);
+        select = new CompiledSelect(statement, Schema.EMPTY, table.getTable(), false);
         reader = new VirtualTableReader(select, table)::readPage;
     }
 

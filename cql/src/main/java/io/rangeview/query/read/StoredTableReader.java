@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a base table or view as a list of key ranges, one page at a time. */
@@ -43,9 +44,12 @@ record StoredTableReader(CompiledSelect select) {
         byte[] encodedState = execution.options().pagingState();
         PagingState state = encodedState == null ? null : PagingState.decodeState(encodedState, select.table);
         KeyRestrictions keys = select.restrictions.keys();
-        Scope scope = execution.scope();
+        // A paging state is a position among the selected keys, so all pages must select the same ones.
+        AtomicLong keyTimeMicros = new AtomicLong(state == null ? 0 : state.keyTimeMicros());
+        Scope scope =
+                execution.scope().withGenerator(execution.scope().generator().withFixedTime(keyTimeMicros));
         if (!keys.hasPartitionKey()) {
-            return scanRanges(execution, state, evaluateScanRanges(execution));
+            return scanRanges(execution, state, keyTimeMicros, evaluateScanRanges(execution, scope));
         }
         List<List<KeyRange>> partitions = keys.evaluateRowRanges(scope, keys.evaluatePartitionKeys(scope));
         if (keys.hasTokenBounds()) {
@@ -59,18 +63,21 @@ record StoredTableReader(CompiledSelect select) {
             partitions = partitions.stream().map(List::reversed).toList();
         }
         if (partitions.size() == 1) {
-            return scanRanges(execution, state, partitions.getFirst());
+            return scanRanges(execution, state, keyTimeMicros, partitions.getFirst());
         }
         if (select.sortIndexes.length > 0) {
             return new SortingReader(select, execution).readPartitions(partitions);
         }
         return scanRanges(
-                execution, state, partitions.stream().flatMap(List::stream).toList());
+                execution,
+                state,
+                keyTimeMicros,
+                partitions.stream().flatMap(List::stream).toList());
     }
 
     /** Splits the selected tokens at the boundaries of token ranges, so that the parts can be read concurrently. */
-    private List<KeyRange> evaluateScanRanges(Execution execution) {
-        KeyRange keys = select.restrictions.keys().evaluateTokenRange(execution.scope());
+    private List<KeyRange> evaluateScanRanges(Execution execution, Scope scope) {
+        KeyRange keys = select.restrictions.keys().evaluateTokenRange(scope);
         RangeLayout layout = execution.database().getMetadata().getLayout();
         List<KeyRange> ranges = new ArrayList<>();
         for (int range = layout.getRange(RowKeys.getToken(keys.start())); range < layout.rangeCount(); range++) {
@@ -85,7 +92,7 @@ record StoredTableReader(CompiledSelect select) {
     }
 
     private CompletableFuture<QueryResult> scanRanges(
-            Execution execution, @Nullable PagingState clientState, List<KeyRange> ranges) {
+            Execution execution, @Nullable PagingState clientState, AtomicLong keyTimeMicros, List<KeyRange> ranges) {
         // An aggregate of all rows has one result row, so it is never paged.
         boolean isAggregate = select.grouping.kind() == Grouping.Kind.ALL_ROWS;
         QueryOptions options = isAggregate ? QueryOptions.DEFAULT : execution.options();
@@ -107,8 +114,8 @@ record StoredTableReader(CompiledSelect select) {
                         return page.buildResult(null);
                     }
                     long returnedRowCount = rowLimit - remainingRowCount + page.getRowCount();
-                    return page.buildResult(
-                            PagingState.createAt(end.get(), isReversed, returnedRowCount, scan.getPartitionProgress()));
+                    return page.buildResult(PagingState.createAt(
+                            end.get(), isReversed, returnedRowCount, scan.getPartitionProgress(), keyTimeMicros.get()));
                 })
                 .whenComplete((_, _) -> page.releaseMemory());
     }

@@ -56,6 +56,10 @@ public record Scope(
         return new Scope(normalizedValues == null ? values : normalizedValues, List.of(), generator, budget);
     }
 
+    public Scope withGenerator(ValueGenerator newGenerator) {
+        return new Scope(variables, row, newGenerator, budget);
+    }
+
     /** Also starts the budget's allowance for that row. */
     public Scope withRow(List<byte @Nullable []> newRow) {
         budget.startRow();

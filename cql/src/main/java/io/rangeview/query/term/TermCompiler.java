@@ -11,7 +11,9 @@ import io.rangeview.query.parse.TypeName;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.CqlType;
+import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.TupleType;
 import java.math.BigInteger;
@@ -33,16 +35,18 @@ public final class TermCompiler {
         }
     }
 
+    private final Schema schema;
     private final Table table;
     private final Map<Integer, ColumnSpecification> variables;
     private final @Nullable RowSource rowSource;
-    private @Nullable TypeResolver typeResolver;
 
-    public TermCompiler(Table table) {
-        this(table, new TreeMap<>(), null);
+    public TermCompiler(Schema schema, Table table) {
+        this(schema, table, new TreeMap<>(), null);
     }
 
-    private TermCompiler(Table table, Map<Integer, ColumnSpecification> variables, @Nullable RowSource rowSource) {
+    private TermCompiler(
+            Schema schema, Table table, Map<Integer, ColumnSpecification> variables, @Nullable RowSource rowSource) {
+        this.schema = schema;
         this.table = table;
         this.variables = variables;
         this.rowSource = rowSource;
@@ -50,12 +54,12 @@ public final class TermCompiler {
 
     /** Returns a compiler that shares this one's variables and also accepts column names. */
     public TermCompiler withRowSource(RowSource newRowSource) {
-        return new TermCompiler(table, variables, newRowSource);
+        return new TermCompiler(schema, table, variables, newRowSource);
     }
 
     /** Returns a compiler for another statement of a batch, which shares this one's variables. */
     public TermCompiler withTable(Table newTable) {
-        return new TermCompiler(newTable, variables, null);
+        return new TermCompiler(schema, newTable, variables, null);
     }
 
     public Table getTable() {
@@ -167,10 +171,9 @@ public final class TermCompiler {
     }
 
     private CqlType resolveType(TypeName name) {
-        if (typeResolver == null) {
-            typeResolver = TypeResolver.ofTable(table);
-        }
-        return typeResolver.resolveValueType(name);
+        Keyspace keyspace = schema.findKeyspace(table.keyspace());
+        return new TypeResolver(table.keyspace(), keyspace == null ? List.of() : keyspace.userTypes())
+                .resolveValueType(name);
     }
 
     static Term checkType(Term term, CqlType expectedType, String subject) {

@@ -11,14 +11,11 @@ import io.rangeview.schema.CollectionType.Kind;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.ScalarType;
-import io.rangeview.schema.Table;
 import io.rangeview.schema.TupleType;
 import io.rangeview.schema.TypeRules;
 import io.rangeview.schema.UserType;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Turns the syntax of a type into a {@link CqlType}, by Cassandra's rules on what must be frozen.
@@ -30,13 +27,6 @@ public record TypeResolver(String keyspace, List<UserType> userTypes) {
 
     public static TypeResolver ofKeyspace(Keyspace keyspace) {
         return new TypeResolver(keyspace.name(), keyspace.userTypes());
-    }
-
-    /** Knows the user types that the columns of {@code table} use. */
-    static TypeResolver ofTable(Table table) {
-        Map<String, UserType> userTypes = new HashMap<>();
-        table.getColumns().forEach(column -> collectUserTypes(column.type(), userTypes));
-        return new TypeResolver(table.keyspace(), List.copyOf(userTypes.values()));
     }
 
     /** Returns whether {@code name} is that of a built-in type, so that no user type can have it. */
@@ -139,13 +129,6 @@ public record TypeResolver(String keyspace, List<UserType> userTypes) {
             throw createInvalid("frozen takes a collection, tuple or user type, got " + type.getCqlName());
         }
         return type.toFrozen();
-    }
-
-    private static void collectUserTypes(CqlType type, Map<String, UserType> userTypes) {
-        if (type instanceof UserType userType) {
-            userTypes.putIfAbsent(userType.name(), userType);
-        }
-        type.getSubtypes().forEach(subtype -> collectUserTypes(subtype, userTypes));
     }
 
     private static QueryException createNestingError(TypeName name) {

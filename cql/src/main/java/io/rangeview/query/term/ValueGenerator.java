@@ -40,6 +40,14 @@ public final class ValueGenerator {
         return new ValueGenerator(clock, random, 0);
     }
 
+    /** Returns a generator whose time stands still at {@code timeMicros}. While that is 0, its first use sets it. */
+    public ValueGenerator withFixedTime(AtomicLong timeMicros) {
+        return new ValueGenerator(
+                () -> OptionalLong.of(timeMicros.updateAndGet(micros -> micros == 0 ? getTimeMicros() : micros)),
+                random,
+                timeuuidLowBits);
+    }
+
     long getEpochMillis() {
         return Math.floorDiv(getTimeMicros(), 1000);
     }

@@ -69,6 +69,7 @@ public final class BatchPlan implements Plan {
             return _ -> CompletableFuture.completedFuture(QueryResult.Empty.INSTANCE);
         }
         TermCompiler compiler = new TermCompiler(
+                schema,
                 SchemaLookup.getTable(schema, batch.statements().getFirst().table()));
         UsingClause using = UsingClause.compileClause(batch.using(), compiler);
         List<CompiledWrite> writes = new ArrayList<>();

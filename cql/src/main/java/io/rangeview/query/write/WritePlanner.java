@@ -36,7 +36,7 @@ public final class WritePlanner {
     }
 
     public static WritePlan planWrite(WriteStatement statement, Schema schema) {
-        TermCompiler compiler = new TermCompiler(SchemaLookup.getTable(schema, statement.table()));
+        TermCompiler compiler = new TermCompiler(schema, SchemaLookup.getTable(schema, statement.table()));
         return new WritePlan(compileWrite(statement, schema, compiler), compiler.getVariables());
     }
 

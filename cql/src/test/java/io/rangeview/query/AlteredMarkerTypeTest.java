@@ -1,0 +1,76 @@
+package io.rangeview.query;
+
+import static io.rangeview.query.QueryFixture.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.query.api.ClientState;
+import io.rangeview.query.api.PreparedStatement;
+import io.rangeview.query.api.QueryException;
+import io.rangeview.query.api.QueryException.Kind;
+import io.rangeview.schema.Values;
+import io.rangeview.testing.ExpectedFailure;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A driver encodes an object by the field names that it got when it prepared the statement. */
+class AlteredMarkerTypeTest {
+    private static final String UPDATE = "UPDATE books SET size = ? WHERE id = 1";
+    private static final byte[] SIZE = Values.encodeFields(List.of(Values.encodeInt(5)));
+
+    private final QueryFixture fixture = new QueryFixture(
+            "CREATE TYPE size (width int)", "CREATE TABLE books (id int PRIMARY KEY, size frozen<size>)");
+    private PreparedStatement statement;
+
+    @BeforeEach
+    void prepareUpdate() {
+        useClient(1);
+        statement = fixture.prepareStatement(UPDATE);
+    }
+
+    @Test
+    void refusesAStatementThatWasPreparedBeforeAFieldWasRenamed() {
+        fixture.executeQuery("ALTER TYPE size RENAME width TO breadth");
+
+        assertRefused(() -> fixture.executePrepared(statement, SIZE), Kind.INVALID, "Prepare it again");
+    }
+
+    @Test
+    void makesEachClientPrepareAgainUnderTheSameIdAfterAFieldWasAdded() {
+        fixture.executeQuery("ALTER TYPE size ADD height int");
+        useClient(2);
+        fixture.prepareStatement(UPDATE);
+        useClient(1);
+
+        assertRefused(() -> fixture.executePrepared(statement, SIZE), Kind.UNPREPARED, "fields");
+
+        assertThat(fixture.prepareStatement(UPDATE).id()).isEqualTo(statement.id());
+        fixture.executePrepared(statement, SIZE);
+        assertThat(fixture.selectValues("SELECT size.width FROM books")).containsExactly(5);
+    }
+
+    /** The Python driver prepares again, but keeps its old fields, and so omits one that the application has set. */
+    @Test
+    @ExpectedFailure(message = "[the added field]")
+    void keepsAnAddedFieldThatTheDriverOmitsOrRefusesTheWrite() {
+        fixture.executeQuery("ALTER TYPE size ADD height int");
+        fixture.executeQuery("UPDATE books SET size = {width: 1, height: 2} WHERE id = 1");
+        fixture.prepareStatement(UPDATE);
+
+        try {
+            fixture.executePrepared(statement, SIZE);
+        } catch (QueryException refusal) {
+            assertThat(refusal.getKind()).isEqualTo(Kind.INVALID);
+        }
+
+        assertThat(fixture.selectValues("SELECT size.height FROM books"))
+                .as("the added field")
+                .containsExactly(2);
+    }
+
+    private void useClient(long writerId) {
+        fixture.client = new ClientState("library", writerId, null)
+                .withSuperuser("admin")
+                .withDriverName("Node.js Driver");
+    }
+}
