@@ -22,6 +22,7 @@ import io.rangeview.runtime.ShardCalls;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.table.FaultInjector;
+import io.rangeview.table.apply.StoredSchemas;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.replica.PartSender;
 import io.rangeview.transport.Transport;
@@ -73,7 +74,12 @@ final class NodeAssembler implements ViewReplicaControl {
             Transport transport = createTransport(0);
             RaftHost raftHost = new RaftHost(runtime, transport, environment.raftLog());
             ReplicatedMetadataService metadataService = new ReplicatedMetadataService(
-                    runtime, transport, raftHost, environment.metadataFile(), environment.metadataOptions());
+                    runtime,
+                    transport,
+                    raftHost,
+                    environment.metadataFile(),
+                    new StoredSchemas(environment.baseStore(), environment.raftLog()),
+                    environment.metadataOptions());
             metadataService.start();
             new ClockSynchronizer(runtime, transport).start(metadataService);
             addShard(runtime, transport, raftHost, metadataService);

@@ -110,7 +110,10 @@ class MetadataGroupTest {
         updateSchema(cluster, 0);
         IntStream.range(0, 3).forEach(cluster::killNode);
         SimulatedMember survivor = cluster.getNode(0);
-        MetadataRecovery.forceSingleVoter(survivor.getProcess().getDisk().getMetadataFile(), survivor.getNodeId());
+        MetadataRecovery.forceSingleVoter(
+                survivor.getProcess().getDisk().getMetadataFile(),
+                survivor.getNodeId(),
+                (metadata, _) -> metadata.schema());
         cluster.restartNode(0);
         cluster.getSimulator().runFor(Duration.ofSeconds(5));
         List<Long> commandCounts = new ArrayList<>();

@@ -41,6 +41,7 @@ final class SimulatedMember {
                 process.getTransport(0),
                 raftHosts.getFirst(),
                 process.getDisk().getMetadataFile(),
+                (metadata, _) -> metadata.schema(),
                 options);
         service.start();
         for (ShardRuntime shard : process.getShards()) {

@@ -1,5 +1,6 @@
 package io.rangeview.server;
 
+import io.rangeview.cluster.metadata.OutdatedRecoveryException;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.storage.CorruptionException;
 import java.nio.file.Path;
@@ -46,7 +47,7 @@ public sealed interface StopReason {
                 Path storeDirectory = corruption.getStoreDirectory();
                 return storeDirectory == null ? new UntrustedData(detail) : new DamagedStore(storeDirectory, detail);
             }
-            if (cause instanceof ConfigurationException) {
+            if (cause instanceof ConfigurationException || cause instanceof OutdatedRecoveryException) {
                 return new InvalidConfiguration(String.valueOf(cause.getMessage()));
             }
         }

@@ -3,14 +3,19 @@ package io.rangeview.cli.local;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.metadata.MetadataRecovery;
+import io.rangeview.cluster.metadata.RecoveryPoint;
 import io.rangeview.repair.DriftInjector;
 import io.rangeview.repair.DriftKind;
+import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.DataDirectory;
 import io.rangeview.server.directory.NodeCloner;
 import io.rangeview.storage.ChecksummedFile;
 import io.rangeview.storage.buffer.RocksStores;
+import io.rangeview.storage.log.RaftLogOptions;
+import io.rangeview.storage.log.SegmentedRaftLog;
+import io.rangeview.table.apply.StoredSchemas;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -58,7 +63,12 @@ public final class StoppedNode implements AutoCloseable {
     public void forceSingleMetadataVoter() {
         long nodeId =
                 directory.loadIdentity(readMetadata().identity().clusterId()).nodeId();
-        MetadataRecovery.forceSingleVoter(new ChecksummedFile(directory.getMetadataFile()), nodeId);
+        MetadataRecovery.forceSingleVoter(
+                new ChecksummedFile(directory.getMetadataFile()), nodeId, this::findNewestSchema);
+    }
+
+    public RecoveryPoint findRecoveryPoint() {
+        return MetadataRecovery.findRecoveryPoint(readMetadata(), this::findNewestSchema);
     }
 
     /** Lets the node start at the address in {@code configuration}, as the same member of the same cluster. */
@@ -74,5 +84,15 @@ public final class StoppedNode implements AutoCloseable {
     @Override
     public void close() {
         directory.close();
+    }
+
+    private Schema findNewestSchema(ClusterMetadata metadata, long maxVersion) {
+        // Refuses untrusted or incomplete data, which opening the files would otherwise hide.
+        directory.loadIdentity(metadata.identity().clusterId());
+        try (SegmentedRaftLog log = SegmentedRaftLog.open(
+                        directory.getLogDirectory(), RaftLogOptions.forStoreMemory(STORE_MEMORY_BYTES));
+                RocksStores stores = RocksStores.open(directory.getPath(), STORE_MEMORY_BYTES)) {
+            return new StoredSchemas(stores.getBaseStore(), log).findNewestSchema(metadata, maxVersion);
+        }
     }
 }

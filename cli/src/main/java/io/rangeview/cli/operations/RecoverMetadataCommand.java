@@ -12,8 +12,8 @@ import picocli.CommandLine.Option;
         name = "recover-metadata",
         description = {
             "Make a stopped node the only metadata voter, after most voters were lost for good.",
-            "Stop all survivors, and run this on each without --accept-data-loss to print its metadata version. Then"
-                    + " confirm it on the one with the highest version only, and start them all."
+            "Stop all survivors, and run this on each without --accept-data-loss to print its versions. Then"
+                    + " confirm it on the one with the highest versions only, and start them all."
         })
 final class RecoverMetadataCommand extends BaseCommand {
     @Option(names = "--data-directory", required = true, paramLabel = "DIR", description = "The node's data directory.")
@@ -28,7 +28,8 @@ final class RecoverMetadataCommand extends BaseCommand {
             getOutput()
                     .println(
                             "This node has metadata version "
-                                    + node.readMetadata().version() + ". Later schema"
+                                    + node.readMetadata().version() + ", "
+                                    + node.findRecoveryPoint().describeVersions() + ". Later schema"
                                     + " changes, role changes and replica moves are lost, with the rows of tables created later.");
             if (!isDataLossAccepted) {
                 throw new CommandException("nothing was changed; add --accept-data-loss to proceed");

@@ -2,7 +2,11 @@ package io.rangeview.cluster.metadata;
 
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.job.Job;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobState;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Membership;
@@ -16,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The operator's override for a metadata group that lost its majority for good. It runs on the metadata file of one
  * stopped survivor, which should be the one with the highest version. Changes that this survivor had not stored are
- * lost. When it starts, it is the only voter in a new epoch, and the other nodes adopt its state.
+ * lost. When it starts, it is the only voter in a new epoch, and the other nodes adopt its state, unless they
+ * know a later schema or range map.
  */
 public final class MetadataRecovery {
     /** Added to versions, so that they exceed any that the lost changes used. */
@@ -46,11 +51,12 @@ public final class MetadataRecovery {
     }
 
     /**
-     * Makes {@code survivorId}, the stopped node that owns {@code file}, the only voter.
+     * Makes {@code survivorId}, the stopped node that owns {@code file}, the only voter. The schema becomes the
+     * newest of {@code rangeSchemas}, since an older one would make ranges delete rows and reuse column ids.
      *
      * @throws IllegalArgumentException if the file does not list the node as a member
      */
-    public static void forceSingleVoter(DurableFile file, long survivorId) {
+    public static void forceSingleVoter(DurableFile file, long survivorId, RangeSchemaSource rangeSchemas) {
         byte[] content = file.read();
         MetadataSnapshot snapshot = content == null ? null : MetadataSnapshot.readFrom(new ByteReader(content));
         if (snapshot == null || snapshot.getMetadata().findMember(survivorId) == null) {
@@ -58,7 +64,10 @@ public final class MetadataRecovery {
         }
         AppliedPosition old = snapshot.position();
         Membership membership = Membership.ofVoters(old.membership().version() + 1, List.of(survivorId));
-        MetadataState state = snapshot.state();
+        MetadataState state = reconcileState(snapshot.state(), findNewestSchema(snapshot.getMetadata(), rangeSchemas));
+        RecoveryPoint point = createPoint(state.metadata(), state.metadata().schema());
+        // Of two recoveries, the one from the later point has the higher epoch, and so replaces the other.
+        int epoch = Math.toIntExact(snapshot.epoch() + 1 + point.schemaVersion() + point.rangeMapVersion());
         // Sessions are reset, because a surviving node may have seen a later sequence than this file holds.
         MetadataState recovered = new MetadataState(
                 raiseVersions(state.metadata()),
@@ -67,9 +76,9 @@ public final class MetadataRecovery {
                 state.nextMemberNumber(),
                 state.lastBackgroundRepairMillis(),
                 state.statementHistory());
-        file.write(new MetadataSnapshot(
-                        snapshot.epoch() + 1, new AppliedPosition(old.index(), old.term(), membership), recovered)
-                .toBytes());
+        file.write(
+                new MetadataSnapshot(epoch, new AppliedPosition(old.index(), old.term(), membership), recovered, point)
+                        .toBytes());
     }
 
     /** Gives the metadata of a stopped node, which must have joined, the identity of a clone. */
@@ -83,7 +92,50 @@ public final class MetadataRecovery {
                 state.nextMemberNumber(),
                 state.lastBackgroundRepairMillis(),
                 state.statementHistory());
-        file.write(new MetadataSnapshot(snapshot.epoch(), snapshot.position(), cloned).toBytes());
+        file.write(new MetadataSnapshot(snapshot.epoch(), snapshot.position(), cloned, snapshot.recoveryPoint())
+                .toBytes());
+    }
+
+    /** Returns the point that a recovery on the node with {@code metadata} would start from. Blocks on the disk. */
+    public static RecoveryPoint findRecoveryPoint(ClusterMetadata metadata, RangeSchemaSource rangeSchemas) {
+        return createPoint(metadata, findNewestSchema(metadata, rangeSchemas));
+    }
+
+    /** Ignores the schema of another node's recovery, whose high version does not make it newer. */
+    private static Schema findNewestSchema(ClusterMetadata metadata, RangeSchemaSource rangeSchemas) {
+        return rangeSchemas.findNewestSchema(metadata, metadata.schema().version() + VERSION_GAP / 2);
+    }
+
+    private static RecoveryPoint createPoint(ClusterMetadata metadata, Schema schema) {
+        return new RecoveryPoint(
+                schema.version() % VERSION_GAP,
+                metadata.ranges().stream()
+                        .mapToLong(placement -> placement.version() % VERSION_GAP)
+                        .sum());
+    }
+
+    /** Commits {@code schema}, with builds for its new views. Fails unfinished restores, whose end may have been lost. */
+    private static MetadataState reconcileState(MetadataState state, Schema schema) {
+        long timeMillis = state.metadata().jobs().stream()
+                .mapToLong(Job::startedAtMillis)
+                .reduce(state.lastBackgroundRepairMillis(), Math::max);
+        MetadataDraft draft = new MetadataDraft(
+                state, new MetadataEntry(timeMillis, List.of(), new CommandBatch(0, 0, 0, List.of())));
+        JobScheduler scheduler = new JobScheduler(draft);
+        for (Job job : draft.jobs) {
+            if (job.getKind() == JobKind.RESTORE && !job.state().isTerminal()) {
+                scheduler.endJob(
+                        job,
+                        JobState.FAILED,
+                        "recover-metadata interrupted it; drop any restored tables, and restore again");
+            }
+        }
+        if (schema.version() > draft.schema.version()) {
+            new JobTransitions(draft).updateSchema(new MetadataCommand.UpdateSchema(draft.schema.version(), schema));
+        }
+        scheduler.advanceJobs();
+        draft.isChanged = true;
+        return draft.toState();
     }
 
     private static ClusterMetadata raiseVersions(ClusterMetadata metadata) {

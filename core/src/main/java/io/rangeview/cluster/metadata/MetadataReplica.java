@@ -1,5 +1,7 @@
 package io.rangeview.cluster.metadata;
 
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.RangePlacement;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
@@ -11,6 +13,7 @@ import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.DurableFile;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,7 @@ final class MetadataReplica implements StateMachine {
     private final ShardRuntime runtime;
     private final RaftHost raftHost;
     private final DurableFile file;
+    private final RangeSchemaSource rangeSchemas;
     private final List<Runnable> changeListeners = new ArrayList<>();
     private @Nullable RaftGroup group;
     private int groupEpoch;
@@ -39,15 +43,17 @@ final class MetadataReplica implements StateMachine {
     private byte[] durableBytes = new byte[0];
     private long requiredIndex;
     private boolean isWriting;
+    private boolean isCheckingRecovery;
 
     /** Whether {@code applied} did not come from the log, and the group has not been told yet. */
     private boolean isInstalling;
 
     /** Reads {@code file}, and so blocks. */
-    MetadataReplica(ShardRuntime runtime, RaftHost raftHost, DurableFile file) {
+    MetadataReplica(ShardRuntime runtime, RaftHost raftHost, DurableFile file, RangeSchemaSource rangeSchemas) {
         this.runtime = runtime;
         this.raftHost = raftHost;
         this.file = file;
+        this.rangeSchemas = rangeSchemas;
         byte[] content = file.read();
         if (content != null) {
             durableBytes = content;
@@ -102,6 +108,36 @@ final class MetadataReplica implements StateMachine {
 
     /** Replaces the state with {@code snapshot} if that is newer. */
     void installSnapshot(MetadataSnapshot snapshot) {
+        RecoveryPoint recoveredPoint = snapshot.recoveryPoint();
+        if (applied == null
+                || recoveredPoint == null
+                || snapshot.epoch() <= applied.epoch()
+                || snapshot.getMetadata().findRemovedNode(runtime.nodeId()) != null) {
+            installIfNewer(snapshot);
+        } else if (!isCheckingRecovery) {
+            checkRecovery(applied.getMetadata(), snapshot, recoveredPoint);
+        }
+    }
+
+    /** Installs {@code snapshot} of a new epoch, or stops the node if it lacks a change that this node knows. */
+    private void checkRecovery(ClusterMetadata local, MetadataSnapshot snapshot, RecoveryPoint recoveredPoint) {
+        List<RangePlacement> ranges = snapshot.getMetadata().ranges();
+        boolean revertsOverride = IntStream.range(
+                        0, Math.min(ranges.size(), local.ranges().size()))
+                .anyMatch(range ->
+                        local.ranges().get(range).epoch() > ranges.get(range).epoch());
+        isCheckingRecovery = true;
+        runtime.backgroundWorkers()
+                .submit(() -> MetadataRecovery.findRecoveryPoint(local, rangeSchemas), localPoint -> {
+                    if (revertsOverride || !recoveredPoint.includesChangesOf(localPoint)) {
+                        throw new OutdatedRecoveryException(recoveredPoint, localPoint);
+                    }
+                    isCheckingRecovery = false;
+                    installIfNewer(snapshot);
+                });
+    }
+
+    private void installIfNewer(MetadataSnapshot snapshot) {
         if (applied != null) {
             boolean isLeaderWithLog =
                     getLeaderId() == runtime.nodeId() && snapshot.epoch() == applied.epoch() && getRequiredIndex() == 0;

@@ -11,39 +11,58 @@ import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
 import io.rangeview.replication.Memberships;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state at one log position: the content of the metadata file, and what a lagging or joining node receives.
  *
  * <p>Encoding: {@code [formatVersion:1][epoch:varint][index:varint][term:varint][membership bytes][state JSON bytes]},
- * without the range map, which follows as {@link RangeMapCodec} writes it.
+ * without the range map, which follows as {@link RangeMapCodec} writes it. Format version 2 ends with
+ * {@code [schemaVersion:varint][rangeMapVersion:varint]}, and is written only if there is a {@code recoveryPoint}.
  *
  * @param epoch starts at 0; only {@link MetadataRecovery} raises it
+ * @param recoveryPoint what this epoch started from; null in epoch 0, and after a recovery by release 0.2.0 or earlier
  */
-record MetadataSnapshot(int epoch, AppliedPosition position, MetadataState state) implements Encodable {
+record MetadataSnapshot(
+        int epoch,
+        AppliedPosition position,
+        MetadataState state,
+        @Nullable RecoveryPoint recoveryPoint) implements Encodable {
     private static final int FORMAT_VERSION = 1;
+    private static final int RECOVERED_FORMAT_VERSION = 2;
+
+    MetadataSnapshot(int epoch, AppliedPosition position, MetadataState state) {
+        this(epoch, position, state, null);
+    }
 
     static MetadataSnapshot readFrom(ByteReader reader) {
         int formatVersion = reader.readByte();
-        if (formatVersion != FORMAT_VERSION) {
-            throw new DecodingException(
-                    "metadata snapshot format version must be " + FORMAT_VERSION + ", got " + formatVersion);
+        if (formatVersion != FORMAT_VERSION && formatVersion != RECOVERED_FORMAT_VERSION) {
+            throw new DecodingException("metadata snapshot format version must be " + FORMAT_VERSION + " or "
+                    + RECOVERED_FORMAT_VERSION + ", got " + formatVersion);
         }
         int epoch = reader.readVarInt();
         AppliedPosition position = new AppliedPosition(
                 reader.readVarLong(), reader.readVarLong(), Memberships.decodeMembership(reader.readBytes()));
         MetadataState state = Json.decode(reader.readBytes(), MetadataState.class);
-        return new MetadataSnapshot(epoch, position, state.replaceRanges(RangeMapCodec.readRanges(reader)));
+        return new MetadataSnapshot(
+                epoch,
+                position,
+                state.replaceRanges(RangeMapCodec.readRanges(reader)),
+                formatVersion == FORMAT_VERSION ? null : new RecoveryPoint(reader.readVarLong(), reader.readVarLong()));
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeByte(FORMAT_VERSION)
+        writer.writeByte(recoveryPoint == null ? FORMAT_VERSION : RECOVERED_FORMAT_VERSION)
                 .writeVarLong(epoch)
                 .writeVarLong(position.index())
                 .writeVarLong(position.term());
         writer.writeBytes(position.membership().toBytes()).writeBytes(Json.encode(state.replaceRanges(List.of())));
         RangeMapCodec.writeRanges(getMetadata().ranges(), writer);
+        if (recoveryPoint != null) {
+            writer.writeVarLong(recoveryPoint.schemaVersion()).writeVarLong(recoveryPoint.rangeMapVersion());
+        }
     }
 
     ClusterMetadata getMetadata() {
@@ -58,6 +77,6 @@ record MetadataSnapshot(int epoch, AppliedPosition position, MetadataState state
         boolean isCommand = entry.type() == EntryType.COMMAND;
         MetadataState next =
                 isCommand ? state.applyEntry(MetadataEntry.readFrom(new ByteReader(entry.payload()))) : state;
-        return new MetadataSnapshot(epoch, position.advance(entry), next);
+        return new MetadataSnapshot(epoch, position.advance(entry), next, recoveryPoint);
     }
 }

@@ -85,11 +85,16 @@ public final class ReplicatedMetadataService implements MetadataService {
      * @throws io.rangeview.storage.CorruptionException if the file is damaged; the node must then rejoin as an empty one
      */
     public ReplicatedMetadataService(
-            ShardRuntime runtime, Transport transport, RaftHost raftHost, DurableFile file, MetadataOptions options) {
+            ShardRuntime runtime,
+            Transport transport,
+            RaftHost raftHost,
+            DurableFile file,
+            RangeSchemaSource rangeSchemas,
+            MetadataOptions options) {
         this.runtime = runtime;
         this.transport = transport;
         this.options = options;
-        replica = new MetadataReplica(runtime, raftHost, file);
+        replica = new MetadataReplica(runtime, raftHost, file, rangeSchemas);
         forwarder = new CommandForwarder(runtime, transport, replica);
         reader = new LinearizableReader(runtime, replica);
         reporter = new NodeReporter(runtime, transport, options, replica, forwarder);

@@ -8,6 +8,7 @@ import static io.rangeview.simulation.cluster.ClusterFixtures.getNodeId;
 import static io.rangeview.simulation.cluster.ClusterFixtures.listOthers;
 import static io.rangeview.simulation.cluster.ClusterFixtures.readRange;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.RangePlacement;
@@ -21,9 +22,11 @@ import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
+import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.SimulatedNetwork;
+import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.testing.ExpectedFailure;
+import io.rangeview.table.apply.StoredSchemas;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,7 +51,6 @@ final class OutdatedMetadataRecoveryTest {
     private final Machine recovered = survivors.getFirst();
 
     @Test
-    @ExpectedFailure(message = "[rows written after the truncation]")
     void missedTruncationLosesNoLaterWriteOfARangeWithAMajority() {
         Table truncated = Shipments.TABLE.withId(2);
         changeTableUnseenBySurvivors(truncated);
@@ -64,7 +66,6 @@ final class OutdatedMetadataRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[values of the new column]")
     void newColumnShowsNoValuesOfAMissedColumn() {
         Table withDoorCode = addColumn(Shipments.TABLE, "door_code");
         changeTableUnseenBySurvivors(withDoorCode);
@@ -83,7 +84,6 @@ final class OutdatedMetadataRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[stored rows of the other survivor]")
     void missedMovesDeleteNoReplicaOfAnotherSurvivor() {
         Machine outdatedSurvivor = cluster.getMachine(2);
         Machine otherSurvivor = cluster.getMachine(1);
@@ -94,7 +94,12 @@ final class OutdatedMetadataRecoveryTest {
         cluster.waitUntil("the removed node stops", removed::isRetired);
         int rowCount = cluster.listStoredRows(otherSurvivor, Shipments.TABLE).size();
 
-        recoverMetadata(outdatedSurvivor, otherSurvivor);
+        assertThatThrownBy(() -> recoverMetadata(outdatedSurvivor, otherSurvivor))
+                .hasStackTraceContaining("OutdatedRecoveryException");
+        recoverMetadata(otherSurvivor, outdatedSurvivor);
+
+        assertThat(outdatedSurvivor.getMetadata().ranges())
+                .isEqualTo(otherSurvivor.getMetadata().ranges());
 
         assertThat(cluster.listStoredRows(otherSurvivor, Shipments.TABLE).size())
                 .as("stored rows of the other survivor")
@@ -140,7 +145,13 @@ final class OutdatedMetadataRecoveryTest {
         listOthers(cluster, survivor, otherSurvivor).forEach(Machine::retire);
         survivor.crash();
         cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
-        MetadataRecovery.forceSingleVoter(survivor.getDisk().getMetadataFile(), getNodeId(survivor));
+        SimulatedDisk disk = survivor.getDisk();
+        var command = new SimulatedProcess(cluster.getCluster().getNetwork(), survivor.getAddress(), disk, 1);
+        MetadataRecovery.forceSingleVoter(
+                disk.getMetadataFile(),
+                getNodeId(survivor),
+                new StoredSchemas(disk.getBaseStore(), command.getRaftLog()));
+        command.kill();
         survivor.start();
         cluster.runFor(Duration.ofSeconds(10));
         confirmDisks(survivor);
