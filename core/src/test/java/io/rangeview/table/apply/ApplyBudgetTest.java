@@ -26,6 +26,7 @@ import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.LargeCells;
 import io.rangeview.table.row.RowScanner;
+import io.rangeview.testing.ExpectedFailure;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.Collections;
@@ -281,6 +282,21 @@ class ApplyBudgetTest {
 
         assertThat(compareList(range, 100).currentRows()).isNotNull();
         assertRefusal(range, compareList(range, 1000), "what its conditions compare");
+    }
+
+    @Test
+    @ExpectedFailure(message = "[bytes of the change log record]")
+    void logsABoundedRecordForTheDeleteOfARowThatLaterViewsGaveLongKeys() {
+        // The length of 30 key columns of 65,535 bytes.
+        WideRange range = new WideRange(30 * 65_535, 0);
+        range.writeEachRow(1, row -> assignBlobs(row, 1, 1));
+        range.createViews(16);
+
+        range.writeEachRow(1, TestRange::deleteRow);
+
+        assertThat((long) range.lastBatch.record().toBytes().length)
+                .as("bytes of the change log record")
+                .isLessThan(ApplyBudget.MAX_WRITE_BYTES / 3);
     }
 
     private static WriteOutcome compareList(WideRange range, int operandCount) {

@@ -59,6 +59,11 @@ final class WideRange {
     WideRange(int partitionKeyBytes, int viewCount) {
         partitionKey = List.of(Values.encodeText("p".repeat(partitionKeyBytes)));
         table = createTable(TABLE_ID, List.of(0, 1), null);
+        createViews(viewCount);
+    }
+
+    /** Adds views until there are {@code viewCount}. */
+    void createViews(int viewCount) {
         List<Table> tables = new ArrayList<>(List.of(table));
         while (tables.size() <= viewCount) {
             tables.add(createTable(
@@ -66,7 +71,8 @@ final class WideRange {
                     List.of(VIEW_KEY_COLUMN_ID, 0, 1),
                     new ViewDefinition(TABLE_ID, List.of(), "", true, 8000)));
         }
-        applyCommands(Command.encodeSetSchema(nowMicros, new RangeSchema(new Schema(1, List.of(), tables, 100))));
+        applyCommands(Command.encodeSetSchema(
+                nowMicros, new RangeSchema(new Schema(1L + viewCount, List.of(), tables, 100))));
     }
 
     /** Applies as many of {@code commands} as one batch takes. */
