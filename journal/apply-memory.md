@@ -44,6 +44,13 @@ Apply holds all rows of an entry until the entry ends, and each of its limits co
 `ApplyBudgetTest`. Three `512m` nodes with two shards also survived up to eight concurrent statements near the limit: updates and
 deletes of 33 MB of small cells, of 1.2 million cells, of sets of 1.8 million elements, and 10,000 new rows in 16 views.
 
+`MaximaIT` combines the documented maxima. Of seeds 1 to 16, 12 passed at once, and the others found two more faults and the open one below:
+
+- Seed 2 moved 14 MiB of view keys in one entry. Four catch-ups then each held three copies of its change log record, and two nodes
+  exited. `ChangeLogReadLimiter` now runs such reads one at a time, under the permit. After a restart, record sizes are unknown, so the
+  first catch-ups of a range run one at a time too.
+- In seeds 13 and 14, the new hashed keys were computed for each cell: 2 GB of SHA-256 for one row. Readers now hash once a row.
+
 ## Cost
 
 - Statements beyond the [new limits](../docs/cql.md#limits) are refused even on a node whose heap could take them.
@@ -54,5 +61,6 @@ deletes of 33 MB of small cells, of 1.2 million cells, of sets of 1.8 million el
 
 ## Open
 
-A view that is created after a row was written can give that row more than 16 MiB of view keys, which its deletion must log. That takes
-keys of over 1 MiB in each of 16 views, and was not run.
+A view that is created after a row was written can give that row more than 16 MiB of view keys, which its deletion must log in one record.
+With a key of 2 MB in 16 views (`MaximaIT`, seed 14), that delete stopped two `512m` nodes. Neither sizing the record's buffer nor reading it in
+one task at a time was enough. A fix needs a change log format that divides an entry, or that derives removed keys.
