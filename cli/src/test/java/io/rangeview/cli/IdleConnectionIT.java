@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.rangeview.cli.fixture.Launcher;
 import io.rangeview.cli.fixture.ProcessCluster;
 import io.rangeview.cli.local.LocalNode;
-import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -46,7 +45,6 @@ final class IdleConnectionIT {
     }
 
     @Test
-    @ExpectedFailure(message = "[request beside idle connections]")
     void adminPortAnswersAnotherClient() throws IOException {
         int port = node.readAdminPort();
         for (int index = 0; index < 300; index++) {
@@ -59,7 +57,6 @@ final class IdleConnectionIT {
     }
 
     @Test
-    @ExpectedFailure(message = "[free descriptors]")
     void cqlConnectionsLeaveDescriptorsForFiles() throws Exception {
         cluster.stopNode(node);
         ProcessBuilder start = Launcher.buildCommand("cluster", "start", "--directory", cluster.getDirectory());

@@ -5,11 +5,14 @@ import io.rangeview.codec.RowData;
 import io.rangeview.metrics.Access;
 import io.rangeview.metrics.Counters;
 import io.rangeview.metrics.LatencyHistogram;
+import io.rangeview.metrics.RefusalCause;
 import io.rangeview.replication.QuorumStatus;
 import io.rangeview.view.subscriber.SegmentCounts;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,6 +122,33 @@ public record NodeStatus(
                 clock,
                 isAddressRecorded,
                 newProcess,
+                nodeFailures);
+    }
+
+    /** Returns the number of such errors that this node has sent to clients. */
+    public long getRefusalCount(RefusalCause cause) {
+        return counters.getOrDefault(cause.getCounterName(), 0L);
+    }
+
+    public NodeStatus withRefusalCounts(ToLongFunction<RefusalCause> refusalCounts) {
+        Map<String, Long> newCounters = new TreeMap<>(counters);
+        for (RefusalCause cause : RefusalCause.values()) {
+            newCounters.put(cause.getCounterName(), refusalCounts.applyAsLong(cause));
+        }
+        return new NodeStatus(
+                nodeId,
+                metadataVersion,
+                replicas,
+                quorums,
+                views,
+                newCounters,
+                latencies,
+                partitions,
+                diskBytes,
+                freeDiskBytes,
+                clock,
+                isAddressRecorded,
+                process,
                 nodeFailures);
     }
 }

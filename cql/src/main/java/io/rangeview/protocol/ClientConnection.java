@@ -11,7 +11,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.ssl.NotSslRecordException;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.protocol.codec.FrameCompression;
 import io.rangeview.protocol.codec.FrameHeader;
@@ -148,13 +147,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         }
         if (cause.getCause() instanceof SSLException failure && !hasTlsFailed) {
             hasTlsFailed = true;
-            // The message of NotSslRecordException may hold the received bytes, which can include a password.
-            server.auditLog()
-                    .logFailedHandshake(
-                            session.getClientAddress(),
-                            failure instanceof NotSslRecordException
-                                    ? new SSLException("the client does not use TLS")
-                                    : failure);
+            server.auditLog().logFailedHandshake(session.getClientAddress(), TlsFailures.removeClientBytes(failure));
         }
         closeChannel(cause.getClass().getName());
     }

@@ -10,6 +10,7 @@ import com.datastax.oss.protocol.internal.request.Register;
 import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.response.AuthSuccess;
 import com.datastax.oss.protocol.internal.response.Authenticate;
+import com.datastax.oss.protocol.internal.response.Error;
 import com.datastax.oss.protocol.internal.response.Ready;
 import com.datastax.oss.protocol.internal.response.Supported;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -194,7 +195,13 @@ final class ClientSession {
 
     private void writeFailure(int streamId, Message request, Throwable failure) {
         Message response = server.statements().describeFailure(request, failure);
-        responses.writeMessage(streamId, isShell ? ErrorResponses.preserveText(response) : response);
+        Message sentResponse = isShell ? ErrorResponses.preserveText(response) : response;
+        if (response instanceof Error error
+                && sentResponse instanceof Error sentError
+                && sentError.code != error.code) {
+            server.errors().countRefusal(error.code);
+        }
+        responses.writeMessage(streamId, sentResponse);
     }
 
     private static Message createSupported() {
@@ -225,8 +232,12 @@ final class ClientSession {
             requests.expectResends();
         }
         client = client.withDriverName(options.getOrDefault("DRIVER_NAME", ""));
-        state = server.options().isLoginRequired() ? State.AWAITING_LOGIN : State.READY;
-        return isReady() ? new Ready() : new Authenticate(Authenticator.CLASS_NAME);
+        if (server.options().isLoginRequired()) {
+            state = State.AWAITING_LOGIN;
+            return new Authenticate(Authenticator.CLASS_NAME);
+        }
+        finishHandshake();
+        return new Ready();
     }
 
     private void startLogin(int streamId, AuthResponse login) {
@@ -253,7 +264,7 @@ final class ClientSession {
         } else if (outcome instanceof Authenticator.Outcome.Refused || isRoleDropped()) {
             refuseLogin(streamId, "the user name or the password is incorrect");
         } else {
-            state = State.READY;
+            finishHandshake();
             responses.writeMessage(streamId, new AuthSuccess(null));
         }
     }
@@ -269,6 +280,11 @@ final class ClientSession {
             server.errors().countError(ErrorCode.OVERLOADED);
             channel.close();
         }
+    }
+
+    private void finishHandshake() {
+        state = State.READY;
+        ChannelEviction.preventEviction(channel);
     }
 
     private void refuseLogin(int streamId, String cause) {

@@ -18,7 +18,10 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
     private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionAcceptor.class);
 
     /** This many connections above the limit are told why they are refused. Further ones are closed at once. */
-    private static final int MAX_REFUSED_CONNECTIONS = 64;
+    static final int MAX_REFUSED_CONNECTIONS = 64;
+
+    /** Fewer unfinished handshakes of one address are ordinary, and would only evict each other. */
+    static final int MIN_EVICTABLE_HANDSHAKES = 128;
 
     private final ServerContext server;
     private final List<EventLoop> loops;
@@ -34,6 +37,9 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         Channel channel = (Channel) message;
+        if (clientChannels.size() >= server.options().limits().maxConnections()) {
+            ChannelEviction.evictChannel(clientChannels, MIN_EVICTABLE_HANDSHAKES);
+        }
         int excessCount = clientChannels.size() + 1 - server.options().limits().maxConnections();
         if (excessCount > MAX_REFUSED_CONNECTIONS) {
             channel.unsafe().closeForcibly();
@@ -45,6 +51,7 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
                 addHandlers(registeredChannel, excessCount > 0);
             }
         });
+        ChannelEviction.allowEviction(channel);
         nextLoopIndex = (nextLoopIndex + 1) % loops.size();
         loops.get(nextLoopIndex).register(channel);
         clientChannels.add(channel);

@@ -52,6 +52,17 @@ public record CqlLimits(
                 stallTimeout);
     }
 
+    /** Returns these limits with so few connections that the port has at most {@code socketCount} sockets. */
+    public CqlLimits withMaxSockets(int socketCount) {
+        return new CqlLimits(
+                maxFrameBytes,
+                Math.clamp(socketCount - ConnectionAcceptor.MAX_REFUSED_CONNECTIONS, 1, maxConnections),
+                perConnection,
+                perNode,
+                handshakeTimeout,
+                stallTimeout);
+    }
+
     /** Returns the default limits of a JVM whose heap can grow to {@code maxHeapBytes}. */
     public static CqlLimits createForHeap(long maxHeapBytes) {
         long requestBytes = Math.clamp(maxHeapBytes / 8, DEFAULT_MAX_FRAME_BYTES, MAX_DEFAULT_REQUEST_BYTES);

@@ -11,6 +11,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.coordinator.Database;
+import io.rangeview.metrics.RefusalCause;
 import io.rangeview.protocol.codec.FrameCompression;
 import io.rangeview.query.QueryProcessor;
 import io.rangeview.query.system.SystemTables;
@@ -115,6 +116,10 @@ public final class CqlServer implements AutoCloseable {
     /** Returns the number of error responses since the start, by the name of the error code. */
     public Map<String, Long> getErrorCounts() {
         return context.errors().toMap();
+    }
+
+    public long getRefusalCount(RefusalCause cause) {
+        return context.errors().getRefusalCount(cause);
     }
 
     public int getInFlightRequestCount() {

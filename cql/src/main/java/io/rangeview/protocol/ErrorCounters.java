@@ -1,6 +1,7 @@
 package io.rangeview.protocol;
 
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
+import io.rangeview.metrics.RefusalCause;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,6 +26,8 @@ final class ErrorCounters {
 
     private final Map<String, LongAdder> countsByName = new ConcurrentHashMap<>();
 
+    private final Map<RefusalCause, LongAdder> refusalCounts = new ConcurrentHashMap<>();
+
     ErrorCounters() {
         NAMES_BY_CODE.values().forEach(name -> countsByName.put(name, new LongAdder()));
     }
@@ -33,6 +36,25 @@ final class ErrorCounters {
         countsByName
                 .computeIfAbsent(NAMES_BY_CODE.getOrDefault(errorCode, "other"), _ -> new LongAdder())
                 .increment();
+        countRefusal(errorCode);
+    }
+
+    /** Counts {@code errorCode} if it has a {@link RefusalCause}. */
+    void countRefusal(int errorCode) {
+        RefusalCause cause = switch (errorCode) {
+            case ErrorCode.OVERLOADED -> RefusalCause.OVERLOADED;
+            case ErrorCode.UNAVAILABLE -> RefusalCause.UNAVAILABLE;
+            case ErrorCode.READ_TIMEOUT, ErrorCode.WRITE_TIMEOUT -> RefusalCause.TIMEOUT;
+            default -> null;
+        };
+        if (cause != null) {
+            refusalCounts.computeIfAbsent(cause, _ -> new LongAdder()).increment();
+        }
+    }
+
+    long getRefusalCount(RefusalCause cause) {
+        LongAdder count = refusalCounts.get(cause);
+        return count == null ? 0 : count.sum();
     }
 
     Map<String, Long> toMap() {

@@ -94,6 +94,21 @@ class LimitsTest {
     }
 
     @Test
+    void evictsTheOldestOfManySilentConnectionsButNoEstablishedOne() throws IOException {
+        int maxConnections = ConnectionAcceptor.MIN_EVICTABLE_HANDSHAKES + 1;
+        startServer(LONG_TIMEOUT, LONG_TIMEOUT, maxConnections);
+        RawClient established = connectClient();
+        while (clients.size() < maxConnections) {
+            connectWithoutStartup();
+        }
+
+        assertThat(connectClient().exchangeMessage(Options.INSTANCE)).isInstanceOf(Supported.class);
+
+        clients.get(1).assertClosedByServer();
+        assertThat(established.exchangeMessage(Options.INSTANCE)).isInstanceOf(Supported.class);
+    }
+
+    @Test
     void refusesRequestsAboveTheConnectionAndNodeLimitsWithoutExecutingThem() throws IOException {
         startServer(LONG_TIMEOUT, LONG_TIMEOUT);
         RawClient first = connectClient();
@@ -220,9 +235,13 @@ class LimitsTest {
     }
 
     private void startServer(Duration handshakeTimeout, Duration stallTimeout) {
+        startServer(handshakeTimeout, stallTimeout, MAX_CONNECTIONS);
+    }
+
+    private void startServer(Duration handshakeTimeout, Duration stallTimeout, int maxConnections) {
         CqlLimits limits = new CqlLimits(
                 MAX_FRAME_BYTES,
-                MAX_CONNECTIONS,
+                maxConnections,
                 new CqlLimits.InFlight(100, MAX_FRAME_BYTES, MAX_RESPONSE_BYTES),
                 new CqlLimits.InFlight(150, MAX_FRAME_BYTES * 3 / 2, 2 * MAX_RESPONSE_BYTES),
                 handshakeTimeout,

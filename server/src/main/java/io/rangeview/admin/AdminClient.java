@@ -22,6 +22,8 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the admin API of one node. Thread-safe. Every method blocks, and throws {@link AdminException} on failure. */
@@ -161,8 +163,10 @@ public final class AdminClient {
         if (credentials == null && cause instanceof SocketException && !(cause instanceof ConnectException)) {
             return message + " (the node may require credentials)";
         }
-        // A plain port reads a TLS handshake as an unfinished request line.
-        if (credentials != null && cause instanceof SocketTimeoutException) {
+        // A plain port reads a TLS handshake as an unfinished or malformed request line.
+        if (credentials != null
+                && (cause instanceof SocketTimeoutException
+                        || (cause instanceof SSLException && !(cause instanceof SSLHandshakeException)))) {
             return message + " (if the node does not use TLS, connect without credentials)";
         }
         return message;

@@ -7,6 +7,7 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.RemovedNode;
 import io.rangeview.cluster.metadata.DirectoryOrigin;
+import io.rangeview.metrics.RefusalCause;
 import io.rangeview.node.Node;
 import io.rangeview.node.NodeEnvironment;
 import io.rangeview.node.NodeStatus;
@@ -15,6 +16,7 @@ import io.rangeview.protocol.CqlServer;
 import io.rangeview.protocol.CqlServerOptions;
 import io.rangeview.query.system.ViewStatusSource;
 import io.rangeview.query.system.ViewStatusTable;
+import io.rangeview.runtime.DescriptorBudget;
 import io.rangeview.runtime.netty.FailStop;
 import io.rangeview.runtime.netty.NettyEventLoop;
 import io.rangeview.runtime.netty.NettyRuntime;
@@ -41,6 +43,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +68,7 @@ final class NodeInstance {
     private final FailStop failStop = new FailStop(this::handleFailure);
     private final ArrayDeque<AutoCloseable> openResources = new ArrayDeque<>();
     private boolean isClosedCompletely = true;
+    private volatile ToLongFunction<RefusalCause> refusalCounts = _ -> 0;
 
     NodeInstance(NodeConfiguration configuration, ClusterIdentity clusterIdentity, DataDirectory directory) {
         this.configuration = configuration;
@@ -155,7 +159,8 @@ final class NodeInstance {
                 () -> ProcessInspector.describeProcess(configuration.memory(), security), Thread::startVirtualThread);
         Supplier<CompletableFuture<NodeStatus>> localStatusSupplier = () -> node.getLocalStatus()
                 .thenCombine(
-                        processState, (status, process) -> status.withProcess(process, diskMeter.getLatestFreeBytes()));
+                        processState, (status, process) -> status.withProcess(process, diskMeter.getLatestFreeBytes()))
+                .thenApply(status -> status.withRefusalCounts(refusalCounts));
         StatusExchange statusExchange = new StatusExchange(
                 runtime.getShards().getFirst(), internodeServer.getTransports().getFirst(), localStatusSupplier);
         statusExchange.start();
@@ -255,7 +260,8 @@ final class NodeInstance {
         InetSocketAddress address = getAddress(configuration.cqlPort());
         // The default limits let buffers take 3/8 of the given size, and those buffers are direct.
         CqlLimits limits = CqlLimits.createForHeap(configuration.memory().getCqlBufferBytes() / 3 * 8)
-                .withMaxFrameBytes(configuration.memory().getMaxRequestBytes());
+                .withMaxFrameBytes(configuration.memory().getMaxRequestBytes())
+                .withMaxSockets(DescriptorBudget.readFromProcess().getMaxCqlSockets());
         CqlServerOptions options = CqlServerOptions.createDefault(address)
                 .withLimits(limits)
                 .withLeaderRouting(configuration.isLeaderRoutingEnabled())
@@ -271,6 +277,7 @@ final class NodeInstance {
                 runtime.getLoops().stream().map(NettyEventLoop::getNettyLoop).toList(),
                 runtime.getLoops().getFirst().getSocketProvider().serverChannelFactory(),
                 options);
+        refusalCounts = server::getRefusalCount;
         openResources.push(() -> drainCqlServer(server));
         try {
             server.start();

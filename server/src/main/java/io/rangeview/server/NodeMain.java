@@ -1,6 +1,5 @@
 package io.rangeview.server;
 
-import io.rangeview.admin.service.AdminServer;
 import io.rangeview.runtime.HugePages;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.server.config.ConfigurationFile;
@@ -25,7 +24,7 @@ public final class NodeMain {
     }
 
     private static void runProcess(NodeConfiguration configuration) {
-        AdminServer.configureProcessLimits();
+
         System.setProperty("io.netty.leakDetection.level", "disabled");
         NodeLogging logging = new NodeLogging(configuration.logLevel());
         if (configuration.memory().defersHugePages()) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
 import io.rangeview.server.config.NodeConfiguration;
-import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -30,7 +29,6 @@ final class RefusalMetricTest {
     private final List<Socket> sockets = new ArrayList<>();
 
     @Test
-    @ExpectedFailure(message = "[refused requests]")
     void refusalByTheCqlPortsOwnLimitIsCounted(@TempDir Path root) throws IOException, InterruptedException {
         try (EmbeddedCluster cluster = EmbeddedCluster.startCluster(root, 1, Map.of())) {
             String address = cluster.getAddress(1);

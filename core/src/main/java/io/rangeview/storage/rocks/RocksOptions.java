@@ -1,5 +1,6 @@
 package io.rangeview.storage.rocks;
 
+import io.rangeview.runtime.DescriptorBudget;
 import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.storage.Family;
 import java.nio.charset.StandardCharsets;
@@ -100,6 +101,7 @@ public final class RocksOptions implements AutoCloseable {
                 .setAllowConcurrentMemtableWrite(false)
                 .setMaxBackgroundJobs(computeJobCount(bufferBytes))
                 .setMaxFileOpeningThreads(2)
+                .setMaxOpenFiles(DescriptorBudget.readFromProcess().getMaxStoreFiles())
                 .setSkipStatsUpdateOnDbOpen(true)
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setAllowFAllocate(false)

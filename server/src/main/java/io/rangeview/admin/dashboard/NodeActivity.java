@@ -1,8 +1,8 @@
 package io.rangeview.admin.dashboard;
 
 import io.rangeview.metrics.Access;
-import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.metrics.LatencyHistogram;
+import io.rangeview.metrics.RefusalCause;
 import io.rangeview.node.NodeStatus;
 import java.util.Collections;
 import java.util.stream.Stream;
@@ -16,9 +16,9 @@ record NodeActivity(LatencyHistogram writes, LatencyHistogram reads, long refusa
         return new NodeActivity(
                 status.getLatencies(Access.TABLE_WRITE),
                 status.getLatencies(Access.TABLE_READ).add(status.getLatencies(Access.VIEW_READ)),
-                status.getCounter(Counter.OVERLOADED_REQUESTS)
-                        + status.getCounter(Counter.UNAVAILABLE_REQUESTS)
-                        + status.getCounter(Counter.TIMED_OUT_REQUESTS));
+                Stream.of(RefusalCause.values())
+                        .mapToLong(status::getRefusalCount)
+                        .sum());
     }
 
     long countRequests() {

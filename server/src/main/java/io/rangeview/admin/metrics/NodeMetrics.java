@@ -9,6 +9,7 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.metrics.Access;
 import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.metrics.LatencyHistogram;
+import io.rangeview.metrics.RefusalCause;
 import io.rangeview.metrics.TableLatencies;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.runtime.ShardRuntime;
@@ -22,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -41,10 +43,10 @@ public record NodeMetrics(
     public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
     private static final double MILLIS_PER_SECOND = 1000;
-    private static final Map<Counter, String> REFUSAL_CAUSES = Map.of(
-            Counter.OVERLOADED_REQUESTS, "overloaded",
-            Counter.UNAVAILABLE_REQUESTS, "unavailable",
-            Counter.TIMED_OUT_REQUESTS, "timeout");
+
+    /** {@code refused_requests} includes those of these that reached a client. */
+    private static final Set<Counter> COORDINATOR_REFUSALS =
+            Set.of(Counter.OVERLOADED_REQUESTS, Counter.UNAVAILABLE_REQUESTS, Counter.TIMED_OUT_REQUESTS);
 
     public byte[] encodeText() {
         MetricSet metrics = new MetricSet();
@@ -106,12 +108,17 @@ public record NodeMetrics(
     }
 
     private void addCounters(MetricSet metrics) {
+        for (RefusalCause cause : RefusalCause.values()) {
+            metrics.addCounter(
+                    "refused_requests",
+                    "Requests of clients that were refused or timed out.",
+                    status.getRefusalCount(cause),
+                    "cause",
+                    formatConstant(cause.name()));
+        }
         for (Counter counter : Counter.values()) {
-            String cause = REFUSAL_CAUSES.get(counter);
-            long value = status.getCounter(counter);
-            if (cause != null) {
-                metrics.addCounter("refused_requests", "Requests that the coordinator gave up.", value, "cause", cause);
-            } else {
+            if (!COORDINATOR_REFUSALS.contains(counter)) {
+                long value = status.getCounter(counter);
                 String name = formatConstant(counter.name());
                 metrics.addCounter(name, "Count of " + name.replace('_', ' ') + " on this node.", value);
             }

@@ -1,14 +1,19 @@
 package io.rangeview.admin.service;
 
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsServer;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
 import io.rangeview.admin.AdminException;
 import io.rangeview.cluster.CommandOrigin;
 import io.rangeview.protocol.Superuser;
@@ -17,10 +22,12 @@ import io.rangeview.query.system.ViewStatusSource;
 import io.rangeview.runtime.netty.SystemClock;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +37,6 @@ import org.slf4j.LoggerFactory;
 /** The admin API, metrics and status page of one node. Each request blocks a virtual thread, never an event loop. */
 public final class AdminServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(AdminServer.class);
-    private static final int MAX_BODY_BYTES = 64 << 10;
-    private static final int DEFAULT_BACKLOG = 0;
 
     /** The page loads only its own files, cannot be framed, and cannot turn a string into markup. */
     private static final String CONTENT_SECURITY_POLICY =
@@ -49,9 +54,7 @@ public final class AdminServer implements AutoCloseable {
     }
 
     private final AuditLog auditLog = new AuditLog("admin", new SystemClock());
-    private final HandshakeFailureLog handshakeFailureLog = new HandshakeFailureLog(auditLog);
-    private final HttpServer server;
-    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final HttpPort port;
     private final RequestGuard guard;
     private final ClusterMonitor monitor;
     private final List<Route> routes = new ArrayList<>();
@@ -71,19 +74,11 @@ public final class AdminServer implements AutoCloseable {
             routes.addAll(adminRoutes.createFaultRoutes());
         }
         guard = new RequestGuard(security, node.getMetadataService(), auditLog);
-        server = createServer(address, security);
-        server.setExecutor(executor);
-        server.createContext("/", this::handleExchange);
-        server.start();
-    }
-
-    /** Sets the limits of the JDK's HTTP server, which has none by default and reads them from system properties. */
-    public static void configureProcessLimits() {
-        System.setProperty("jdk.httpserver.maxConnections", "256");
-        System.setProperty("sun.net.httpserver.maxReqTime", "30");
-        System.setProperty("sun.net.httpserver.maxRspTime", "60");
-        System.setProperty("sun.net.httpserver.maxReqHeaderSize", "16384");
-        System.setProperty("sun.net.httpserver.nodelay", "true");
+        port = new HttpPort(
+                address,
+                security == null ? null : security.sslContext(),
+                auditLog,
+                (request, body, clientAddress) -> encodeResponse(createResponse(request, body, clientAddress)));
     }
 
     public ViewStatusSource getViewStatusSource() {
@@ -91,44 +86,27 @@ public final class AdminServer implements AutoCloseable {
     }
 
     public InetSocketAddress getAddress() {
-        return server.getAddress();
+        return port.getAddress();
     }
 
     @Override
     public void close() {
-        server.stop(0);
-        executor.shutdownNow();
+        port.close();
         guard.close();
-        handshakeFailureLog.close();
     }
 
-    private HttpServer createServer(InetSocketAddress address, @Nullable Security security) throws IOException {
-        if (security == null) {
-            return HttpServer.create(address, DEFAULT_BACKLOG);
-        }
-        HttpsServer httpsServer = HttpsServer.create(address, DEFAULT_BACKLOG);
-        handshakeFailureLog.configureServer(httpsServer, security.sslContext());
-        return httpsServer;
-    }
-
-    private void handleExchange(HttpExchange exchange) throws IOException {
-        try (exchange) {
-            sendResponse(exchange, createResponse(exchange));
-        }
-    }
-
-    private Response createResponse(HttpExchange exchange) throws IOException {
-        String method = exchange.getRequestMethod();
-        String path = String.valueOf(exchange.getRequestURI().getPath());
-        String clientAddress = exchange.getRemoteAddress().getAddress().getHostAddress();
+    private Response createResponse(HttpRequest request, byte @Nullable [] body, String clientAddress) {
+        String method = request.method().name();
+        String path;
         Caller caller;
         try {
-            caller = guard.checkRequest(method, path, exchange.getRequestHeaders(), clientAddress);
+            path = parsePath(request);
+            caller = guard.checkRequest(method, path, request.headers(), clientAddress);
         } catch (AdminException exception) {
             return Response.createFailure(exception);
         }
         Response response = ScopedValue.where(MetadataAccess.ORIGIN, new CommandOrigin(null, caller.requirement()))
-                .call(() -> executeRequest(exchange, path, caller));
+                .call(() -> executeRequest(method, path, body, caller));
         if (method.equals("POST")) {
             String outcome = response.statusCode() == HTTP_OK ? "ok" : "http_" + response.statusCode();
             auditLog.logChange(caller.roleName(), clientAddress, method + " " + path, outcome);
@@ -139,54 +117,59 @@ public final class AdminServer implements AutoCloseable {
         return response;
     }
 
-    private Response executeRequest(HttpExchange exchange, String path, Caller caller) throws IOException {
+    private Response executeRequest(String method, String path, byte @Nullable [] body, Caller caller) {
         try {
             boolean includesRowData = caller.hasAccess(Caller.AccessLevel.MONITOR_WITH_ROW_DATA);
-            return new Response(HTTP_OK, Document.fromResult(routeRequest(exchange, path), includesRowData));
+            return new Response(HTTP_OK, Document.fromResult(routeRequest(method, path, body), includesRowData));
         } catch (AdminException exception) {
             return Response.createFailure(exception);
         } catch (RuntimeException exception) {
-            LOGGER.error("The admin request {} failed", exchange.getRequestURI().getRawPath(), exception);
+            LOGGER.error("The admin request {} failed", URLEncoder.encode(path, StandardCharsets.UTF_8), exception);
             return new Response(HTTP_INTERNAL_ERROR, Document.fromMessage(exception.toString()));
         }
     }
 
-    private Object routeRequest(HttpExchange exchange, String path) throws IOException {
-        String method = exchange.getRequestMethod();
+    private Object routeRequest(String method, String path, byte @Nullable [] body) {
+        if (body == null) {
+            throw new AdminException(
+                    HTTP_ENTITY_TOO_LARGE, "the request body exceeds " + HttpConnection.MAX_BODY_BYTES + " bytes");
+        }
         for (Route route : routes) {
             Matcher matcher = route.pathPattern().matcher(path);
             if (route.method().equals(method) && matcher.matches()) {
 
-                return route.handler().apply(new Route.Request(matcher, readBody(exchange)));
+                return route.handler().apply(new Route.Request(matcher, body));
             }
         }
         String hint = path.startsWith("/v1/faults/") ? "; fault endpoints need 'fault_injection: true'" : "";
         throw new AdminException(HTTP_NOT_FOUND, "no endpoint " + method + " " + path + hint);
     }
 
-    private static byte[] readBody(HttpExchange exchange) throws IOException {
-        byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
-        if (body.length > MAX_BODY_BYTES) {
-            throw new AdminException(HTTP_ENTITY_TOO_LARGE, "the request body exceeds " + MAX_BODY_BYTES + " bytes");
+    private static String parsePath(HttpRequest request) {
+        if (request.decoderResult().isFailure()) {
+            throw new AdminException(HTTP_BAD_REQUEST, "the request is not valid HTTP, or its headers are too long");
         }
-        return body;
+        try {
+            return String.valueOf(new URI(request.uri()).getPath());
+        } catch (URISyntaxException exception) {
+            throw new AdminException(HTTP_BAD_REQUEST, "the request's URI is invalid: " + exception.getReason());
+        }
     }
 
-    private static void sendResponse(HttpExchange exchange, Response response) throws IOException {
-        int statusCode = response.statusCode();
+    private static FullHttpResponse encodeResponse(Response response) {
         Document document = response.document();
-        exchange.getResponseHeaders().set("Content-Type", document.contentType());
-        exchange.getResponseHeaders().set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
-        exchange.getResponseHeaders().set("Cache-Control", "no-store");
-        exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
-        if (statusCode == HTTP_UNAUTHORIZED) {
-            exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"rangeview\"");
+        FullHttpResponse message = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                HttpResponseStatus.valueOf(response.statusCode()),
+                Unpooled.wrappedBuffer(document.body()));
+        HttpHeaders headers = message.headers();
+        headers.set("Content-Type", document.contentType());
+        headers.set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+        headers.set("Cache-Control", "no-store");
+        headers.set("X-Content-Type-Options", "nosniff");
+        if (response.statusCode() == HTTP_UNAUTHORIZED) {
+            headers.set("WWW-Authenticate", "Basic realm=\"rangeview\"");
         }
-        if ("close".equalsIgnoreCase(exchange.getRequestHeaders().getFirst("Connection"))) {
-            // Without this header, HttpURLConnection sends its next request on the connection that is being closed.
-            exchange.getResponseHeaders().set("Connection", "close");
-        }
-        exchange.sendResponseHeaders(statusCode, document.body().length);
-        exchange.getResponseBody().write(document.body());
+        return message;
     }
 }

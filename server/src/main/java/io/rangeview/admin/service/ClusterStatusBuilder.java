@@ -192,7 +192,7 @@ final class ClusterStatusBuilder {
                 view.getQualifiedName(),
                 classifyView(
                         view,
-                        readableRanges.cardinality() < metadata.identity().rangeCount(),
+                        readableRanges.cardinality() < metadata.identity().rangeCount() || !omittedRows.isEmpty(),
                         freshCount < replicaCount),
                 replicaCount,
                 completeCount,
@@ -318,8 +318,8 @@ final class ClusterStatusBuilder {
         return replica != null && replica.leaderId() == nodeId;
     }
 
-    private ViewState classifyView(Table view, boolean hasUnreadableRange, boolean hasUnreadableReplica) {
-        if (!hasUnreadableRange) {
+    private ViewState classifyView(Table view, boolean refusesReads, boolean hasUnreadableReplica) {
+        if (!refusesReads) {
             return hasUnreadableReplica ? ViewState.DEGRADED : ViewState.READY;
         }
         boolean isBuilding = metadata.jobs().stream()

@@ -6,7 +6,7 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.net.HttpURLConnection.HTTP_UNSUPPORTED_TYPE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.Headers;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.rangeview.admin.AdminException;
 import io.rangeview.admin.service.Caller.AccessLevel;
 import io.rangeview.cluster.MetadataService;
@@ -60,7 +60,7 @@ final class RequestGuard implements AutoCloseable {
     }
 
     /** Returns the sender, or throws {@link AdminException} if the request must be refused. */
-    Caller checkRequest(String method, String path, Headers headers, String clientAddress) {
+    Caller checkRequest(String method, String path, HttpHeaders headers, String clientAddress) {
         try {
             checkBrowserHeaders(method, path, headers);
         } catch (AdminException refusal) {
@@ -71,7 +71,7 @@ final class RequestGuard implements AutoCloseable {
             return new Caller(null, AccessLevel.ADMIN);
         }
         AccessLevel requiredLevel = getRequiredLevel(method, path);
-        String authorization = headers.getFirst("Authorization");
+        String authorization = headers.get("Authorization");
         if (authorization == null) {
             if (requiredLevel != AccessLevel.PROBE) {
                 // Not logged: a browser sends its password only after this response.
@@ -98,29 +98,29 @@ final class RequestGuard implements AutoCloseable {
         return PROBE_PATHS.contains(path) ? AccessLevel.PROBE : AccessLevel.MONITOR;
     }
 
-    private void checkBrowserHeaders(String method, String path, Headers headers) {
-        String host = headers.getFirst("Host");
+    private void checkBrowserHeaders(String method, String path, HttpHeaders headers) {
+        String host = headers.get("Host");
         if (logins == null && (host == null || !ADDRESS_HOST.matcher(host).matches())) {
             throw new AdminException(HTTP_FORBIDDEN, "the Host header must be an IP address or localhost");
         }
         if (isFromWebPage(headers) && !(method.equals("GET") && isStatusPageRequest(path, headers))) {
             throw new AdminException(HTTP_FORBIDDEN, "the admin API does not serve requests from other web pages");
         }
-        String contentType = String.valueOf(headers.getFirst("Content-Type")).toLowerCase(Locale.ROOT);
+        String contentType = String.valueOf(headers.get("Content-Type")).toLowerCase(Locale.ROOT);
         if (method.equals("POST") && !contentType.startsWith("application/json")) {
             throw new AdminException(HTTP_UNSUPPORTED_TYPE, "a POST needs the Content-Type application/json");
         }
     }
 
-    private static boolean isFromWebPage(Headers headers) {
-        String fetchSite = headers.getFirst("Sec-Fetch-Site");
-        return headers.containsKey("Origin") || (fetchSite != null && !fetchSite.equals("none"));
+    private static boolean isFromWebPage(HttpHeaders headers) {
+        String fetchSite = headers.get("Sec-Fetch-Site");
+        return headers.contains("Origin") || (fetchSite != null && !fetchSite.equals("none"));
     }
 
     /** Only the browser can set these headers. The page that links to {@code /} cannot read the response. */
-    private static boolean isStatusPageRequest(String path, Headers headers) {
-        return "same-origin".equals(headers.getFirst("Sec-Fetch-Site"))
-                || ("/".equals(path) && "document".equals(headers.getFirst("Sec-Fetch-Dest")));
+    private static boolean isStatusPageRequest(String path, HttpHeaders headers) {
+        return "same-origin".equals(headers.get("Sec-Fetch-Site"))
+                || ("/".equals(path) && "document".equals(headers.get("Sec-Fetch-Dest")));
     }
 
     private Caller authenticateCaller(

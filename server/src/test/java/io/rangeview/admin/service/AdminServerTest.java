@@ -217,6 +217,7 @@ class AdminServerTest {
         AdminClient operator = logInAs(superuser, "operator", "secret");
         operator.removeNode("127.0.0.2");
 
+        node.reportOmittedRow("id = 7");
         node.areRolesConfirmed = false;
 
         assertFailure(() -> operator.removeNode("127.0.0.3"), 503, "copy of the roles");
@@ -224,6 +225,16 @@ class AdminServerTest {
         assertThat(node.commands)
                 .containsExactly(new MetadataCommand.RunAsRole(
                         new RoleRequirement("operator", 7, Grant.CLUSTER_ADMIN), new MetadataCommand.RemoveNode(2)));
+    }
+
+    @Test
+    void namesTheLikelyCauseIfOnlyOneSideUsesTls(@TempDir Path root) throws IOException {
+        ClientCredentials superuser = startSecureServer(root);
+        assertFailure(createClient(null)::getStatus, AdminException.NO_RESPONSE, "may require credentials");
+        server.close();
+
+        startServer(null, false);
+        assertFailure(createClient(superuser)::getStatus, AdminException.NO_RESPONSE, "without credentials");
     }
 
     @Test
@@ -246,6 +257,7 @@ class AdminServerTest {
     @Test
     void hidesKeysFromAMonitoringRole(@TempDir Path root) throws IOException {
         ClientCredentials superuser = startSecureServer(root);
+        node.reportOmittedRow("id = 7");
         PasswordHash earlierHash = new PasswordHash(1, "c2FsdA==", "Eg+2z/z4syxD5yJSVsT4N6hlSMkszDVICAWYfLcL4Xs=");
         node.roles.add(new Role("monitor", earlierHash, List.of(new Grant(Permission.MONITOR, null))));
 

@@ -17,6 +17,7 @@ import io.rangeview.cluster.job.JobState;
 import io.rangeview.codec.Json;
 import io.rangeview.metrics.Access;
 import io.rangeview.metrics.LatencyHistogram;
+import io.rangeview.metrics.RefusalCause;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.node.PartitionReport;
 import io.rangeview.runtime.Clock;
@@ -172,7 +173,7 @@ class ClusterMonitorTest {
                         status.replicas(),
                         List.of(),
                         status.views(),
-                        Map.of("overloaded_requests", refusalCount),
+                        Map.of(RefusalCause.OVERLOADED.getCounterName(), refusalCount),
                         latencies,
                         PartitionReport.EMPTY,
                         0,

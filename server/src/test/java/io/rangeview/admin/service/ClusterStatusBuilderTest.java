@@ -21,7 +21,7 @@ class ClusterStatusBuilderTest {
         assertThat(status.healthy()).isTrue();
         assertThat(status.views())
                 .containsExactly(
-                        new ClusterStatus.ViewSummary("ks.by_driver", ViewState.READY, 6, 6, 6, 30, List.of("id = 7")));
+                        new ClusterStatus.ViewSummary("ks.by_driver", ViewState.READY, 6, 6, 6, 30, List.of()));
         assertThat(status.nodes())
                 .extracting(ClusterStatus.NodeSummary::leaderCount)
                 .containsExactly(2, 0, 0);

@@ -59,6 +59,7 @@ final class FakeNode implements AdministeredNode, MetadataService {
     final Map<Long, NodeStatus> statuses = new ConcurrentSkipListMap<>();
     volatile List<Long> replicas = List.of(1L, 2L, 3L);
     volatile ClusterMetadata metadataOverride;
+    volatile List<String> omittedRows = List.of();
     volatile boolean isServing = true;
     volatile boolean hasMetadataLeader = true;
     volatile boolean areRolesConfirmed = true;
@@ -104,12 +105,17 @@ final class FakeNode implements AdministeredNode, MetadataService {
         metadataOverride = getMetadata().withSchema(schema);
     }
 
+    void reportOmittedRow(String key) {
+        omittedRows = List.of(key);
+        setStatus(1, true, 1, List.of(0, 1));
+    }
+
     void setStatus(long nodeId, boolean isReplicaServing, long leaderId, List<Integer> readableRanges) {
         List<NodeStatus.Replica> reportedReplicas = List.of(
                 new NodeStatus.Replica(0, true, false, 1, 5, 5),
                 new NodeStatus.Replica(1, isReplicaServing, !isReplicaServing, leaderId, 5, 5));
         NodeStatus.View view = new NodeStatus.View(
-                VIEW_ID, 2, readableRanges, 10 * nodeId, 2, readableRanges.size(), List.of("id = 7"), List.of(), 0);
+                VIEW_ID, 2, readableRanges, 10 * nodeId, 2, readableRanges.size(), omittedRows, List.of(), 0);
         statuses.put(nodeId, createStatus(nodeId, reportedReplicas, List.of(view)));
     }
 

@@ -5,13 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.ViewState;
 import io.rangeview.node.NodeStatus;
-import io.rangeview.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class OmittedRowStatusTest {
     @Test
-    @ExpectedFailure(message = "[state of the view]")
     void viewThatRefusesReadsForAnOversizedKeyIsNotReady() {
         FakeNode node = new FakeNode();
         NodeStatus.View report =
