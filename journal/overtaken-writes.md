@@ -34,7 +34,6 @@ write's stamp has no writer. The late write then looked like another client's, a
   histories wrong that the old rule passes. They are the open case below; in the examples read, the old rule had shown a client's earlier value after its
   later one, which the model checks only in the final state. The model also showed that the loser must be recorded at the time of its overtake.
 - **Conditions have masks too.** So a conditional write covers an earlier write that could not have made it false, and the first symptom needs no refusal.
-- **An overtaken conditional write loses or is refused**, unless its condition reads something that was written since. The model let it win.
 - **An equal timestamp is a duplicate only with equal values.** Without that, `ExpiringTieTest` got a refusal for a sequential client.
 
 ## Still open
@@ -42,8 +41,10 @@ write's stamp has no writer. The late write then looked like another client's, a
 - A write that shares only some cells with its client's later write sets the others when it arrives, so a read in between sees the later write
   without the earlier. Once that read has happened, only a refusal is right. Reads leave no trace in the log, and followers and views serve them, so all such
   writes would have to be refused: every reordered pair of an `INSERT` and an `UPDATE`. A condition does leave a trace, and causes the refusal.
-- A conditional write that only its client's later write made true takes effect after that write. Two threads that take and release a lock send the same
-  bytes, and for them it is the right result.
+- An overtaken conditional write takes effect after its client's later write. Two threads that take and release a lock send the same bytes, and for
+  them it is the right result. A first fix let it succeed without effect if the later write covered it and its condition had read nothing new. An independent
+  model tester broke that within minutes: two `INSERT IF NOT EXISTS` behind one `DELETE` were both applied, in 404 of 1,800 rows, and after a client's clock fell
+  by 50 ms, 29 of 30 applied writes were lost. That is worse than the bug, so it was undone. Refusing instead would fail threads that update one row with `IF EXISTS`.
 
 ## Tests
 

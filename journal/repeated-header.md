@@ -12,6 +12,9 @@ Only a record that equalled the first header exactly was skipped.
 `RepeatedHeaderDetector` compares normalized names, and stops the import at another order. Two kinds of record stay data: one
 that is quoted throughout in an export, and a single value, since `ID` is a plausible key of a column `id`.
 
+The first version also skipped a header in another letter case. A second tester lost the row `A,B` of columns `a,b` that way, and
+stopped an export's import with a row that had a null. Such a line now stops the import, and `--columns` declares it data.
+
 ## Test
 
 `CsvHeaderTest.skipsARepeatedHeaderInAnotherSpelling` and `stopsAtARepeatedHeaderInAnotherOrder`.

@@ -11,16 +11,19 @@ had closed.
 ## Fix
 
 The metadata keeps the last 256 statements that had a driver timestamp (`StatementHistory`), and refuses the commands of a
-second attempt with the same text and timestamp. It also refuses an attempt that is over 2 s late if the same client has
+second attempt with the same object and timestamp. It also refuses an attempt that is over 2 s late if the same client has
 repeated the statement, as the manual tells it to after a timeout. The answer is `WriteTimeout`.
 
 Claiming the statement first and executing it afterwards was rejected, because a node can pause between the two. The check is
 part of the command. An attempt that changes nothing or fails is recorded too: otherwise the twin of a `DROP TABLE IF EXISTS`
-would drop the table that was created next. The text is hashed without its password, because the hash is stored.
+would drop the table that was created next.
 
 A lower timestamp alone is no reason to refuse. Two threads of one client may run the same statement, and a clock that was
 ahead may have been corrected. A statement that got no answer can still apply after a different client has repeated it, like
 any request of unknown outcome.
+
+The first version identified a statement by its text. A second tester showed that the documented repetition, with `IF EXISTS`,
+then did not stop the late `DROP`. A statement is now identified by the object that it changes, which also keeps passwords out.
 
 ## Test
 

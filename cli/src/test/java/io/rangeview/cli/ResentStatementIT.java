@@ -25,7 +25,9 @@ class ResentStatementIT {
             session.execute("INSERT INTO k.t (id) VALUES (1)");
             session.execute("REVOKE ALL ON KEYSPACE k FROM reader");
 
-            for (var statement : new SimpleStatement[] {truncate, create, drop, grant}) {
+            var lateDrop = SimpleStatement.newInstance("DROP TABLE k.t")
+                    .setQueryTimestamp(drop.getQueryTimestamp() - 10_000_000);
+            for (var statement : new SimpleStatement[] {lateDrop, truncate, create, drop, grant}) {
                 assertThatThrownBy(() -> session.execute(statement), statement.getQuery())
                         .isInstanceOf(WriteTimeoutException.class);
             }

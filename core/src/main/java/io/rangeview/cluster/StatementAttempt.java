@@ -4,6 +4,6 @@ package io.rangeview.cluster;
  * One execution of a schema or role statement that has a driver timestamp. It is stored as JSON.
  *
  * @param id a random number, which all commands of the execution share
- * @param textHash the hash of the statement's text without passwords
+ * @param objectHash the hash of the name of the keyspace, table, view, type or role that it changes
  */
-public record StatementAttempt(long id, long writerId, long textHash, long timestampMicros) {}
+public record StatementAttempt(long id, long writerId, long objectHash, long timestampMicros) {}

@@ -9,6 +9,9 @@ import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.parse.ParsedStatement;
+import io.rangeview.query.parse.RoleStatement;
+import io.rangeview.query.parse.SchemaStatement;
+import io.rangeview.query.parse.Statement;
 import io.rangeview.query.plan.Failures;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -22,8 +25,8 @@ record StatementRecorder(Database database, RandomGenerator random) {
         if (options.timestampMicros() == QueryOptions.NO_TIMESTAMP) {
             return null;
         }
-        long textHash = Hashing.komihash5_0().hashCharsToLong(statement.formatForLog());
-        return new StatementAttempt(random.nextLong(), client.writerId(), textHash, options.timestampMicros());
+        long objectHash = Hashing.komihash5_0().hashCharsToLong(getObjectName(statement.statement()));
+        return new StatementAttempt(random.nextLong(), client.writerId(), objectHash, options.timestampMicros());
     }
 
     /**
@@ -52,5 +55,21 @@ record StatementRecorder(Database database, RandomGenerator random) {
                 && (exception.getKind() == QueryException.Kind.INVALID
                         || exception.getKind() == QueryException.Kind.CONFIGURATION
                         || exception.getKind() == QueryException.Kind.ALREADY_EXISTS);
+    }
+
+    private static String getObjectName(Statement statement) {
+        return switch (statement) {
+            case SchemaStatement.TableStatement table ->
+                "table " + table.keyspace() + "." + table.table().name();
+            case SchemaStatement.TypeStatement type ->
+                "type " + type.keyspace() + "." + type.type().name();
+            case SchemaStatement keyspace -> "keyspace " + keyspace.keyspace();
+            case RoleStatement.CreateRole create -> "role " + create.roleName();
+            case RoleStatement.AlterRole alter -> "role " + alter.roleName();
+            case RoleStatement.DropRole drop -> "role " + drop.roleName();
+            case RoleStatement.ChangeGrants change -> "role " + change.roleName();
+            default ->
+                throw new IllegalArgumentException("statement changes no schema or role: " + statement.getClass());
+        };
     }
 }

@@ -33,38 +33,52 @@ final class RepeatedHeaderDetector {
         }
     }
 
-    /** Throws {@link TransferException} at a header that gives the following fields another meaning. */
+    /** Throws {@link TransferException} at what may be data, or a header that gives the following fields another meaning. */
     boolean isHeader(CsvRecord record) {
         List<Field> fields = record.fields();
         if (fields.equals(header.fields())) {
             return true;
         }
         String firstText = fields.getFirst().text();
-        if (firstText.length() > MAX_NAME_LENGTH || !knownNames.contains(NameMatcher.normalizeName(firstText))) {
+        if (header.lineNumber() == 0
+                || firstText.length() > MAX_NAME_LENGTH
+                || !knownNames.contains(NameMatcher.normalizeName(firstText))) {
             return false;
         }
         // An export quotes all text, but not all names. And a single value, such as ID, easily resembles its column's
         // name.
-        boolean isData = (isPossiblyExport && fields.stream().allMatch(Field::isQuoted)) || headerNames.size() < 2;
-        if (isData && !firstText.startsWith(BYTE_ORDER_MARK)) {
+        boolean isData = (isPossiblyExport && fields.stream().allMatch(field -> field.isQuoted() || field.isBlank()))
+                || headerNames.size() < 2;
+        if (isData && (fields.getFirst().isQuoted() || !firstText.startsWith(BYTE_ORDER_MARK))) {
             return false;
         }
         List<String> names = normalizeNames(fields);
         if (names.isEmpty() || !knownNames.containsAll(names) || !names.containsAll(keyNames)) {
             return false;
         }
-        if (!names.equals(headerNames) && names.size() > 1 && Set.copyOf(names).size() == names.size()) {
-            throw new TransferException("line " + record.lineNumber()
-                    + " is a header with other columns or another order than the first; import each file by itself");
+        if (listNames(fields).equals(listNames(header.fields()))) {
+            return true;
         }
-        return names.equals(headerNames);
+        if (names.size() > 1 && Set.copyOf(names).size() == names.size()) {
+            throw new TransferException(
+                    "line " + record.lineNumber()
+                            + " looks like a header that differs from the first; import each file by itself, or pass --columns if the line is data");
+        }
+        return false;
     }
 
-    /** Omits the blank fields at the end. */
     private static List<String> normalizeNames(List<Field> fields) {
+        return listNames(fields).stream().map(NameMatcher::normalizeName).toList();
+    }
+
+    /** Omits the blank fields at the end. The parser keeps the quotes that follow a byte order mark. */
+    private static List<String> listNames(List<Field> fields) {
         return fields.reversed().stream()
                 .dropWhile(field -> field.text().isBlank())
-                .map(field -> NameMatcher.normalizeName(field.text()))
+                .map(field -> field.text()
+                        .replace(BYTE_ORDER_MARK, "")
+                        .replace("\"", "")
+                        .strip())
                 .toList()
                 .reversed();
     }

@@ -48,7 +48,7 @@ class CsvHeaderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"\ufeffid,depot", "ID,Depot", "\ufeff\"id\",\"depot\"", "\"id\",\"depot\"", "id,depot,"})
+    @ValueSource(strings = {"\ufeffid,depot", "\ufeff\"id\",\"depot\"", "\"id\",\"depot\"", "id,depot,"})
     void skipsARepeatedHeaderInAnotherSpelling(String header) throws IOException {
         assertThat(readRows("id,depot\na,b\n" + header + "\nid,d\n", NAMES, FileFormat.CSV, List.of()))
                 .containsExactly(List.of("a", "b"), List.of("id", "d"));
@@ -57,7 +57,22 @@ class CsvHeaderTest {
     @Test
     void stopsAtARepeatedHeaderInAnotherOrder() {
         assertThatThrownBy(() -> readRows("id,depot\na,b\ndepot,id\nd,c\n", NAMES, FileFormat.CSV, List.of()))
-                .hasMessageStartingWith("line 3 is a header");
+                .hasMessageStartingWith("line 3 looks like a header");
+    }
+
+    @Test
+    void skipsNoRowThatOnlyResemblesTheHeader() throws IOException {
+        String text = "id,depot\nID,Depot\n";
+
+        assertThatThrownBy(() -> readRows(text, NAMES, FileFormat.CSV, List.of()))
+                .hasMessageContaining("--columns");
+        assertThat(readRows(text, NAMES, FileFormat.CSV, NAMES)).containsExactly(List.of("ID", "Depot"));
+        assertThat(readRows(
+                        "\"id\",depot,note\n\"id\",\"depot\",\n",
+                        List.of("id", "depot", "note"),
+                        FileFormat.CSV,
+                        List.of()))
+                .hasSize(1);
     }
 
     @ParameterizedTest

@@ -17,7 +17,7 @@ record StatementHistory(List<StatementAttempt> attempts, List<StatementAttempt> 
     static final int MAX_ATTEMPT_COUNT = 256;
 
     /**
-     * A resend has the same timestamp, and may come from another address. A repetition has a higher one. So has a concurrent
+     * A resend has the same timestamp, and may come from another address. A repetition, or any later statement on the object, has a higher one. So has a concurrent
      * statement, or one from before a correction of the client's clock, and so that stops only an attempt that is late.
      */
     boolean isSuperseded(StatementAttempt attempt, long timeMillis) {
@@ -25,7 +25,7 @@ record StatementHistory(List<StatementAttempt> attempts, List<StatementAttempt> 
                 attempt.timestampMicros() < TimeUnit.MILLISECONDS.toMicros(timeMillis) - ClusterClock.TOLERANCE_MICROS;
         for (StatementAttempt other : attempts) {
             if (other.id() != attempt.id()
-                    && other.textHash() == attempt.textHash()
+                    && other.objectHash() == attempt.objectHash()
                     && (other.timestampMicros() == attempt.timestampMicros()
                             || (isLate && mayRepeat(other, attempt)))) {
                 return true;

@@ -3,7 +3,6 @@ package io.rangeview.table.apply;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.request.BatchRank;
-import io.rangeview.request.Condition;
 import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
@@ -12,8 +11,6 @@ import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
-import io.rangeview.schema.Column;
-import io.rangeview.schema.Operator;
 import io.rangeview.table.changelog.BatchStep;
 import io.rangeview.table.changelog.RecentWrite;
 import io.rangeview.table.changelog.RowAccess;
@@ -81,37 +78,12 @@ final class OvertakeCheck {
         return WriteOrder.ofWrite(write, incoming.proposalMicros(), kind.isBatchPart(), overtake);
     }
 
-    /**
-     * Returns whether the write succeeds without effect. Call this only if its conditions hold.
-     *
-     * @throws RequestException if it is conditional, and would replace a value of a later write of its writer
-     */
+    /** Returns whether the write succeeds without effect. A conditional write takes effect where its conditions were tested. */
     boolean isSuperseded() {
-        if (findCoveringPart() != null) {
-            return true;
-        }
-        if (laterWrites.isEmpty()) {
-            return false;
-        }
-        // Conditions that hold only because of a later write, as after the release of a lock, order the two themselves.
-        if (write.conditions() != null
-                && (laterWrites.stream().filter(RecentWrite::isApplied).anyMatch(incoming::mayDependOn)
-                        || mayDependOnExpiry())) {
-            return false;
-        }
-        if (laterWrites.stream().anyMatch(later -> isIssuedLater(later) && later.covers(incoming))) {
-            return true;
-        }
-        for (RecentWrite later : write.conditions() == null ? List.<RecentWrite>of() : laterWrites) {
-            if (later.isApplied() && isIssuedLater(later) && later.conflictsWith(incoming)) {
-                throw table.createRefusal(
-                        RequestException.Kind.INVALID,
-                        "its timestamp " + incoming.timestampMicros() + " is below timestamp " + later.timestampMicros()
-                                + ", with which the same client has already written some of its cells. Wait for the"
-                                + " result of a conditional write before the next write to its row");
-            }
-        }
-        return false;
+        return findCoveringPart() != null
+                || (write.conditions() == null
+                        && !laterWrites.isEmpty()
+                        && laterWrites.stream().anyMatch(later -> isIssuedLater(later) && later.covers(incoming)));
     }
 
     /** Returns whether the write is a part that must wait for another batch. */
@@ -169,7 +141,7 @@ final class OvertakeCheck {
             return incoming.withEffect(position.proposalMicros(), false, incoming.rows())
                     .withoutEdit(BatchStep.Stage.SUPERSEDED, requireNonNull(write.batchRank()));
         }
-        return write.conditions() == null ? null : createRecord(mapRows(RowAccess::withoutWrites));
+        return null;
     }
 
     @Nullable
@@ -283,22 +255,6 @@ final class OvertakeCheck {
                 && other.timestampMicros() > incoming.timestampMicros()
                 && (kind.isBatchPart()
                         || write.timestamp().issueTime().isConcurrentWith(other.proposalMicros(), gapMicros));
-    }
-
-    /** Values expire at the start of a second. */
-    private boolean mayDependOnExpiry() {
-        return TimeUnit.MICROSECONDS.toSeconds(laterWrites.getFirst().proposalMicros()) != getLeaderSeconds()
-                && requireNonNull(write.conditions()).conditions().stream().anyMatch(this::mayHoldByExpiry);
-    }
-
-    private boolean mayHoldByExpiry(Condition condition) {
-        if (!(condition instanceof Condition.ColumnMatches matches)) {
-            return false;
-        }
-        Column column = requireNonNull(table.findColumn(matches.columnId()));
-        return column.type().isMultiCell()
-                || matches.operator() == Operator.NOT_EQUAL
-                || matches.operands().stream().anyMatch(Objects::isNull);
     }
 
     private boolean mayChangeExistence(BaseRow oldRow, BaseRow newRow) {

@@ -83,12 +83,6 @@ public record RecentWrite(
         return hasRowPair(other, RowAccess::mayConflictWith);
     }
 
-    /** Returns true only if one write replaces a value of the other. */
-    public boolean conflictsWith(RecentWrite other) {
-        return hasRowPair(other, RowAccess::overwritesAnyCellOf)
-                || other.hasRowPair(this, RowAccess::overwritesAnyCellOf);
-    }
-
     /** Returns true only if {@code other} would have left no trace, had it been applied just before this write. */
     public boolean covers(RecentWrite other) {
         return isComplete
@@ -101,11 +95,6 @@ public record RecentWrite(
     /** Returns whether {@code other} could have changed the result of this write's conditions, had it preceded them. */
     public boolean mayBeInvalidatedBy(RecentWrite other) {
         return hasRowPair(other, RowAccess::mayBeInvalidatedBy);
-    }
-
-    /** Returns whether the result of this write's conditions could differ without {@code other}. */
-    public boolean mayDependOn(RecentWrite other) {
-        return hasRowPair(other, RowAccess::mayDependOn);
     }
 
     public boolean hasConditions() {

@@ -62,10 +62,6 @@ public record RowAccess(long rowHash, long writtenMask, long overwrittenMask, lo
         return new RowAccess(rowHash, writtenMask & ~EXISTENCE_BITS, overwrittenMask, elementMask, readMask);
     }
 
-    public RowAccess withoutWrites() {
-        return new RowAccess(rowHash, 0, 0, 0, readMask);
-    }
-
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeVarLong(rowHash).writeVarLong(writtenMask).writeVarLong(writtenMask ^ overwrittenMask);
@@ -101,12 +97,6 @@ public record RowAccess(long rowHash, long writtenMask, long overwrittenMask, lo
     /** Returns whether {@code other} could have changed the result of the conditions, had it preceded them. */
     boolean mayBeInvalidatedBy(RowAccess other) {
         return (readMask & other.writtenMask) != 0 && mayShareRowWith(other);
-    }
-
-    /** Returns whether the result of the conditions could differ without {@code other}, which preceded them. */
-    boolean mayDependOn(RowAccess other) {
-        long dependencyMask = (readMask & EXISTENCE_BITS) == 0 ? readMask : readMask | EXISTENCE_BITS;
-        return (dependencyMask & other.writtenMask) != 0 && mayShareRowWith(other);
     }
 
     private boolean includesRowOf(RowAccess other) {

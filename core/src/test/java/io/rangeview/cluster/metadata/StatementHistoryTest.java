@@ -13,65 +13,65 @@ import org.junit.jupiter.api.Test;
 final class StatementHistoryTest {
     private static final long WRITER_ID = 5;
     private static final long OTHER_WRITER_ID = 6;
-    private static final long TEXT_HASH = 7;
-    private static final long OTHER_TEXT_HASH = 8;
+    private static final long OBJECT_HASH = 7;
+    private static final long OTHER_OBJECT_HASH = 8;
 
     private final MetadataFixture cluster = new MetadataFixture("abc", 4);
     private long nextAttemptId;
 
     @Test
     void appliesOnlyTheFirstOfTwoAttemptsWithOneTimestamp() {
-        assertThat(changeSchema(WRITER_ID, TEXT_HASH, 100)).isTrue();
+        assertThat(changeSchema(WRITER_ID, OBJECT_HASH, 100)).isTrue();
 
-        assertThat(changeSchema(WRITER_ID, TEXT_HASH, 100)).isFalse();
-        assertThat(changeSchema(OTHER_WRITER_ID, TEXT_HASH, 100)).isFalse();
-        assertThat(changeSchema(WRITER_ID, TEXT_HASH, 101)).isTrue();
+        assertThat(changeSchema(WRITER_ID, OBJECT_HASH, 100)).isFalse();
+        assertThat(changeSchema(OTHER_WRITER_ID, OBJECT_HASH, 100)).isFalse();
+        assertThat(changeSchema(WRITER_ID, OBJECT_HASH, 101)).isTrue();
     }
 
     @Test
     void refusesTheTwinOfAnAttemptThatChangedNothing() {
         long oldVersion = cluster.getMetadata().version();
 
-        recordAttempt(WRITER_ID, TEXT_HASH, 100);
+        recordAttempt(WRITER_ID, OBJECT_HASH, 100);
 
         assertThat(cluster.getMetadata().version()).isEqualTo(oldVersion);
-        assertThat(changeSchema(WRITER_ID, TEXT_HASH, 100)).isFalse();
+        assertThat(changeSchema(WRITER_ID, OBJECT_HASH, 100)).isFalse();
     }
 
     @Test
-    void refusesALowerTimestampOnlyIfItIsLateAndOfTheSameWriterAndText() {
-        recordAttempt(WRITER_ID, TEXT_HASH, 100);
-        assertThat(changeSchema(WRITER_ID, TEXT_HASH, 99)).isTrue();
+    void refusesALowerTimestampOnlyIfItIsLateAndOfTheSameWriterAndObject() {
+        recordAttempt(WRITER_ID, OBJECT_HASH, 100);
+        assertThat(changeSchema(WRITER_ID, OBJECT_HASH, 99)).isTrue();
 
         cluster.advanceTime(Duration.ofSeconds(3));
 
-        assertThat(changeSchema(WRITER_ID, TEXT_HASH, 98)).isFalse();
-        assertThat(changeSchema(OTHER_WRITER_ID, TEXT_HASH, 97)).isTrue();
-        assertThat(changeSchema(WRITER_ID, OTHER_TEXT_HASH, 96)).isTrue();
+        assertThat(changeSchema(WRITER_ID, OBJECT_HASH, 98)).isFalse();
+        assertThat(changeSchema(OTHER_WRITER_ID, OBJECT_HASH, 97)).isTrue();
+        assertThat(changeSchema(WRITER_ID, OTHER_OBJECT_HASH, 96)).isTrue();
     }
 
     @Test
     void refusesALateAttemptWhoseTwinWasEvicted() {
-        recordAttempt(WRITER_ID, TEXT_HASH, 100);
+        recordAttempt(WRITER_ID, OBJECT_HASH, 100);
         for (int index = 0; index < StatementHistory.MAX_ATTEMPT_COUNT; index++) {
-            recordAttempt(OTHER_WRITER_ID, OTHER_TEXT_HASH, index);
+            recordAttempt(OTHER_WRITER_ID, OTHER_OBJECT_HASH, index);
         }
         cluster.advanceTime(Duration.ofMinutes(1));
 
-        assertThat(changeSchema(WRITER_ID, TEXT_HASH, 100)).isFalse();
-        assertThat(changeSchema(WRITER_ID, TEXT_HASH, 101)).isTrue();
+        assertThat(changeSchema(WRITER_ID, OBJECT_HASH, 100)).isFalse();
+        assertThat(changeSchema(WRITER_ID, OBJECT_HASH, 101)).isTrue();
     }
 
-    private void recordAttempt(long writerId, long textHash, long timestampMicros) {
-        var attempt = new StatementAttempt(nextAttemptId++, writerId, textHash, timestampMicros);
+    private void recordAttempt(long writerId, long objectHash, long timestampMicros) {
+        var attempt = new StatementAttempt(nextAttemptId++, writerId, objectHash, timestampMicros);
         assertThat(cluster.submit(new RunStatement(attempt, null))).isEqualTo(CommandResult.ACCEPTED);
     }
 
     /** Returns whether the schema changed. */
-    private boolean changeSchema(long writerId, long textHash, long timestampMicros) {
+    private boolean changeSchema(long writerId, long objectHash, long timestampMicros) {
         Schema oldSchema = cluster.getMetadata().schema();
         cluster.submit(new RunStatement(
-                new StatementAttempt(nextAttemptId++, writerId, textHash, timestampMicros),
+                new StatementAttempt(nextAttemptId++, writerId, objectHash, timestampMicros),
                 new UpdateSchema(oldSchema.version(), MetadataFixture.addView(oldSchema))));
         return cluster.getMetadata().schema().version() != oldSchema.version();
     }

@@ -220,25 +220,22 @@ class OvertakenWriteTest {
     }
 
     @Test
-    void overtakenConditionalWriteLosesOrIsRefused() {
+    void overtakenConditionalWriteThatIsReportedAsAppliedTakesEffect() {
         write(createPipelined(0), insert(1));
         write(createPipelined(3), update(1, DEPOT, "south"));
 
         assertThat(isApplied(createPipelined(1), EXISTS, update(1, DEPOT, "north")))
                 .isTrue();
-        assertThat(writeIf(createPipelined(2), EXISTS, deleteRow(1)).failure().getKind())
-                .isEqualTo(Kind.INVALID);
-        assertThat(range.readRows(DEPOT)).containsExactly("south");
+        assertThat(range.readRows(DEPOT)).containsExactly("north");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void conditionalInsertFollowsALaterDeleteOnlyIfThatMadeItsConditionTrue(boolean hadRow) {
-        write(createPipelined(0), hadRow ? insert(1) : deleteRow(1));
-        write(createPipelined(2), deleteRow(1));
+    @Test
+    void onlyOneOfTwoConditionalInsertsThatADeleteOvertookIsApplied() {
+        write(createPipelined(3), deleteRow(1));
 
         assertThat(isApplied(createPipelined(1), NOT_EXISTS, insert(1))).isTrue();
-        assertThat(range.readRows(DEPOT)).hasSize(hadRow ? 1 : 0);
+        assertThat(isApplied(createPipelined(2), NOT_EXISTS, insert(1))).isFalse();
+        assertThat(range.readRows(DEPOT)).hasSize(1);
     }
 
     @Test
