@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.simulation.SimulatedNetwork;
+import io.rangeview.simulation.SimulatedProcess;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
@@ -95,6 +97,26 @@ class RevocationTest {
                         cluster.waitForResult(cluster.getNode(4).getService().readLatest()))
                 .hasCauseInstanceOf(TimeoutException.class);
         assertThat(cluster.listLiveNodes()).hasSize(2).allMatch(RevocationTest::honoursRole);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[honours the dropped role]")
+    void nodeWhoseClocksStoppedDuringAPauseDoesNotHonourADroppedRole() {
+        SimulatedCluster cluster = createClusterWithRole(3);
+        SimulatedProcess process = cluster.getNode(2).getProcess();
+        long pauseNanos = cluster.getSimulator().getNowNanos();
+        process.pause();
+        dropRole(cluster, 0);
+
+        process.getClock()
+                .shiftClocks(
+                        Duration.ofNanos(pauseNanos - cluster.getSimulator().getNowNanos()));
+        cluster.getNetwork().isolate(process.getAddress());
+        process.resume();
+
+        assertThat(honoursRole(cluster.getNode(2)))
+                .as("honours the dropped role")
+                .isFalse();
     }
 
     private static SimulatedCluster createClusterWithRole(int nodeCount) {
