@@ -27,7 +27,7 @@ public record QuorumStatus(
         SOLE_VOTER,
         /** A replica needs a snapshot, and only an unreachable voter can show that its source has missed no update. */
         UNCONFIRMED_SOURCE,
-        /** This replica refuses the requests for a damaged table, and no other replica can replace it. */
+        /** This replica has a damaged table or has lost its state, and no other replica has sent a snapshot. */
         DAMAGED_ROWS
     }
 }

@@ -139,9 +139,10 @@ final class RoundRunner {
                     .isEmpty();
             boolean isStoreFault =
                     fault == Fault.CORRUPT_SST || fault == Fault.CORRUPT_BLOB || fault == Fault.DELETE_SST;
+            boolean mustKeepIdentity = isStoreFault && !hasCauseForNewIdentity();
             timeline.checkPromise(
                     Promise.RECOVERY,
-                    isReplaced || (isStoreFault && isStoreReplaced),
+                    mustKeepIdentity ? isStoreReplaced && !isReplaced : isReplaced,
                     context.getVictimName() + " has a new identity: " + isReplaced + ", a new store: "
                             + isStoreReplaced);
         }
@@ -158,6 +159,17 @@ final class RoundRunner {
                 Directories.deleteRecursively(directory);
             }
         }
+    }
+
+    /** Returns whether the victim set its data aside because its base store could not be salvaged, or it was removed while down. */
+    private boolean hasCauseForNewIdentity() throws IOException {
+        for (Path directory : DataFiles.listEntries(context.victim().getDataDirectory(), "set-aside-\\d+")) {
+            String reason = Files.readString(directory.resolve("untrusted"));
+            if (reason.contains("the base store cannot be salvaged") || reason.contains("in its absence")) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Shows that the cluster serves again, and lets reads reach the recovered replicas. */

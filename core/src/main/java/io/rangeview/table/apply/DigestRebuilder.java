@@ -39,6 +39,7 @@ public record DigestRebuilder(Store store, RangeState state) {
             while (rows.next()) {
                 if (isUsable(rows)) {
                     digest += Hashes.hashRow(rows.getKey(), rows.getRecord());
+                    addPendingWork(tableId, rows.getKey());
                 } else {
                     WriteSet writes = new WriteSet();
                     writes.delete(Family.ROWS, rows.getKey());
@@ -47,6 +48,16 @@ public record DigestRebuilder(Store store, RangeState state) {
             }
         }
         return digest;
+    }
+
+    /** A stale checkpoint lacks the batches and expiry times that later entries have added. */
+    private void addPendingWork(int tableId, byte[] key) {
+        PendingWork work = state.getPendingWork();
+        boolean isKnownBatch = tableId == InternalTables.BATCH_LOG_ID
+                && work.findBatch(BatchLog.Key.fromRowKey(key).index()) != null;
+        if (InternalTables.isInternal(tableId) && !isKnownBatch) {
+            work.addInternalChange(key);
+        }
     }
 
     private boolean isUsable(RowScanner rows) {

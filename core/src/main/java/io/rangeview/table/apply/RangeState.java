@@ -174,6 +174,12 @@ public final class RangeState {
         needsCheckpoint = true;
     }
 
+    /** Advances the position to at least {@code index} without applying entries, because the rows already contain them. */
+    public void skipToIndex(long index) {
+        position = new AppliedPosition(Math.max(index, position.index()), position.term(), position.membership());
+        needsCheckpoint = true;
+    }
+
     /** Shares this and later schemas with the other ranges that use {@code cache}. */
     public void useSchemaCache(SchemaCache cache) {
         schemaCache = cache;

@@ -28,7 +28,9 @@ public record RangeKeyspace(RangeLayout layout, int range) {
         /** Present while the range's rows have drifted, or instead of the others while they are a partial snapshot. */
         RESTORE_MARKER,
         /** Beside the marker of a partial snapshot: its epoch, and the rows that it holds. */
-        SNAPSHOT_PROGRESS
+        SNAPSHOT_PROGRESS,
+        /** Beside the marker if the change log after the checkpoint is lost: the last index that the rows contain. */
+        STALE_CHECKPOINT
     }
 
     public KeyRange getRowKeys(int tableId) {

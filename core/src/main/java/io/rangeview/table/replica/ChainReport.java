@@ -7,9 +7,9 @@ import io.rangeview.codec.Encodable;
 /**
  * A message on the CHAIN channel: the sender's delta chain of {@code range} at {@code index}.
  *
- * @param isSenderDamaged whether the sender has {@link DamagedTables}
+ * @param damagedTables those of the sender
  */
-record ChainReport(Kind kind, int range, int epoch, long index, long chain, boolean isSenderDamaged)
+record ChainReport(Kind kind, int range, int epoch, long index, long chain, DamagedTables damagedTables)
         implements Encodable {
     private static final Kind[] KINDS = Kind.values();
 
@@ -27,14 +27,18 @@ record ChainReport(Kind kind, int range, int epoch, long index, long chain, bool
         APPLY_FAILURE
     }
 
+    boolean isSenderDamaged() {
+        return !damagedTables.isEmpty();
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeEnum(kind)
                 .writeVarLong(range)
                 .writeVarLong(epoch)
                 .writeVarLong(index)
-                .writeLong(chain)
-                .writeBoolean(isSenderDamaged);
+                .writeLong(chain);
+        damagedTables.writeTo(writer);
     }
 
     static ChainReport readFrom(ByteReader reader) {
@@ -44,6 +48,6 @@ record ChainReport(Kind kind, int range, int epoch, long index, long chain, bool
                 reader.readVarInt(),
                 reader.readVarLong(),
                 reader.readLong(),
-                reader.readBoolean());
+                DamagedTables.readFrom(reader));
     }
 }

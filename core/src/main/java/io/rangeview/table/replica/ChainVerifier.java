@@ -38,8 +38,8 @@ public final class ChainVerifier {
     private final IndexWaiters waiters = new IndexWaiters();
     private final FollowerLag followerLag = new FollowerLag();
 
-    /** Whether the latest report of each node said that it is damaged. */
-    private final Map<Long, Boolean> damageByNodeId = new HashMap<>();
+    /** The damaged tables in the latest report of each node. */
+    private final Map<Long, DamagedTables> damageByNodeId = new HashMap<>();
 
     private final long openingIndex;
     private long verifiedIndex;
@@ -83,12 +83,22 @@ public final class ChainVerifier {
     }
 
     boolean hasUndamagedPeer() {
-        return damageByNodeId.containsValue(false);
+        return damageByNodeId.containsValue(DamagedTables.NONE);
     }
 
     boolean areOtherVotersDamaged() {
-        return listVoters().stream()
-                .allMatch(nodeId -> nodeId == runtime.nodeId() || Boolean.TRUE.equals(damageByNodeId.get(nodeId)));
+        return listVoters().stream().allMatch(nodeId -> nodeId == runtime.nodeId() || hasReportedDamage(nodeId));
+    }
+
+    private boolean hasReportedDamage(long nodeId) {
+        return !damageByNodeId.getOrDefault(nodeId, DamagedTables.NONE).isEmpty();
+    }
+
+    /** Returns whether there is no other voter, or some peer has reported its damaged tables and none has named {@code tableId}. */
+    boolean isTableIntactOnPeers(int tableId) {
+        return isOnlyVoter(replica.getRaftGroup().getMembership())
+                || (!damageByNodeId.isEmpty()
+                        && damageByNodeId.values().stream().noneMatch(tables -> tables.containsTable(tableId)));
     }
 
     long getVerifiedIndex() {
@@ -136,7 +146,7 @@ public final class ChainVerifier {
     }
 
     void handleReport(long senderId, ChainReport report) {
-        damageByNodeId.put(senderId, report.isSenderDamaged());
+        damageByNodeId.put(senderId, report.damagedTables());
         if (report.kind() == ChainReport.Kind.CHECK || report.kind() == ChainReport.Kind.MAJORITY) {
             replica.requestApply(report.index());
         } else if (report.index() <= verifiedIndex && !isAnnouncementAwaitingReply(report)) {
@@ -235,7 +245,8 @@ public final class ChainVerifier {
             markVerified(report.index(), ownChain);
         } else if (report.kind() == ChainReport.Kind.MAJORITY && !report.isSenderDamaged()) {
             replica.reportDrift("its delta chain differs from the majority's at index " + report.index());
-        } else {
+        } else if (!report.isSenderDamaged() || replica.isDamaged()) {
+            // The chain of a damaged replica is no evidence against an undamaged one.
             recordMismatch(senderId, report.index());
         }
     }
@@ -280,6 +291,6 @@ public final class ChainVerifier {
     }
 
     private ChainReport createReport(ChainReport.Kind kind, long index, long chain) {
-        return new ChainReport(kind, replica.getRange(), replica.getEpoch(), index, chain, replica.isDamaged());
+        return new ChainReport(kind, replica.getRange(), replica.getEpoch(), index, chain, replica.getDamagedTables());
     }
 }

@@ -1,5 +1,7 @@
 package io.rangeview.table.replica;
 
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
@@ -7,7 +9,9 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.table.internal.InternalTables;
+import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +45,15 @@ public record DamagedTables(Set<Integer> tableIds) {
                 .sorted()
                 .collect(Collectors.joining(
                         " and ", "the stored rows of ", " are damaged, and no other replica can replace them"));
+    }
+
+    void writeTo(ByteWriter writer) {
+        writer.writeList(List.copyOf(new TreeSet<>(tableIds)), (tableId, output) -> output.writeVarLong(tableId));
+    }
+
+    static DamagedTables readFrom(ByteReader reader) {
+        List<Integer> tableIds = reader.readList(ByteReader::readVarInt);
+        return tableIds.isEmpty() ? NONE : new DamagedTables(Set.copyOf(tableIds));
     }
 
     DamagedTables withoutDroppedTables(Schema schema) {

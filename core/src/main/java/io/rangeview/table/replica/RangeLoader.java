@@ -47,6 +47,7 @@ record RangeLoader(Store store, RaftLog raftLog, RangeKeyspace keyspace, RangePl
             flushCheckpoint(state);
         } else {
             if (state != null && stored != null && stored.state() == null) {
+                skipAppliedEntries(state);
                 new DigestRebuilder(store, state).rebuildDigests();
             }
             state = startEpoch(state);
@@ -74,6 +75,17 @@ record RangeLoader(Store store, RaftLog raftLog, RangeKeyspace keyspace, RangePl
         return state;
     }
 
+    /** Moves a stale checkpoint to the index of the rows. If that is unknown, they may contain any entry of the log. */
+    private void skipAppliedEntries(RangeState state) {
+        StaleCheckpoint stale = StaleCheckpoint.loadRecord(store, keyspace);
+        if (stale != null) {
+            state.skipToIndex(
+                    stale.appliedIndex() == StaleCheckpoint.UNKNOWN_INDEX
+                            ? raftLog.getGroup(keyspace.range()).lastIndex()
+                            : stale.appliedIndex());
+        }
+    }
+
     private void storeCheckpoint(RangeState state) {
         WriteSet writes = new WriteSet();
         state.writeCheckpointIfDue(writes);
@@ -83,6 +95,7 @@ record RangeLoader(Store store, RaftLog raftLog, RangeKeyspace keyspace, RangePl
     private void flushCheckpoint(RangeState state) {
         WriteSet writes = new WriteSet();
         writes.delete(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.RESTORE_MARKER));
+        writes.delete(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.STALE_CHECKPOINT));
         state.writeCheckpointIfDue(writes);
         store.write(writes);
         store.flush();

@@ -61,10 +61,11 @@ public final class RangeMember implements StateMachine {
     /** The position of the stored rows while this member is restoring and could return to them; otherwise null. */
     private @Nullable AppliedPosition fallbackPosition;
 
-    /** How long the member seeks a source before a self-check, and then serves with damage before it seeks one again. */
+    /** How long the member seeks a source before a self-check. */
     private long sourceTimeoutNanos = MIN_SOURCE_TIMEOUT_NANOS;
 
-    private long servingStartNanos;
+    /** Set from a self-check that found no usable state until a snapshot is installed. */
+    private boolean isStateLost;
 
     RangeMember(
             ReplicaEnvironment environment,
@@ -227,6 +228,8 @@ public final class RangeMember implements StateMachine {
                 new SelfCheck(environment, host.getStore(), this, result -> handleSelfCheck(position, result))
                         .startCheck(isSuspect);
             }
+        } else if (receiver != null && isStateLost && receiver.hasFailedFor(selectSourceTimeoutNanos())) {
+            group.reportWait(WaitCause.DAMAGED_ROWS, List.of(getNodeId()));
         }
     }
 
@@ -238,6 +241,7 @@ public final class RangeMember implements StateMachine {
                     keyspace.range(),
                     state.getPosition().index());
             isSuspect = false;
+            isStateLost = false;
             sourceTimeoutNanos = MIN_SOURCE_TIMEOUT_NANOS;
         });
     }
@@ -268,10 +272,10 @@ public final class RangeMember implements StateMachine {
 
     private void reviewSuspectReplica(BaseReplica suspectReplica) {
         if (suspectReplica.isDamaged()) {
-            if (!suspectReplica.getVerifier().hasUndamagedPeer()) {
-                group.reportWait(WaitCause.DAMAGED_ROWS, List.of(getNodeId()));
-            } else if (environment.runtime().getNowNanos() - servingStartNanos >= sourceTimeoutNanos) {
+            if (suspectReplica.getVerifier().hasUndamagedPeer()) {
                 startRestoring(suspectReplica.getPosition(), null, true);
+            } else {
+                group.reportWait(WaitCause.DAMAGED_ROWS, List.of(getNodeId()));
             }
         } else if (suspectReplica.getVerifier().wasVerifiedSinceOpening()
                 && suspectReplica.getAppliedIndex() >= applyFailures.getFailedIndex(getNodeId())) {
@@ -293,8 +297,8 @@ public final class RangeMember implements StateMachine {
     private void announceApplyFailure(AppliedPosition position) {
         long failedIndex = applyFailures.getFailedIndex(getNodeId());
         if (failedIndex > position.index()) {
-            var report =
-                    new ChainReport(ChainReport.Kind.APPLY_FAILURE, keyspace.range(), epoch, failedIndex, 0, false);
+            var report = new ChainReport(
+                    ChainReport.Kind.APPLY_FAILURE, keyspace.range(), epoch, failedIndex, 0, DamagedTables.NONE);
             getReplicaIds().stream()
                     .filter(nodeId -> nodeId != getNodeId())
                     .forEach(nodeId -> environment.transport().send(nodeId, Channel.CHAIN, report));
@@ -303,6 +307,10 @@ public final class RangeMember implements StateMachine {
 
     private void handleSelfCheck(AppliedPosition position, SelfCheck.@Nullable Result result) {
         if (result == null) {
+            LOGGER.error(
+                    "Range {}: this replica waits for a snapshot, because its change log is damaged or its rows are incomplete",
+                    keyspace.range());
+            isStateLost = true;
             startRestoring(position, null, false);
             return;
         }

@@ -2,6 +2,7 @@ package io.rangeview.table.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.CorruptionException;
@@ -11,6 +12,7 @@ import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.apply.RangeState;
+import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.changelog.RangeKeyspace.StateRecord;
 import java.util.List;
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies what is readable of one base range from a damaged store to an empty one. It keeps the change log after its last damaged
- * record. A range that has lost rows, or the records that its checkpoint needs, gets a restore marker. It blocks on the disk.
+ * record. A range that has lost rows gets a restore marker. One that has lost a record after its checkpoint also gets a
+ * {@link StaleCheckpoint}. It blocks on the disk.
  */
 public final class RangeSalvage {
     private static final int WRITE_BYTES = 1 << 20;
@@ -44,6 +47,7 @@ public final class RangeSalvage {
      */
     public boolean copyRange() {
         copyStateRecord(StateRecord.RESTORE_MARKER);
+        copyStateRecord(StateRecord.STALE_CHECKPOINT);
         byte[] checkpoint = copyStateRecord(StateRecord.CHECKPOINT);
         byte[] encodedSchema = copyStateRecord(StateRecord.SCHEMA);
         if (checkpoint != null && encodedSchema != null) {
@@ -57,11 +61,10 @@ public final class RangeSalvage {
         RangeState state = checkpointState;
         try {
             state = requireNonNull(RangeState.load(source, keyspace));
+            copyChangeLog(state.getCheckpointIndex());
         } catch (CorruptionException | DecodingException _) {
             isIntact = false;
-        }
-        if (isIntact) {
-            copyChangeLog();
+            new StaleCheckpoint(findAppliedIndex()).writeRecord(keyspace, writes);
         }
 
         for (int tableId : state.getSchema().listBaseTableIds()) {
@@ -74,9 +77,30 @@ public final class RangeSalvage {
         }
     }
 
-    private void copyChangeLog() {
-        KeyRange keys = keyspace.getChangeLogKeys(0);
+    /** The last change log key ends with that index, and can be readable although its value is not. */
+    private long findAppliedIndex() {
+        try (StoreIterator records = new ChangeLog(source, keyspace).openIterator(0, true)) {
+            return records.next()
+                    ? new ByteReader(records.getKey(), Long.BYTES, Long.BYTES).readLong()
+                    : StaleCheckpoint.UNKNOWN_INDEX;
+        } catch (CorruptionException _) {
+            return StaleCheckpoint.UNKNOWN_INDEX;
+        }
+    }
+
+    /** Throws {@link CorruptionException} before it copies anything, if a record after {@code checkpointIndex} is unreadable */
+    private void copyChangeLog(long checkpointIndex) {
         long previousRecordCount = copiedRecordCount;
+        WriteSet requiredRecords = new WriteSet();
+        try (StoreIterator records = new ChangeLog(source, keyspace).openIterator(checkpointIndex + 1, false)) {
+            while (records.next()) {
+                requiredRecords.put(Family.CHANGE_LOG, records.getKey(), records.getValue());
+                copiedRecordCount++;
+            }
+        }
+        target.accept(requiredRecords);
+
+        KeyRange keys = keyspace.getChangeLogKeys(0).withEnd(keyspace.getChangeLogKey(checkpointIndex + 1));
         boolean isWhole = copyUntilFailure(Family.CHANGE_LOG, new Scan(keys.start(), keys.end(), true, false)) == null;
         // Readers take the applied index from the last record.
         isIntact &= isWhole || copiedRecordCount > previousRecordCount;

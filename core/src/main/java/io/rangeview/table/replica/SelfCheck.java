@@ -21,7 +21,7 @@ final class SelfCheck {
 
     record Result(RangeState state, DamagedTables damagedTables) {}
 
-    /** {@code callback} gets null if the store has no usable state. It is not called once the member has closed. */
+    /** {@code callback} gets null if the store has no state that describes its rows. It is not called once the member has closed. */
     SelfCheck(ReplicaEnvironment environment, Store store, RangeMember member, Consumer<@Nullable Result> callback) {
         this.environment = environment;
         this.store = store;
@@ -43,7 +43,9 @@ final class SelfCheck {
 
     private CheckedRead<Optional<RangeScan>> openScan() {
         SnapshotWriter.recoverStagedChunks(store, member.getKeyspace());
-        return CheckedRead.run(() -> RangeScan.open(store, member.getKeyspace()));
+        return CheckedRead.run(() -> StaleCheckpoint.loadRecord(store, member.getKeyspace()) == null
+                ? RangeScan.open(store, member.getKeyspace())
+                : Optional.empty());
     }
 
     private void continueScan(RangeScan scan, boolean hasMoreRows) {

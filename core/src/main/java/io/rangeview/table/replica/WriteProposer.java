@@ -85,10 +85,8 @@ public final class WriteProposer {
             return;
         }
         Reply refusal = findRefusal(write.schemaVersion());
-        if (refusal == null
-                && replica.isDamaged()
-                && write.findTableId().stream().anyMatch(replica.getDamagedTables()::containsTable)) {
-            refusal = createRetry(RequestException.Kind.UNAVAILABLE, replica.describeDamage());
+        if (refusal == null && replica.isDamaged() && write.findTableId().isPresent()) {
+            refusal = findDamageRefusal(write.findTableId().getAsInt());
         }
         if (refusal != null) {
             callback.accept(refusal);
@@ -289,6 +287,18 @@ public final class WriteProposer {
                     "its followers are " + TimeUnit.NANOSECONDS.toMillis(lagNanos) + " ms behind");
         }
         return null;
+    }
+
+    /** A damaged leader cannot replace a peer whose chain a write to the peer's damaged rows would change. */
+    private @Nullable Reply findDamageRefusal(int tableId) {
+        if (replica.getDamagedTables().containsTable(tableId)) {
+            return createRetry(RequestException.Kind.UNAVAILABLE, replica.describeDamage());
+        }
+        return replica.getVerifier().isTableIntactOnPeers(tableId)
+                ? null
+                : createRetry(
+                        RequestException.Kind.UNAVAILABLE,
+                        "its leader has damaged rows, and this table's rows on another replica are damaged or unchecked");
     }
 
     private boolean isQueueLong() {

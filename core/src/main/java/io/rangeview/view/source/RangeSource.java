@@ -1,5 +1,6 @@
 package io.rangeview.view.source;
 
+import io.rangeview.schema.Table;
 import io.rangeview.table.apply.RangeSchema;
 import io.rangeview.table.apply.ViewDelta;
 import io.rangeview.table.replica.BaseReplica;
@@ -108,7 +109,11 @@ final class RangeSource {
     /** Accepts {@code feed} once its chain matches and the replica has its view. */
     void addFeed(OutgoingFeed feed) {
         feeds.add(feed);
-        awaitHighWaterMark(feed, () -> validateChain(feed));
+        if (isBaseTableDamaged(feed)) {
+            control.rejectFeed(feed, RejectionCause.UNAVAILABLE);
+        } else {
+            awaitHighWaterMark(feed, () -> validateChain(feed));
+        }
     }
 
     void closeFeed(OutgoingFeed feed) {
@@ -237,8 +242,16 @@ final class RangeSource {
         }
     }
 
+    /** An entry that meets a damaged row yields wrong deltas, so its view gets neither deltas nor proofs from this replica. */
+    private boolean isBaseTableDamaged(OutgoingFeed feed) {
+        Table view = replica.getSchema().getSchema().findTable(feed.getViewId());
+        return view != null
+                && view.view() != null
+                && replica.getDamagedTables().containsTable(view.view().baseTableId());
+    }
+
     private void resumeIfSchemaIsKnown(OutgoingFeed feed) {
-        if (replica.isDropped(feed.getViewId())) {
+        if (replica.isDropped(feed.getViewId()) || isBaseTableDamaged(feed)) {
             control.rejectFeed(feed, RejectionCause.UNAVAILABLE);
         } else if (replica.getSchema().findView(feed.getViewId()) != null) {
             feed.advanceStage(OutgoingFeed.Stage.ACCEPTED);

@@ -2,6 +2,7 @@ package io.rangeview.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.node.Node;
 import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
@@ -9,13 +10,19 @@ import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
+import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.Store;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -44,17 +51,38 @@ final class MissedUpdateTest {
         assertThat(setSecondStopAfterMissedUpdate(1, 2)).isEqualTo("applied");
     }
 
+    @Test
+    @ExpectedFailure(message = "[outcome of the write]")
+    void leaderWithAnOldStoredRowDoesNotAcknowledgeAWriteThatTheMajorityRefuses() {
+        cluster.allowDrift();
+        Store store = cluster.getMachine(findLeaderIndex()).getDisk().getBaseStore();
+        byte[] key = RowKeys.encodeRowKey(TABLE, List.of(Values.encodeInt(1)), List.of());
+        cluster.callNode(0, node -> node.getDatabase().write(assignStops(2)));
+        WriteSet oldRow = new WriteSet();
+        oldRow.put(Family.ROWS, key, store.get(Family.ROWS, key));
+        cluster.callNode(0, node -> node.getDatabase().write(assignStops(1)));
+        store.write(oldRow);
+
+        String outcome = cluster.callNode(0, MissedUpdateTest::setSecondStop);
+
+        assertThat(outcome).as("outcome of the write").contains("out of bounds");
+    }
+
+    private static CompletableFuture<String> setSecondStop(Node node) {
+        var change = new ElementUpdate(STOPS, ElementUpdate.Kind.SET, Values.encodeInt(1), Values.encodeInt(9));
+        return node.getDatabase()
+                .write(createWrite(List.of(), List.of(change)))
+                .handle((_, failure) -> failure == null ? "applied" : failure.getMessage());
+    }
+
     private String setSecondStopAfterMissedUpdate(int initialStopCount, int missedStopCount) {
         cluster.allowDrift();
         cluster.callNode(0, node -> node.getDatabase().write(assignStops(initialStopCount)));
-        var update = new ElementUpdate(STOPS, ElementUpdate.Kind.SET, Values.encodeInt(1), Values.encodeInt(9));
 
         return cluster.callNode(findLeaderIndex(), node -> {
             node.getFaultInjector().skipWrites(1);
             var _ = node.getDatabase().write(assignStops(missedStopCount));
-            return node.getDatabase()
-                    .write(createWrite(List.of(), List.of(update)))
-                    .handle((_, failure) -> failure == null ? "applied" : failure.getMessage());
+            return setSecondStop(node);
         });
     }
 

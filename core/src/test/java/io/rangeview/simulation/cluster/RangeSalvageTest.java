@@ -1,22 +1,33 @@
 package io.rangeview.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.replication.QuorumStatus;
+import io.rangeview.schema.Values;
 import io.rangeview.simulation.SimulatedStore;
+import io.rangeview.simulation.model.Shipments;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
+import io.rangeview.storage.WriteSet;
 import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.changelog.ChangeLog;
+import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.replica.RangeSalvage;
+import io.rangeview.testing.ExpectedFailure;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One record of a replica's store is unreadable. */
 final class RangeSalvageTest {
@@ -62,6 +73,65 @@ final class RangeSalvageTest {
 
         assertThat(listKeys(target, Family.ROWS)).hasSize(ROW_COUNT - 1);
         assertRestoreMarkerExists();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void anOverrideAppliesNoEntryTwiceAfterTheLossOfARecentRecord(int offsetFromEnd) {
+        ScriptedCluster soleCluster = salvageSoleReplica(offsetFromEnd);
+        Machine machine = soleCluster.getMachine(0);
+        assertThat(machine.getStatus().quorums())
+                .extracting(QuorumStatus::waitCause)
+                .contains(QuorumStatus.WaitCause.DAMAGED_ROWS);
+        assertThat(machine.getStatus().counters().get("applied_entries")).isZero();
+
+        var override = new MetadataCommand.OverrideRange(0, 0, machine.getDisk().getNodeId(), true);
+        soleCluster.callNode(0, node -> node.getMetadataService().submit(override));
+        soleCluster.waitUntilServing();
+
+        assertThat(soleCluster.countRows(0, Shipments.TABLE)).isEqualTo(ROW_COUNT);
+        SimulatedStore store = machine.getDisk().getBaseStore();
+        assertThat(listKeys(store, Family.CHANGE_LOG))
+                .flatMap(key -> ChangeLogRecord.decode(store.get(Family.CHANGE_LOG, key))
+                        .entries())
+                .isNotEmpty()
+                .allMatch(entry -> entry.outcome() == null);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[read after the salvage]")
+    void aSoleReplicaServesAfterTheLossOfARecentRecord() {
+        ScriptedCluster soleCluster = salvageSoleReplica(1);
+
+        assertThatCode(() -> soleCluster.countRows(0, Shipments.TABLE))
+                .as("read after the salvage")
+                .doesNotThrowAnyException();
+    }
+
+    /** Restarts a one-node cluster without one change log record; an {@code offsetFromEnd} of 1 selects the last. */
+    private ScriptedCluster salvageSoleReplica(int offsetFromEnd) {
+        ScriptedCluster soleCluster = new ScriptedCluster(1, Duration.ofDays(1), List.of(Shipments.TABLE));
+        for (int id = 0; id < ROW_COUNT; id++) {
+            soleCluster.write(
+                    Shipments.TABLE, List.of(Values.encodeInt(id)), List.of(ShipmentCluster.createUpsert(0, 1, 10)));
+        }
+        Machine machine = soleCluster.getMachine(0);
+        SimulatedStore store = machine.getDisk().getBaseStore();
+        store.flush();
+        machine.getProcess().kill();
+
+        List<byte[]> keys = listKeys(store, Family.CHANGE_LOG);
+        StoreReader damaged = new DamagedReader(store.copy(), keys.get(keys.size() - offsetFromEnd));
+        WriteSet deletion = new WriteSet();
+        keys.forEach(key -> deletion.delete(Family.CHANGE_LOG, key));
+        store.write(deletion);
+        assertThat(new RangeSalvage(damaged, store::write, keyspace).copyRange())
+                .isFalse();
+        store.flush();
+
+        soleCluster.startMachine(machine);
+        soleCluster.runFor(Duration.ofSeconds(20));
+        return soleCluster;
     }
 
     private void assertRestoreMarkerExists() {

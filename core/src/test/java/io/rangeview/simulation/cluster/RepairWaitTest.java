@@ -78,6 +78,22 @@ final class RepairWaitTest {
                 .hasMessageContainingAll("state=FAILED", "base range 0", "fleet.stops are damaged");
     }
 
+    @Test
+    void failsAfterTwoMinutesWithoutAMajorityOfMatchingReplicas() {
+        ShipmentCluster cluster = new ShipmentCluster(1, 3, 1);
+        cluster.getMachines()
+                .forEach(machine -> machine.callNode(
+                        node -> node.getFaultInjector().dropMessages(Channel.CHAIN, Integer.MAX_VALUE)));
+        cluster.writeRows(cluster.getMachine(0), 1, 1, 10);
+
+        cluster.waitFor(cluster.call(
+                cluster.getMachine(0), node -> node.getMetadataService().submit(START_REPAIR)));
+        cluster.runFor(Duration.ofSeconds(115));
+
+        assertThatThrownBy(() -> cluster.runFor(Duration.ofSeconds(10)))
+                .hasMessageContainingAll("state=FAILED", "base range 0 has no majority");
+    }
+
     private static ShipmentCluster createCluster() {
         ShipmentCluster cluster = new ShipmentCluster(1, 3);
         cluster.createView(DRIVER_VIEW);

@@ -1,6 +1,7 @@
 package io.rangeview.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.cluster.MetadataCommand;
@@ -8,20 +9,32 @@ import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
+import io.rangeview.repair.DriftInjector;
+import io.rangeview.repair.DriftKind;
 import io.rangeview.replication.QuorumStatus;
 import io.rangeview.replication.QuorumStatus.WaitCause;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RequestException;
+import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
+import io.rangeview.schema.ViewDefinition;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.WriteSet;
+import io.rangeview.table.internal.InternalTables;
+import io.rangeview.table.row.RowStorage;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -142,8 +155,158 @@ final class UnreplaceableReplicaTest {
         assertThat(cluster.countRows(0, TABLE)).isEqualTo(ROW_COUNT);
     }
 
-    private void startCluster(int nodeCount) {
-        cluster = new ScriptedCluster(nodeCount, Duration.ofDays(1), List.of(TABLE, OTHER_TABLE));
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void refusesOnlyTheViewsOfADamagedTable(int nodeCount) {
+        Table view = Shipments.createDriverView(3);
+        Table otherView = Shipments.createDriverView(4)
+                .withView(new ViewDefinition(OTHER_TABLE.id(), List.of(), "", false, 8_000));
+        startCluster(nodeCount, view, otherView);
+        replaceRecord(nodeCount, null);
+        detectDamage();
+
+        IntStream.range(0, 50).forEach(id -> writeRow(OTHER_TABLE, id));
+
+        assertThat(cluster.countRows(0, otherView)).isEqualTo(50);
+        assertThatThrownBy(() -> cluster.countRows(0, view)).hasCauseInstanceOf(RequestException.class);
+    }
+
+    @Test
+    void damageInDifferentTablesLeavesAllRowsReadable() {
+        List<Table> tables = damageOneTablePerReplica();
+
+        tables.forEach(table -> assertThatThrownBy(() -> writeRow(table, 0)).hasMessageContaining("are damaged"));
+
+        writeRow(OTHER_TABLE, 0);
+        assertThat(cluster.countRows(0, OTHER_TABLE)).isEqualTo(1);
+        assertThat(tables).allMatch(table -> cluster.countRows(0, table) == 1);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[state of the repair]")
+    void damageInDifferentTablesIsRepaired() {
+        damageOneTablePerReplica();
+
+        assertThat(runRepair().state()).as("state of the repair").isEqualTo(JobState.DONE);
+    }
+
+    @Test
+    void theChainOfADamagedReplicaDoesNotBlockItsSource() {
+        startCluster(3);
+        cluster.getMachine(2).getProcess().kill();
+        cluster.runFor(Duration.ofSeconds(10));
+        replaceRecord(1, MALFORMED_RECORD);
+        Machine source = cluster.getMachine(1);
+        source.callNode(node -> node.getFaultInjector().dropMessages(Channel.SNAPSHOT, Integer.MAX_VALUE));
+        writeRow(TABLE, 0);
+        cluster.runFor(Duration.ofSeconds(1));
+        replaceRecord(1, null);
+        cluster.runFor(Duration.ofSeconds(90));
+
+        assertThat(source.hasUnresolvedMismatch(0)).isFalse();
+        source.callNode(node -> node.getFaultInjector().dropMessages(Channel.SNAPSHOT, 0));
+        cluster.runFor(Duration.ofSeconds(60));
+
+        assertThat(cluster.countRows(0, TABLE)).isEqualTo(ROW_COUNT);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[read of the intact table]")
+    void aSchemaChangeThatNoReplicaCanApplyDoesNotBlockOtherTables() {
+        startCluster(1);
+        replaceRecord(1, MALFORMED_RECORD);
+        Column column = TABLE.regularColumns().getLast();
+        Table alteredTable = new Table(
+                        TABLE.id(),
+                        TABLE.keyspace(),
+                        TABLE.name(),
+                        TABLE.partitionKey(),
+                        TABLE.clusteringKey(),
+                        TABLE.regularColumns().stream()
+                                .filter(other -> !other.equals(column))
+                                .toList(),
+                        Map.of(),
+                        null)
+                .withDroppedColumn(column, 1);
+
+        cluster.getMachine(0).callNode(node -> {
+            var _ = node.getDatabase().changeSchema(schema -> schema.withTable(alteredTable));
+        });
+
+        assertIntactTableStaysReadable();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[reports of drift]")
+    void aBatchRecordThatAllReplicasLoseDoesNotCloseTheRangeRepeatedly() {
+        startCluster(1);
+        Machine machine = cluster.getMachine(0);
+        Store store = machine.getDisk().getBaseStore();
+        KeyRange keys = RowKeys.getKeyRange(
+                InternalTables.BATCH_LOG_ID, machine.getMetadata().getLayout(), 0);
+        List<PartitionWrite> parts = IntStream.range(0, 2)
+                .mapToObj(id -> new PartitionWrite(
+                        TABLE.id(),
+                        1,
+                        List.of(Values.encodeInt(id)),
+                        List.of(ShipmentCluster.createUpsert(0, 2, 10)),
+                        WriteTimestamp.NONE,
+                        true))
+                .toList();
+        machine.callNode(node -> {
+            var _ = node.getDatabase().writeBatch(parts);
+        });
+        cluster.waitUntil("the batch is logged", Duration.ofSeconds(5), () -> RowStorage.hasRecords(store, keys));
+
+        WriteSet writes = new WriteSet();
+        RowStorage.deleteRows(keys, writes);
+        store.write(writes);
+        cluster.runFor(Duration.ofSeconds(60));
+
+        assertThat(machine.getStatus().counters().get("drifted_base_replicas"))
+                .isPositive()
+                .as("reports of drift")
+                .isEqualTo(1);
+    }
+
+    private void assertIntactTableStaysReadable() {
+        cluster.runFor(Duration.ofSeconds(60));
+        assertThatCode(() -> cluster.countRows(0, OTHER_TABLE))
+                .as("read of the intact table")
+                .doesNotThrowAnyException();
+    }
+
+    private List<Table> damageOneTablePerReplica() {
+        List<Table> tables =
+                IntStream.range(3, 6).mapToObj(Shipments::createTable).toList();
+        startCluster(3, tables.toArray(Table[]::new));
+        tables.forEach(table -> writeRow(table, 0));
+        cluster.runFor(Duration.ofSeconds(1));
+        for (int index = 0; index < tables.size(); index++) {
+            Machine machine = cluster.getMachine(index);
+            DriftInjector.injectDrift(
+                    machine.getDisk().getBaseStore(),
+                    machine.getDisk().getViewStore(),
+                    machine.getMetadata(),
+                    tables.get(index),
+                    DriftKind.MISSING,
+                    1);
+        }
+        detectDamage();
+        return tables;
+    }
+
+    /** Lets each replica scan its rows, fail to find a source, and serve again. */
+    private void detectDamage() {
+        long jobId = startRepair();
+        cluster.runFor(Duration.ofSeconds(30));
+        assertThat(cluster.getMachine(0).getMetadata().findJob(jobId).state()).isNotEqualTo(JobState.DONE);
+    }
+
+    private void startCluster(int nodeCount, Table... furtherTables) {
+        List<Table> tables = Stream.concat(Stream.of(TABLE, OTHER_TABLE), Stream.of(furtherTables))
+                .toList();
+        cluster = new ScriptedCluster(nodeCount, Duration.ofDays(1), tables);
         cluster.allowDrift();
         IntStream.range(0, nodeCount).mapToObj(cluster::getMachine).forEach(Machine::allowJobFailures);
         IntStream.range(0, ROW_COUNT).forEach(id -> writeRow(TABLE, id));

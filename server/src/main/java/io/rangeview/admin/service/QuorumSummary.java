@@ -81,10 +81,11 @@ final class QuorumSummary {
                         + " cannot return, run '" + wait.command()
                         + "', which loses any update that those rows have missed";
             case DAMAGED_ROWS ->
-                "the log of " + nodes
-                        + " names a table with damaged rows, which no running replica can replace. Start the other"
-                        + " replicas; or drop or truncate the table; or, to continue with the rows that are left, run '"
-                        + wait.command() + " " + nodes + " --ranges N-N' for each range N";
+                "the replica on " + nodes
+                        + " is damaged, as its log describes, and no other has replaced it yet. Start the other"
+                        + " replicas, which '" + wait.command()
+                        + "' lists, and end their waits. Only if every replica is"
+                        + " damaged or lost, follow 'Drift' in docs/operations.md";
             case SOLE_VOTER ->
                 "waiting because " + nodes
                         + " is the only voter, and its data directory may be a copy from before other"
@@ -122,7 +123,8 @@ final class QuorumSummary {
 
     private static String selectCommand(WaitKey key) {
         if (key.cause() == WaitCause.DAMAGED_ROWS) {
-            return "rangeview recover-range --keep";
+            // Another replica may be intact, and an override would discard it.
+            return "rangeview status --replicas";
         }
         if (key.cause() != WaitCause.NO_MAJORITY) {
             return CONFIRM_COMMAND;
