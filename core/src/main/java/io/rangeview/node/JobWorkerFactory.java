@@ -40,8 +40,7 @@ record JobWorkerFactory(
         var findings = new RepairFindings(nodeId, shard.getMetadataService(), shard.getCounters(), job);
         RepairPhase phase = job.phase() == 0
                 ? new BaseRepairPhase(nodeId, shard::getMetadata, scrubbers, digests, job.specification(), findings)
-                : new ViewRepairPhase(
-                        nodeId, shard::getMetadata, createViewScrubber(), views, job.specification(), findings);
+                : new ViewRepairPhase(nodeId, shard::getMetadata, createViewScrubber(), views, job, findings);
         return new RepairWorker(shard.getRuntime(), job, phase, findings);
     }
 

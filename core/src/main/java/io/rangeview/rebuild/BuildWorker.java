@@ -1,7 +1,6 @@
 package io.rangeview.rebuild;
 
 import io.rangeview.cluster.ClusterMetadata;
-import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobProgress;
@@ -21,6 +20,9 @@ import java.util.function.IntPredicate;
  *
  * <p>Nobody chose the time of an automatic rebuild. So a node finishes each of its phases only when all its view replicas
  * are ready, and its first phase does nothing else. No slot is taken out while another replica is down or being filled.
+ *
+ * <p>An operator's rebuild needs only one other replica of each range. A node reports its tasks, or the end of its phase, once its
+ * replicas in the other slots are ready, and the others clear theirs after that report.
  */
 public record BuildWorker(long nodeId, ShardCalls<ViewHost> views, ViewGate gate, Job job) implements JobWorker {
     @Override
@@ -33,11 +35,24 @@ public record BuildWorker(long nodeId, ShardCalls<ViewHost> views, ViewGate gate
         BitSet heldRanges = metadata.findHeldRanges(nodeId);
         BitSet builtRanges = job.getKind() == JobKind.BUILD ? heldRanges : findRangesInSlot(metadata, heldRanges);
         BitSet awaitedRanges = job.isAutomatic() ? heldRanges : builtRanges;
+        boolean isOperatorRebuild = job.getKind() == JobKind.REBUILD && !job.isAutomatic() && !viewIds.isEmpty();
+        if (isOperatorRebuild && !hasReportedReadiness(metadata, nodeId)) {
+            BitSet otherRanges = (BitSet) heldRanges.clone();
+            otherRanges.andNot(builtRanges);
+            if (!areReady(viewIds, otherRanges)) {
+                callback.accept(createProgress(false, TaskCounts.ZERO, 0));
+                return;
+            }
+        }
         if (builtRanges.isEmpty()) {
             callback.accept(createProgress(areReady(awaitedViewIds, awaitedRanges), TaskCounts.ZERO, 0));
             return;
         }
         int taskCount = awaitedViewIds.size() * job.specification().getRanges().cardinality();
+        if (isOperatorRebuild && !builtRanges.stream().allMatch(range -> mayClearReplica(metadata, range))) {
+            callback.accept(createProgress(false, TaskCounts.ZERO, taskCount));
+            return;
+        }
         views.<TaskCounts>callAllShards(
                 (host, done) -> {
                     startTasks(host, viewIds, builtRanges);
@@ -56,6 +71,19 @@ public record BuildWorker(long nodeId, ShardCalls<ViewHost> views, ViewGate gate
         // Each shard's view host pauses the copying when it sees the job's state.
     }
 
+    private boolean mayClearReplica(ClusterMetadata metadata, int range) {
+        List<Long> otherIds = metadata.getReplicas(range).stream()
+                .filter(replicaId -> replicaId != nodeId)
+                .toList();
+        return otherIds.isEmpty() || otherIds.stream().anyMatch(otherId -> hasReportedReadiness(metadata, otherId));
+    }
+
+    private boolean hasReportedReadiness(ClusterMetadata metadata, long reporterId) {
+        Job currentJob = metadata.findJob(job.id());
+        JobProgress progress = currentJob == null ? null : currentJob.progress().get(reporterId);
+        return progress != null && (progress.isFinished() || progress.totalUnitCount() > 0);
+    }
+
     private BitSet findRangesInSlot(ClusterMetadata metadata, BitSet heldRanges) {
         BitSet ranges = new BitSet();
         heldRanges.stream()
@@ -66,7 +94,7 @@ public record BuildWorker(long nodeId, ShardCalls<ViewHost> views, ViewGate gate
 
     private void startTasks(ViewHost host, List<Integer> viewIds, BitSet viewRanges) {
         if (job.getKind() == JobKind.REBUILD) {
-            long rebuildNumber = job.id() * RangePlacement.REPLICA_COUNT + job.getRebuiltSlot();
+            long rebuildNumber = job.getRebuildNumber();
             viewIds.forEach(viewId -> host.rebuildSegmentsOnce(viewId, viewRanges, getBaseRanges(), rebuildNumber));
         }
     }

@@ -3,7 +3,10 @@ package io.rangeview.repair;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.job.Job;
+import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
+import io.rangeview.cluster.job.JobState;
 import io.rangeview.runtime.ShardCalls;
 import io.rangeview.schema.Table;
 import io.rangeview.view.gate.GateStatus;
@@ -46,6 +49,7 @@ public final class ViewRepairPhase implements RepairPhase {
     private final ViewScrubber scrubber;
     private final ShardCalls<ViewHost> views;
     private final JobSpecification specification;
+    private final boolean isAutomatic;
     private final RepairFindings findings;
     private final Map<ViewRangeId, Unit> unfinishedUnits = new HashMap<>();
 
@@ -67,13 +71,14 @@ public final class ViewRepairPhase implements RepairPhase {
             Supplier<ClusterMetadata> metadata,
             ViewScrubber scrubber,
             ShardCalls<ViewHost> views,
-            JobSpecification specification,
+            Job job,
             RepairFindings findings) {
         this.nodeId = nodeId;
         this.metadata = metadata;
         this.scrubber = scrubber;
         this.views = views;
-        this.specification = specification;
+        this.specification = job.specification();
+        this.isAutomatic = job.isAutomatic();
         this.findings = findings;
     }
 
@@ -85,7 +90,9 @@ public final class ViewRepairPhase implements RepairPhase {
         // What a scrub has matched says nothing about a later replica of the same range.
         unfinishedUnits.keySet().removeIf(id -> !heldRanges.get(id.range()));
         return specification.listViewIds(current.schema()).stream()
-                .flatMap(viewId -> heldRanges.stream().mapToObj(range -> new ViewRangeId(viewId, range).toLong()))
+                .flatMap(viewId -> heldRanges.stream().mapToObj(range -> new ViewRangeId(viewId, range)))
+                .filter(id -> !isAutomatic || !isClosedByPausedJob(id, current))
+                .map(ViewRangeId::toLong)
                 .sorted()
                 .toList();
     }
@@ -201,6 +208,15 @@ public final class ViewRepairPhase implements RepairPhase {
                     host.flushStore(() -> done.accept(true));
                 },
                 _ -> callback.run());
+    }
+
+    /** Such a replica answers no read. If the periodic repair waited for it, no later one would check the others. */
+    private boolean isClosedByPausedJob(ViewRangeId id, ClusterMetadata current) {
+        return getGateStatus(id).condition() == GateStatus.Condition.BUILDING
+                && current.jobs().stream()
+                        .anyMatch(job -> job.state() == JobState.PAUSED
+                                && (job.getKind() == JobKind.BUILD || job.getKind() == JobKind.REBUILD)
+                                && job.specification().containsView(id.viewId()));
     }
 
     private Attempt describeClosedGate(ViewRangeId id) {

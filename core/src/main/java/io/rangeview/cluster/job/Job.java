@@ -52,6 +52,11 @@ public record Job(
         return isAutomaticRebuild() ? phase - 1 : phase;
     }
 
+    /** Returns the number that the current phase of a {@code REBUILD} stores in the feeds that it has cleared. */
+    public long getRebuildNumber() {
+        return id * JobKind.REBUILD.getPhaseCount() + getRebuiltSlot();
+    }
+
     public boolean isAutomaticRebuild() {
         return isAutomatic && getKind() == JobKind.REBUILD;
     }

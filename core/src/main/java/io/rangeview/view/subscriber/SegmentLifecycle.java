@@ -67,7 +67,7 @@ final class SegmentLifecycle implements FeedConsumer {
                     case AWAITING_PEER -> group.getStaging() != null;
                     case CLEARING -> false;
                     case COPYING ->
-                        !registry.getOrCreateView(group.getFeed().getViewId()).isPaused(group.getViewRanges());
+                        !registry.getOrCreateView(group.getFeed().getViewId()).isPaused(group);
                     case COMPLETE -> true;
                 };
     }

@@ -3,6 +3,7 @@ package io.rangeview.view.subscriber;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,8 @@ final class ViewFeeds {
     private final BitSet awaitingRanges = new BitSet();
 
     private BitSet heldRanges = new BitSet();
-    private BitSet pausedRanges = new BitSet();
+    private boolean isBuildPaused;
+    private Map<Long, BitSet> pausedRangesByRebuildNumber = Map.of();
 
     ViewFeeds(int viewId) {
         this.viewId = viewId;
@@ -62,12 +64,15 @@ final class ViewFeeds {
         heldRanges = ranges;
     }
 
-    /** Returns whether an operator has paused the copying of all of {@code viewRanges}. */
-    boolean isPaused(BitSet viewRanges) {
-        return !pausedRanges.isEmpty() && viewRanges.stream().allMatch(pausedRanges::get);
+    /** Returns whether an operator has paused the job that started the copy of {@code group}. */
+    boolean isPaused(SegmentGroup group) {
+        BitSet pausedRanges = pausedRangesByRebuildNumber.get(group.getFeed().getRebuildNumber());
+        return isBuildPaused
+                || (pausedRanges != null && group.getViewRanges().stream().allMatch(pausedRanges::get));
     }
 
-    void setPausedRanges(BitSet ranges) {
-        pausedRanges = ranges;
+    void setPausedJobs(boolean hasPausedBuild, Map<Long, BitSet> rangesByRebuildNumber) {
+        isBuildPaused = hasPausedBuild;
+        pausedRangesByRebuildNumber = rangesByRebuildNumber;
     }
 }

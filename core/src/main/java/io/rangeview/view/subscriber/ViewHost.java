@@ -11,7 +11,9 @@ import io.rangeview.view.gate.ViewGate;
 import io.rangeview.view.stream.StreamTiming;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
@@ -156,7 +158,7 @@ public final class ViewHost {
         metadata.schema().getViews().forEach(view -> registry.getOrCreateView(view.id()));
         for (ViewFeeds view : registry.listViews()) {
             boolean isDropped = metadata.schema().findTable(view.getViewId()) == null;
-            view.setPausedRanges(findPausedRanges(assignment, view.getViewId()));
+            updatePausedJobs(view, assignment);
             reconcileView(view, isDropped ? new BitSet() : assignment.heldRanges(), assignment.targetRanges());
             if (isDropped) {
                 registry.removeView(view.getViewId());
@@ -296,20 +298,28 @@ public final class ViewHost {
         registry.listViews().forEach(view -> view.getFeeds().forEach(segments::mergeGroups));
     }
 
-    /** A move needs its target's views in service, so only a view that has never been built is paused there. */
-    private static BitSet findPausedRanges(Assignment assignment, int viewId) {
-        BitSet ranges = new BitSet();
+    private void updatePausedJobs(ViewFeeds view, Assignment assignment) {
+        boolean isBuildPaused = false;
+        Map<Long, BitSet> rangesByRebuildNumber = new HashMap<>();
         for (Job job : assignment.pausedJobs()) {
-            if (job.getKind() != JobKind.REPAIR
-                    && !job.getKind().hasDriver()
-                    && job.specification().containsView(viewId)) {
-                boolean isBuild = job.getKind() == JobKind.BUILD;
-                ranges.or(
-                        isBuild
-                                ? assignment.heldRanges()
-                                : subtract(assignment.heldRanges(), assignment.targetRanges()));
+            if (job.specification().containsView(view.getViewId())) {
+                isBuildPaused |= job.getKind() == JobKind.BUILD;
+                if (job.getKind() == JobKind.REBUILD && job.getRebuiltSlot() >= 0) {
+                    rangesByRebuildNumber.put(job.getRebuildNumber(), findPausedRanges(job, assignment));
+                }
             }
         }
+        view.setPausedJobs(isBuildPaused, rangesByRebuildNumber);
+    }
+
+    /** A move needs its target's views in service, so only a view that has never been built is paused there. */
+    private BitSet findPausedRanges(Job rebuild, Assignment assignment) {
+        List<RangePlacement> placements = environment.getMetadata().ranges();
+        long nodeId = environment.runtime().nodeId();
+        BitSet ranges = new BitSet();
+        subtract(assignment.heldRanges(), assignment.targetRanges()).stream()
+                .filter(range -> placements.get(range).getSlot(nodeId) == rebuild.getRebuiltSlot())
+                .forEach(ranges::set);
         return ranges;
     }
 

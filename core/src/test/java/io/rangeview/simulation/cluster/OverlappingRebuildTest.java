@@ -11,7 +11,6 @@ import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,7 +34,6 @@ final class OverlappingRebuildTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[failed reads in the second rebuild]")
     void rebuildKeepsTheLastServingReplica() {
         long jobId = startRebuild(0, 1);
         cluster.waitUntil(
@@ -56,7 +54,6 @@ final class OverlappingRebuildTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[state of the first job]")
     void pausingAQueuedRebuildLetsTheRunningOneEnd() {
         long runningJobId = startRebuild(0, 1);
         long queuedJobId = startRebuild(1, 1);

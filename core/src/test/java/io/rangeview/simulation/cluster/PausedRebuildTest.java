@@ -6,6 +6,7 @@ import static io.rangeview.table.apply.TestRange.VIEW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
@@ -13,6 +14,7 @@ import io.rangeview.node.Node;
 import io.rangeview.table.apply.TestRange;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,10 +29,7 @@ final class PausedRebuildTest {
         for (int stop = 0; stop < ROW_COUNT; stop++) {
             cluster.write(TABLE, TestRange.ROUTE, List.of(TestRange.update(stop, DEPOT, "north")));
         }
-        cluster.getMachine(0).callNode(node -> {
-            node.getFaultInjector().setChunkDivisor(Integer.MAX_VALUE);
-            node.getFaultInjector().setCopyChunkDelay(Duration.ofMillis(100));
-        });
+        cluster.getMachine(0).callNode(PausedRebuildTest::delayCopies);
         long jobId =
                 submitCommand(new MetadataCommand.StartJob(new JobSpecification(JobKind.REBUILD, viewId, 0, 0, false)));
         cluster.runFor(Duration.ofSeconds(1));
@@ -43,6 +42,38 @@ final class PausedRebuildTest {
         submitCommand(new MetadataCommand.SetJobState(jobId, JobState.RUNNING));
         cluster.waitUntilServing();
         assertThat(cluster.countRows(0, VIEW)).isEqualTo(ROW_COUNT);
+    }
+
+    @Test
+    void finishesPeriodicRepairsWhileAFirstBuildIsPaused() {
+        ScriptedCluster repairing = new ScriptedCluster(1, Duration.ofSeconds(10), List.of(TABLE));
+        for (int stop = 0; stop < ROW_COUNT; stop++) {
+            repairing.write(TABLE, TestRange.ROUTE, List.of(TestRange.update(stop, DEPOT, "north")));
+        }
+        Machine machine = repairing.getMachine(0);
+        machine.callNode(PausedRebuildTest::delayCopies);
+        repairing.callNode(0, node -> node.getDatabase().changeSchema(schema -> schema.withTable(VIEW)));
+        long buildId =
+                listJobs(machine, JobKind.BUILD, JobState.RUNNING).getFirst().id();
+        repairing.callNode(
+                0, node -> node.getMetadataService().submit(new MetadataCommand.SetJobState(buildId, JobState.PAUSED)));
+        int initialCount = listJobs(machine, JobKind.REPAIR, JobState.DONE).size();
+
+        repairing.runFor(Duration.ofMinutes(1));
+
+        assertThat(listJobs(machine, JobKind.BUILD, JobState.PAUSED)).hasSize(1);
+        assertThat(listJobs(machine, JobKind.REPAIR, JobState.DONE)).hasSizeGreaterThan(initialCount + 1);
+    }
+
+    private static List<Job> listJobs(Machine machine, JobKind kind, JobState state) {
+        return machine.getMetadata().jobs().stream()
+                .filter(job -> job.getKind() == kind && job.state() == state)
+                .toList();
+    }
+
+    private static void delayCopies(Node node) {
+        node.getFaultInjector().setChunkDivisor(Integer.MAX_VALUE);
+        node.getFaultInjector().setCopyChunkDelay(Duration.ofMillis(100));
     }
 
     /** Returns the id of the job that {@code command} started, if any. */
