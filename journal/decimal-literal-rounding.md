@@ -17,4 +17,5 @@ leaves `CAST` and function arguments rounded.
 
 ## Cost
 
-A selector that combines a `double` or integer column with such a literal now has the type `decimal`.
+A selector that combines an integer column with such a literal now has the type `decimal`. The first version did that for a `double`
+column too, and a second tester found that NaN and a division by zero then failed. Beside a `float` or `double` the literal stays a `double`.

@@ -22,6 +22,10 @@ would see another state of the partition.
 
 The work is computed and not timed, so that a busy machine refuses nothing more.
 
+A second tester then exhausted a `512m` node's heap with eight `collection_max` calls on a set of 14 MB: one event loop had decoded
+them in turn, and the virtual threads did it at once. A row beyond 1 MiB now counts fivefold in `ResultMemory` until its selectors are
+done, and further such reads get `Overloaded`. The estimate also wrongly charged `toJson` and `collection_count` for a decimal's scale.
+
 ## Test
 
 `FunctionBudgetTest`.

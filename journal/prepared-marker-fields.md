@@ -21,6 +21,9 @@ The Python driver keeps its old metadata when it prepares again, also with Cassa
 bytes are those of an application that never knew the field. Only refusing every such statement would help, and that would
 stop the writes of all running applications at each `ALTER TYPE ADD`. This part is open.
 
+A second tester showed that the refresh also misses some writes of the Node driver: the retry of a batch keeps the old metadata,
+so do requests that are already encoded, and the driver discards what it prepares for a restarted node. They are open for the same reason.
+
 ## Test
 
 `AlteredMarkerTypeTest`. Its last test is expected to fail.

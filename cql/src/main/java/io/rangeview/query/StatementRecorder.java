@@ -26,7 +26,12 @@ record StatementRecorder(Database database, RandomGenerator random) {
             return null;
         }
         long objectHash = Hashing.komihash5_0().hashCharsToLong(getObjectName(statement.statement()));
-        return new StatementAttempt(random.nextLong(), client.writerId(), objectHash, options.timestampMicros());
+        return new StatementAttempt(
+                random.nextLong(),
+                client.writerId(),
+                objectHash,
+                options.timestampMicros(),
+                client.origin().requestHash() != 0);
     }
 
     /**

@@ -6,7 +6,9 @@ import static io.rangeview.query.QueryFixture.createRow;
 import static io.rangeview.query.api.QueryOptions.UNSET;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.codec.ByteReader;
 import io.rangeview.query.api.QueryException.Kind;
+import io.rangeview.query.api.QueryResult;
 import io.rangeview.schema.Values;
 import java.math.BigDecimal;
 import org.junit.jupiter.api.Test;
@@ -117,11 +119,22 @@ class ExactValueTest {
                 .containsExactly("a");
     }
 
+    @Test
+    void keepsALongLiteralADoubleBesideADoubleAndAnUnsetVarintUnset() {
+        fixture.executeQuery("CREATE TABLE numbers (id int PRIMARY KEY, real double, whole varint)");
+        fixture.executeQuery("INSERT INTO numbers (id, real, whole) VALUES (1, abs(0.10000000000000001) * 0, 7)");
+
+        fixture.executeQuery("UPDATE numbers SET whole = (int) ? WHERE id = 1", bindValues(UNSET));
+
+        assertThat(fixture.selectRows("SELECT 0.10000000000000001 / real, CAST(whole AS int) FROM numbers"))
+                .containsExactly(createRow(Double.POSITIVE_INFINITY, 7));
+    }
+
     private boolean isConditionMet(String id, String condition) {
-        fixture.executeQuery("DELETE depot FROM parcels WHERE id = '" + id + "'");
-        fixture.executeQuery("UPDATE parcels SET depot = 'a' WHERE id = '" + id + "' IF " + condition);
-        return fixture.selectValues("SELECT depot FROM parcels WHERE id = '" + id + "'")
-                        .getFirst()
-                != null;
+        var result = (QueryResult.Rows)
+                fixture.executeQuery("UPDATE parcels SET depot = 'a' WHERE id = '" + id + "' IF " + condition);
+        ByteReader appliedColumn = new ByteReader(result.chunks().getFirst());
+        assertThat(appliedColumn.readInt()).isOne();
+        return appliedColumn.readBoolean();
     }
 }

@@ -8,6 +8,7 @@ import io.rangeview.query.api.QueryOptions;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +76,35 @@ class FunctionBudgetTest {
         fixture.functionExecutor = Runnable::run;
         functionTasks.forEach(Runnable::run);
         assertThat(QueryFixture.decodeRows(fixture.waitForResult(result))).isNotEmpty();
+    }
+
+    @Test
+    void chargesNoScaleToAFunctionThatDoesNotExpandIt() {
+        String list = "(list<decimal>) [" + repeatText("1e9999", 40, ", ") + "]";
+
+        assertThat(fixture.selectValues(
+                        "SELECT collection_count(%s), toJson(%s) FROM books WHERE id = 1".formatted(list, list)))
+                .containsExactly(40);
+    }
+
+    @Test
+    void limitsTheLargeRowsThatWaitForTheirSelectors() {
+        fixture.executeQuery("UPDATE books SET title = ? WHERE id = 1", QueryFixture.bindValues(new byte[12 << 20]));
+        Deque<Runnable> functionTasks = new ArrayDeque<>();
+        fixture.functionExecutor = functionTasks::add;
+
+        var reads = IntStream.range(0, 3)
+                .mapToObj(_ -> fixture.processor.executeQuery(
+                        "SELECT count(title), id / 2 FROM books WHERE id = 1", QueryOptions.DEFAULT, fixture.client))
+                .toList();
+        fixture.database.runPendingTasks();
+        fixture.functionExecutor = Runnable::run;
+        functionTasks.forEach(Runnable::run);
+
+        assertThat(reads)
+                .filteredOn(CompletableFuture::isCompletedExceptionally)
+                .singleElement()
+                .satisfies(read -> assertRefused(() -> fixture.waitForResult(read), Kind.OVERLOADED, "no memory left"));
     }
 
     private static String formatFilteredRead(int filterCount) {

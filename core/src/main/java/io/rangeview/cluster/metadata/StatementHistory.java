@@ -17,7 +17,7 @@ record StatementHistory(List<StatementAttempt> attempts, List<StatementAttempt> 
     static final int MAX_ATTEMPT_COUNT = 256;
 
     /**
-     * A resend has the same timestamp, and may come from another address. A repetition, or any later statement on the object, has a higher one. So has a concurrent
+     * A resend has the same timestamp. A repetition, or any later statement on the object, has a higher one. So has a concurrent
      * statement, or one from before a correction of the client's clock, and so that stops only an attempt that is late.
      */
     boolean isSuperseded(StatementAttempt attempt, long timeMillis) {
@@ -26,8 +26,7 @@ record StatementHistory(List<StatementAttempt> attempts, List<StatementAttempt> 
         for (StatementAttempt other : attempts) {
             if (other.id() != attempt.id()
                     && other.objectHash() == attempt.objectHash()
-                    && (other.timestampMicros() == attempt.timestampMicros()
-                            || (isLate && mayRepeat(other, attempt)))) {
+                    && (mayResend(other, attempt) || (isLate && mayRepeat(other, attempt)))) {
                 return true;
             }
         }
@@ -50,6 +49,11 @@ record StatementHistory(List<StatementAttempt> attempts, List<StatementAttempt> 
             newEvictedAttempts.removeFirst();
         }
         return new StatementHistory(List.copyOf(newAttempts), List.copyOf(newEvictedAttempts));
+    }
+
+    private static boolean mayResend(StatementAttempt other, StatementAttempt attempt) {
+        return other.timestampMicros() == attempt.timestampMicros()
+                && (attempt.isResendable() || other.writerId() == attempt.writerId());
     }
 
     private static boolean mayRepeat(StatementAttempt other, StatementAttempt attempt) {

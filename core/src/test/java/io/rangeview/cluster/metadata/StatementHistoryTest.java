@@ -18,6 +18,15 @@ final class StatementHistoryTest {
 
     private final MetadataFixture cluster = new MetadataFixture("abc", 4);
     private long nextAttemptId;
+    private boolean isResendable = true;
+
+    @Test
+    void appliesEqualTimestampsOfTwoClientsThatDoNotResend() {
+        isResendable = false;
+
+        assertThat(changeSchema(WRITER_ID, OBJECT_HASH, 100)).isTrue();
+        assertThat(changeSchema(OTHER_WRITER_ID, OBJECT_HASH, 100)).isTrue();
+    }
 
     @Test
     void appliesOnlyTheFirstOfTwoAttemptsWithOneTimestamp() {
@@ -63,7 +72,7 @@ final class StatementHistoryTest {
     }
 
     private void recordAttempt(long writerId, long objectHash, long timestampMicros) {
-        var attempt = new StatementAttempt(nextAttemptId++, writerId, objectHash, timestampMicros);
+        var attempt = new StatementAttempt(nextAttemptId++, writerId, objectHash, timestampMicros, isResendable);
         assertThat(cluster.submit(new RunStatement(attempt, null))).isEqualTo(CommandResult.ACCEPTED);
     }
 
@@ -71,7 +80,7 @@ final class StatementHistoryTest {
     private boolean changeSchema(long writerId, long objectHash, long timestampMicros) {
         Schema oldSchema = cluster.getMetadata().schema();
         cluster.submit(new RunStatement(
-                new StatementAttempt(nextAttemptId++, writerId, objectHash, timestampMicros),
+                new StatementAttempt(nextAttemptId++, writerId, objectHash, timestampMicros, isResendable),
                 new UpdateSchema(oldSchema.version(), MetadataFixture.addView(oldSchema))));
         return cluster.getMetadata().schema().version() != oldSchema.version();
     }

@@ -33,6 +33,11 @@ public final class ResultMemory {
             return excessBytes > 0 && countedBytes.get() > maxBytes;
         }
 
+        /** As {@link #isExhausted}, for a result that may exceed the limit while it is alone. */
+        public boolean isExhaustedByOthers() {
+            return excessBytes > 0 && countedBytes.get() - excessBytes > maxBytes;
+        }
+
         public void releaseBytes() {
             if (excessBytes > 0) {
                 countedBytes.addAndGet(-excessBytes);

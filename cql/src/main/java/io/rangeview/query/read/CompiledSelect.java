@@ -36,7 +36,7 @@ final class CompiledSelect {
     /** Whether the rows that are read are also encoded as the result rows, so that they need no decoding. */
     final boolean isPassThrough;
 
-    private final boolean isComputeBound;
+    final boolean isComputeBound;
 
     /** As in Cassandra, a restriction of a clustering column excludes partitions that have only static values. */
     final boolean includesStaticOnlyRows;

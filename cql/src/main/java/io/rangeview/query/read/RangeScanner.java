@@ -3,6 +3,7 @@ package io.rangeview.query.read;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.plan.Execution;
+import io.rangeview.query.plan.ResultMemory;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
@@ -36,6 +37,7 @@ final class RangeScanner {
 
     private static final int MAX_WINDOW_SIZE = 32;
     private static final int READ_AHEAD_BYTES = 1 << 20;
+    private static final long DECODED_BYTES_PER_BYTE = 5;
     private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(QueryLimits.SCAN_TIMEOUT_MILLIS);
 
     /** Well below the time after which a replica closes an unused snapshot. */
@@ -101,7 +103,30 @@ final class RangeScanner {
     }
 
     private void resumeAfter(CompletableFuture<ReadResult> read) {
-        var _ = read.whenCompleteAsync((_, _) -> resumeScan(), source.select().getRowExecutor(source.execution()));
+        var _ = read.whenComplete((result, failure) -> {
+            if (failure == null && source.select().isComputeBound) {
+                resumeInExecutor(result);
+            } else {
+                resumeScan();
+            }
+        });
+    }
+
+    /** Many results can wait for that executor or be decoded in it at once, so a large row counts as held memory. */
+    private void resumeInExecutor(ReadResult result) {
+        ResultMemory.Reservation reservation = source.execution().resultMemory().createReservation();
+        reservation.addBytes(DECODED_BYTES_PER_BYTE * Math.max(0, result.rows().length - READ_AHEAD_BYTES));
+        if (reservation.isExhaustedByOthers()) {
+            reservation.releaseBytes();
+            completion.completeExceptionally(new QueryException(
+                    QueryException.Kind.OVERLOADED, "the node has no memory left to apply functions to a large row"));
+            resumeScan();
+            return;
+        }
+        source.execution().functionExecutor().execute(() -> {
+            resumeScan();
+            reservation.releaseBytes();
+        });
     }
 
     private void resumeScan() {

@@ -34,7 +34,8 @@ record Selection(
 
     /** Returns whether the work for a row can far exceed that of reading it. */
     boolean isComputeBound() {
-        return outputs.stream().anyMatch(output -> output instanceof Term.Call || output instanceof Term.Compound)
+        return outputs.stream()
+                        .anyMatch(output -> !(output instanceof Term.RowValue || output instanceof Term.Constant))
                 || aggregates.stream().anyMatch(Aggregate::isComputeBound);
     }
 

@@ -52,6 +52,13 @@ public record Function(
         return new Term.Call(createRaw(name, parameterTypes, resultType, body), arguments);
     }
 
+    boolean mayDoArithmetic() {
+        return switch (name) {
+            case "tojson", "collectioncount" -> false;
+            default -> !acceptsZeroLength;
+        };
+    }
+
     byte @Nullable [] applyTo(List<byte[]> arguments, ValueGenerator generator) {
         try {
             byte[] result = body.computeResult(arguments, generator);

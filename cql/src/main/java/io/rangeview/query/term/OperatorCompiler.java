@@ -32,7 +32,21 @@ record OperatorCompiler(TermCompiler compiler, @Nullable CqlType expectedType, S
         Term right = isTemporal(left.type())
                 ? compiler.compileTerm(arithmetic.right(), ScalarType.DURATION, subject)
                 : compileOperand(arithmetic.right(), left.type());
-        return combineTerms(operator, left, right);
+        return combineTerms(
+                operator,
+                roundBesideFloat(arithmetic.left(), left, right),
+                roundBesideFloat(arithmetic.right(), right, left));
+    }
+
+    /** A literal with many digits must not turn floating-point arithmetic into decimal arithmetic, which has no NaN. */
+    private Term roundBesideFloat(Expression operand, Term term, Term other) {
+        boolean isBesideFloat = other.type() == ScalarType.DOUBLE || other.type() == ScalarType.FLOAT;
+        return expectedType == null
+                        && isBesideFloat
+                        && operand instanceof Expression.Literal
+                        && term.type() == ScalarType.DECIMAL
+                ? compiler.compileTerm(operand, ScalarType.DOUBLE, subject)
+                : term;
     }
 
     Term compileNegation(Expression expression) {
@@ -66,6 +80,8 @@ record OperatorCompiler(TermCompiler compiler, @Nullable CqlType expectedType, S
             case Expression.Arithmetic arithmetic -> compileArithmetic(arithmetic);
             case Expression.Negation negation -> compileNegation(negation.value());
             case Expression.Literal _ when expectedType != null -> compiler.compileTerm(operand, expectedType, subject);
+            case Expression.FunctionCall _
+            when expectedType == ScalarType.DOUBLE -> compiler.compileOperation(operand, expectedType, subject);
             case Expression expression
             when type != null && isUntyped(expression) -> compiler.compileTerm(operand, type, subject);
             default -> compiler.compileOperand(operand, subject);

@@ -5,8 +5,10 @@ import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.CqlType;
+import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Values;
 import io.rangeview.schema.ZeroLengthValues;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -70,6 +72,22 @@ public sealed interface Term {
         @Override
         public byte[] evaluate(Scope scope) {
             return Objects.requireNonNullElse(term.evaluate(scope), defaultValue);
+        }
+    }
+
+    /** Gives an {@code int} or {@code bigint} the bytes of a {@code varint} literal, because a token is the hash of the bytes. */
+    record VarintConversion(Term term) implements Term {
+        @Override
+        public CqlType type() {
+            return ScalarType.VARINT;
+        }
+
+        @Override
+        public byte @Nullable [] evaluate(Scope scope) {
+            byte[] value = term.evaluate(scope);
+            return value == null || value.length == 0 || QueryOptions.isUnset(value)
+                    ? value
+                    : new BigInteger(value).toByteArray();
         }
     }
 
@@ -143,7 +161,7 @@ public sealed interface Term {
                 values.add(value);
                 scope.budget()
                         .addWork(
-                                function.acceptsZeroLength()
+                                !function.mayDoArithmetic()
                                         ? value.length
                                         : Numbers.estimateWork(argument.type(), value));
             }

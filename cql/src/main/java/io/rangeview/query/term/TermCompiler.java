@@ -16,7 +16,6 @@ import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.TupleType;
-import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -129,7 +128,7 @@ public final class TermCompiler {
     }
 
     /** {@code expectedType} only helps to choose the types of literals and markers. The result may have another. */
-    private Term compileOperation(Expression expression, @Nullable CqlType expectedType, String subject) {
+    Term compileOperation(Expression expression, @Nullable CqlType expectedType, String subject) {
         return switch (expression) {
             case Expression.ColumnName column ->
                 compileRowValue(column.name(), ReadRequest.Selector.Kind.VALUE, subject);
@@ -182,11 +181,7 @@ public final class TermCompiler {
                     + term.type().getCqlName());
         }
         if (expectedType == ScalarType.VARINT && term.type() != ScalarType.VARINT) {
-            // A token is the hash of the bytes, so they must be those of the literal.
-            return Function.createRawCall("a conversion to varint", List.of(term), expectedType, (arguments, _) -> {
-                byte[] value = arguments.getFirst();
-                return value.length == 0 ? value : new BigInteger(value).toByteArray();
-            });
+            return new Term.VarintConversion(term);
         }
         return term;
     }
