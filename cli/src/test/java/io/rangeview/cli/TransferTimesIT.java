@@ -273,6 +273,48 @@ class TransferTimesIT {
                 .startsWith("Imported 2 rows");
     }
 
+    @Test
+    void keepsTheTtlOfAUserTypeWithNullFields() {
+        session.execute("CREATE TYPE k.berth (pier int, slot int)");
+        executeOnBothTables("CREATE TABLE %s (id int PRIMARY KEY, expiring berth, mixed berth)");
+        session.execute(
+                "INSERT INTO " + source + " (id, expiring, mixed) VALUES (1, {slot: 1}, {slot: 1}) USING TTL 5900");
+        session.execute("UPDATE " + source + " SET mixed.pier = 2 WHERE id = 1");
+        session.execute("ALTER TYPE k.berth ADD depth int");
+
+        runTransfer("export", source, "--keep-ttl").assertSuccess();
+        runTransfer("import", target, "--keep-ttl").assertSuccess();
+
+        assertThat(readRows("toJson(ttl(expiring)) AS t", target))
+                .singleElement()
+                .asString()
+                .containsPattern("null, ?5[0-9]{3}, ?null");
+        assertThat(readRows("toJson(ttl(mixed)) AS t", target))
+                .singleElement()
+                .asString()
+                .doesNotContainPattern("[0-9]");
+    }
+
+    @Test
+    void comparesAndFixesTheExpiryOfARowWithValues() {
+        executeOnBothTables("CREATE TABLE %s (id int, leg int, lease int, PRIMARY KEY (id, leg))");
+        session.execute("INSERT INTO " + source + " (id, leg) VALUES (1, 1)");
+        session.execute("INSERT INTO " + target + " (id, leg) VALUES (1, 2)");
+        session.execute("INSERT INTO " + target + " (id, leg) VALUES (1, 3) USING TTL 2000");
+        executeOnBothTables("UPDATE %s USING TTL 5900 SET lease = 7 WHERE id = 1 AND leg IN (1, 2, 3)");
+
+        CommandResult comparison = compareTables();
+        comparison.assertExitCode(1);
+        assertThat(comparison.output())
+                .contains("leg = 1: different TTL of the row", "leg = 2: different TTL of the row")
+                .doesNotContain("leg = 3");
+        compareTables("--fix");
+
+        compareTables().assertSuccess();
+        assertThat(readRows("lease, row_ttl() / 1000 AS t", target))
+                .containsExactly("[lease:7, t:NULL]", "[lease:7, t:5]", "[lease:7, t:5]");
+    }
+
     private CqlSession openSession() throws IOException {
         return CqlSessions.openSession(List.of(cluster.getNode(1).getCqlAddress()), null, ProcessCluster.TIMEOUT, null);
     }

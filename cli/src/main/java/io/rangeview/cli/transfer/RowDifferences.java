@@ -29,7 +29,7 @@ final class RowDifferences {
     /** Stands for the existence of the row among column indexes. */
     static final int EXISTENCE = -1;
 
-    /** Stands for the marker of a row that has only a key, where both clusters can select it. */
+    /** Stands for the marker of a row, where it decides when the row expires and both clusters can select it. */
     static final int MARKER = -2;
 
     /** A TTL starts when its write arrives, which is at another time in each cluster. */
@@ -49,9 +49,15 @@ final class RowDifferences {
                 source,
                 target,
                 index -> !areEquivalent(columns.get(index), getCells(source, index), getCells(target, index)));
-        Cell sourceMarker = findSoleMarker(source);
-        Cell targetMarker = findSoleMarker(target);
-        if (sourceMarker != null && targetMarker != null && !expireTogether(sourceMarker, targetMarker)) {
+        Cell sourceMarker = findMarker(source);
+        Cell targetMarker = findMarker(target);
+        // Both markers are combined with the source's cells, because a difference in cells is one of their columns.
+        if (source != null
+                && sourceMarker != null
+                && targetMarker != null
+                && sourceMarker.expirySeconds() != targetMarker.expirySeconds()
+                && !expireTogether(
+                        findLastExpiringCell(source, sourceMarker), findLastExpiringCell(source, targetMarker))) {
             indexes.add(MARKER);
         }
         return indexes;
@@ -61,16 +67,23 @@ final class RowDifferences {
     static SortedSet<Integer> findChangedColumns(@Nullable CellRow earlier, @Nullable CellRow later) {
         SortedSet<Integer> indexes = findColumns(
                 earlier, later, index -> !listVersions(earlier, index).equals(listVersions(later, index)));
-        Cell earlierMarker = findSoleMarker(earlier);
-        Cell laterMarker = findSoleMarker(later);
+        Cell earlierMarker = findMarker(earlier);
+        Cell laterMarker = findMarker(later);
         if (earlierMarker != null && laterMarker != null && earlierMarker.writeMicros() != laterMarker.writeMicros()) {
             indexes.add(MARKER);
         }
         return indexes;
     }
 
-    private static @Nullable Cell findSoleMarker(@Nullable CellRow row) {
-        return row == null || !row.cells().isEmpty() ? null : row.marker();
+    private static @Nullable Cell findMarker(@Nullable CellRow row) {
+        return row == null ? null : row.marker();
+    }
+
+    private static Cell findLastExpiringCell(CellRow row, Cell marker) {
+        return Stream.concat(Stream.of(marker), row.streamCells())
+                .max(Comparator.comparingLong(
+                        cell -> cell.expirySeconds() == TimeColumns.NO_EXPIRY ? Long.MAX_VALUE : cell.expirySeconds()))
+                .orElseThrow();
     }
 
     private static boolean expireTogether(Cell source, Cell target) {

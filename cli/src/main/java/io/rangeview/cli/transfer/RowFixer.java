@@ -11,8 +11,9 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -22,7 +23,8 @@ import java.util.stream.Stream;
  * time without changing those columns, and later writes beat the fix. The source's own write times would lose to a value
  * or tombstone that only the target has.
  *
- * <p>A fix is one batch on one partition, so neither a reader nor an interruption separates its delete from its writes.
+ * <p>A fix of up to {@link #MAX_BATCH_SIZE} statements is one batch on one partition, so neither a reader nor an interruption
+ * separates its delete from its writes.
  */
 final class RowFixer {
     /** The year 2000. An application with lower timestamps does not count microseconds, and could never overwrite a fix. */
@@ -30,6 +32,9 @@ final class RowFixer {
 
     /** The limit of a batch. Only a row with more distinct expiries takes further batches. */
     private static final int MAX_BATCH_SIZE = 10_000;
+
+    /** The list elements that share a write time, and so must share a batch. Each can need its own statement. */
+    private static final int MAX_ELEMENTS_PER_WRITE_TIME = MAX_BATCH_SIZE / 2;
 
     private final RetryingSession session;
     private final TableLayout table;
@@ -45,8 +50,7 @@ final class RowFixer {
     }
 
     void fixRow(RowVerifier.Difference difference) {
-        long deleteMicros =
-                chooseTimestamp(difference.rows(), difference.columnIndexes().tailSet(0));
+        long deleteMicros = chooseTimestamp(difference.rows(), difference.columnIndexes());
         Optional<BoundStatement> delete = bindDelete(difference, deleteMicros);
         // Each attempt binds the cells again, because their TTLs shrink.
         session.retryOperation(() -> {
@@ -66,21 +70,45 @@ final class RowFixer {
         long nowSeconds = Instant.now().getEpochSecond();
         List<List<BoundStatement>> groups = new ArrayList<>();
         if (needsMarker(difference, source)) {
-            binder.bindMarker(source, micros, CellBinder.UNKNOWN_READ_MICROS, nowSeconds)
+            binder.bindMarker(
+                            chooseMarkerRow(difference, source, nowSeconds),
+                            micros,
+                            CellBinder.UNKNOWN_READ_MICROS,
+                            nowSeconds)
                     .map(List::of)
                     .ifPresent(groups::add);
         }
         Map<Integer, List<Cell>> cells = new TreeMap<>(source.cells());
         cells.keySet().retainAll(difference.columnIndexes());
-        cells.replaceAll((_, column) ->
-                column.stream().map(cell -> cell.withWriteTime(micros)).toList());
+        cells.replaceAll((index, column) -> assignWriteTimes(table.columns().get(index), column, micros));
         groups.addAll(
                 binder.bindCells(new CellRow(difference.key(), cells), CellBinder.UNKNOWN_READ_MICROS, nowSeconds));
         return groups;
     }
 
+    /** A list is prepended from its end, so its write times rise towards its start. */
+    private static List<Cell> assignWriteTimes(TableColumn column, List<Cell> cells, long micros) {
+        int groupSize = column.isMultiCellList() ? MAX_ELEMENTS_PER_WRITE_TIME : cells.size();
+        return IntStream.range(0, cells.size())
+                .mapToObj(index -> cells.get(index).withWriteTime(micros + (cells.size() - 1 - index) / groupSize))
+                .toList();
+    }
+
+    /** CQL cannot delete a marker without the row's cells, so a marker that only the target has gets a TTL of one second. */
+    private static CellRow chooseMarkerRow(RowVerifier.Difference difference, CellRow source, long nowSeconds) {
+        Cell marker = source.marker();
+        return difference.columnIndexes().contains(RowDifferences.MARKER)
+                        && marker != null
+                        && marker.isExpired(nowSeconds)
+                ? new CellRow(source.key(), Map.of(), Cell.createMarker(marker.writeMicros(), nowSeconds + 1))
+                : source;
+    }
+
     /** An estimate of the source's marker must not replace the target's own. */
     private boolean needsMarker(RowVerifier.Difference difference, CellRow source) {
+        if (difference.columnIndexes().contains(RowDifferences.MARKER)) {
+            return true;
+        }
         if (!writesMarkers && !source.cells().isEmpty()) {
             return false;
         }
@@ -96,20 +124,27 @@ final class RowFixer {
                 .filter(marker -> !marker.equals(Cell.ABSENT_MARKER));
     }
 
-    private static long chooseTimestamp(RowVerifier.RowPair rows, Set<Integer> columnIndexes) {
+    private static long chooseTimestamp(RowVerifier.RowPair rows, SortedSet<Integer> columnIndexes) {
         LongSummaryStatistics writeTimes = Stream.concat(
                         Stream.ofNullable(rows.source()), Stream.ofNullable(rows.target()))
-                .flatMap(row -> columnIndexes.stream().flatMap(index -> row.getCells(index).stream()))
+                .flatMap(row -> columnIndexes.tailSet(0).stream().flatMap(index -> row.getCells(index).stream()))
                 .mapToLong(Cell::writeMicros)
                 .summaryStatistics();
-        if (writeTimes.getMin() < MIN_CLOCK_MICROS) {
-            throw new TransferException(
-                    "--fix needs write times in microseconds since 1970, got " + writeTimes.getMin());
+        checkWriteTime(writeTimes.getMin());
+        boolean fixesMarker = columnIndexes.contains(RowDifferences.MARKER);
+        if (fixesMarker && rows.source() != null) {
+            rows.source().streamCells().forEach(cell -> checkWriteTime(cell.writeMicros()));
         }
-        if (rows.source() == null || rows.source().cells().isEmpty()) {
+        if (fixesMarker || rows.source() == null || rows.source().cells().isEmpty()) {
             findTargetMarker(rows).ifPresent(marker -> writeTimes.accept(marker.writeMicros()));
         }
         return Math.max(ChronoUnit.MICROS.between(Instant.EPOCH, rows.startTime()), writeTimes.getMax());
+    }
+
+    private static void checkWriteTime(long micros) {
+        if (micros < MIN_CLOCK_MICROS) {
+            throw new TransferException("--fix needs write times in microseconds since 1970, got " + micros);
+        }
     }
 
     private Optional<BoundStatement> bindDelete(RowVerifier.Difference difference, long micros) {

@@ -7,6 +7,8 @@ import com.datastax.oss.driver.api.core.metadata.schema.KeyspaceMetadata;
 import com.datastax.oss.driver.api.core.metadata.schema.RelationMetadata;
 import com.datastax.oss.driver.api.core.metadata.schema.ViewMetadata;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
+import com.datastax.oss.driver.api.core.servererrors.SyntaxError;
+import com.datastax.oss.driver.api.core.servererrors.UnauthorizedException;
 import com.datastax.oss.driver.api.core.type.DataType;
 import com.datastax.oss.driver.api.core.type.DataTypes;
 import com.datastax.oss.driver.api.core.type.ListType;
@@ -97,15 +99,30 @@ public record TableLayout(
                         .toList(),
                 table instanceof ViewMetadata,
                 defaultTtl instanceof Integer seconds && seconds > 0,
-                canSelectRowTtl(session, name));
+                probeCopySupport(session, name));
     }
 
-    private static boolean canSelectRowTtl(CqlSession session, String name) {
+    private static boolean probeCopySupport(CqlSession session, String name) {
         try {
             session.prepare("SELECT row_ttl() FROM " + name);
             return true;
         } catch (InvalidQueryException _) {
             return false;
+        } catch (UnauthorizedException _) {
+            // An import needs no SELECT permission.
+            return canParseReadTime(session, name);
+        }
+    }
+
+    private static boolean canParseReadTime(CqlSession session, String name) {
+        try {
+            session.prepare("INSERT INTO " + name + " JSON ? USING TIMESTAMP ? AND READTIME ?");
+            return true;
+        } catch (SyntaxError _) {
+            return false;
+        } catch (InvalidQueryException | UnauthorizedException _) {
+            // The statement was parsed. The command's own statements report what it lacks.
+            return true;
         }
     }
 

@@ -2,6 +2,7 @@ package io.rangeview.cli.transfer;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverTimeoutException;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,7 @@ import org.junit.jupiter.api.TestInstance;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class FailedRequestIT {
     private static final List<ByteBuffer> KEY = List.of(ByteBuffer.wrap(Values.encodeInt(1)));
+    private static final int LONG_LIST_SIZE = 10_100;
 
     private ProcessCluster cluster;
     private CqlSession session;
@@ -123,6 +126,49 @@ class FailedRequestIT {
         fixValueColumn(new RetryingSession(target, Duration.ZERO), table, rows);
 
         assertThat(readRows("SELECT depots FROM k.scans")).containsExactly("[depots:{1,2}]");
+    }
+
+    @Test
+    void fixRetriesAListWithMoreExpiriesThanABatchHasStatements() {
+        var requestCount = new AtomicLong();
+
+        fixLongList("tracks", interceptRequests(_ -> requestCount.incrementAndGet() == 2));
+
+        assertThat(session.execute("SELECT stops FROM k.tracks")
+                        .map(row -> row.getList(0, Integer.class))
+                        .one())
+                .isEqualTo(IntStream.range(0, LONG_LIST_SIZE)
+                        .mapToObj(index -> index % 7)
+                        .toList());
+    }
+
+    @Test
+    @ExpectedFailure(message = "[fix with one request]")
+    void fixOfALongListIsCompleteAfterItsFirstRequest() {
+        var requestCount = new AtomicLong();
+        CqlSession target =
+                interceptRequests(_ -> requestCount.incrementAndGet() > 1).session();
+
+        assertThatCode(() -> fixLongList("trails", new RetryingSession(target, Duration.ZERO)))
+                .as("fix with one request")
+                .doesNotThrowAnyException();
+    }
+
+    /** Writes a list whose values repeat, and whose elements all have different expiries. */
+    private void fixLongList(String tableName, RetryingSession target) {
+        session.execute("CREATE TABLE k." + tableName + " (id int PRIMARY KEY, stops list<int>)");
+        session.execute("UPDATE k." + tableName + " SET stops = [9] WHERE id = 1");
+        TableLayout table = TableLayout.loadLayout(session, "k", tableName).withWriteTimeColumns();
+        Instant now = Instant.now();
+        List<Cell> cells = IntStream.range(0, LONG_LIST_SIZE)
+                .mapToObj(index -> new Cell(
+                        null,
+                        ByteBuffer.wrap(Values.encodeInt(index % 7)),
+                        now.toEpochMilli() * 1000,
+                        now.getEpochSecond() + 90_000 + index))
+                .toList();
+        var sourceRow = new CellRow(KEY, Map.of(1, cells), Cell.ABSENT_MARKER);
+        fixValueColumn(target, table, new RowVerifier.RowPair(now, sourceRow, readCells(table)));
     }
 
     @Test
