@@ -208,12 +208,26 @@ final class OvertakeCheck {
         // A part must follow the other writers' values if a condition has not seen it, or if they rank lower.
         boolean keepsLogOrder =
                 kind.isBatchPart() && (hasLaterCondition || laterWrites.stream().allMatch(this::precedesIncomingPart));
-        return new Overtake(
-                keepsLogOrder ? Long.MAX_VALUE : micros,
-                hasHigherTimestamp,
-                mayBeDuplicate,
-                hasLaterCondition,
-                bounds != null);
+        if (keepsLogOrder) {
+            micros = hasLaterCondition ? Long.MAX_VALUE : findConditionalOvertakeMicros();
+        }
+        return new Overtake(micros, hasHigherTimestamp, mayBeDuplicate, hasLaterCondition, bounds != null);
+    }
+
+    /**
+     * The stamps of a conditional write have no writer, so only their time protects them from an earlier part of their client.
+     * Returns {@link Long#MAX_VALUE} without such a write, or if that time would also protect a batch of a lower rank.
+     */
+    private long findConditionalOvertakeMicros() {
+        long micros = Long.MAX_VALUE;
+        for (RecentWrite other : laterWrites) {
+            if (other.hasConditions() && other.overtakes(incoming)) {
+                micros = Math.min(micros, other.proposalMicros());
+            } else if (!other.hasWriterOf(incoming) && other.isApplied() && other.mayConflictWith(incoming)) {
+                micros = Long.MAX_VALUE;
+            }
+        }
+        return micros;
     }
 
     /**

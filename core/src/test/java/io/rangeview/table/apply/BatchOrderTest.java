@@ -145,6 +145,16 @@ class BatchOrderTest {
         assertThat(readRows(0)).as("rows after the late part").isEqualTo(readRows(1));
     }
 
+    @Test
+    @ExpectedFailure(message = "[delivery after 1.5 s]")
+    void partStopsWaitingForABatchThatIsNeverLogged() {
+        createBatch(1, 1, update(1, DEPOT, "first"), update(1, NOTE, "first")).checkAllParts();
+        Batch second = createBatch(2, 2, update(1, DEPOT, "second")).checkAllParts();
+        ranges.forEach(range -> range.advanceTime(Duration.ofMillis(1500)));
+
+        assertThat(second.deliverPart(0)).as("delivery after 1.5 s").isTrue();
+    }
+
     private static RowOperation[] generateOperations(Random random, String value) {
         return switch (random.nextInt(5)) {
             case 0 -> new RowOperation[] {deleteRow(1)};

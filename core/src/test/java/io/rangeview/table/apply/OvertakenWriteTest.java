@@ -13,6 +13,7 @@ import static io.rangeview.table.apply.TestRange.deleteStops;
 import static io.rangeview.table.apply.TestRange.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.request.BatchRank;
 import io.rangeview.request.Condition;
 import io.rangeview.request.Conditions;
 import io.rangeview.request.IssueTime;
@@ -196,6 +197,29 @@ class OvertakenWriteTest {
                         .failure())
                 .isNull();
         assertThat(range.readRows(DEPOT)).containsExactly("south");
+    }
+
+    @Test
+    void partKeepsALaterConditionalWriteOfItsWriterThatDoesNotCoverIt() {
+        write(createPipelined(0), insert(1));
+        assertThat(isApplied(createPipelined(2), EXISTS, update(1, DEPOT, "south")))
+                .isTrue();
+
+        apply(WriteKind.BATCH_PART, createWrite(createPipelined(1), update(1, DEPOT, "north"), update(1, NOTE, "new")));
+        assertThat(range.readRows(DEPOT, NOTE)).containsExactly("south new");
+    }
+
+    @Test
+    @ExpectedFailure(message = "[condition after the checked batch]")
+    void conditionSeesAnEarlierCheckedBatchOfItsWriter() {
+        PartitionWrite part = createWrite(createPipelined(1), update(1, DEPOT, "north"))
+                .withBatchRank(BatchRank.createInitial(createPipelined(1), 1));
+        apply(WriteKind.BATCH_CHECK, part);
+        boolean wasApplied = isApplied(createPipelined(2), createNullCondition(DEPOT), update(1, DEPOT, "south"));
+        apply(WriteKind.BATCH_PART, part);
+
+        assertThat(range.readRows(DEPOT)).containsExactly("north");
+        assertThat(wasApplied).as("condition after the checked batch").isFalse();
     }
 
     @Test
