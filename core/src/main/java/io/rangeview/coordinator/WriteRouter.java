@@ -133,10 +133,12 @@ final class WriteRouter implements PartSender {
                 : checks.thenCompose(_ -> checkParts(parts.subList(checkCount, parts.size()), checkedParts));
     }
 
-    /** A check changes nothing, so its timeout does not leave the outcome of the batch open. */
+    /** A check changes nothing, so its timeout does not leave the outcome of the batch open, unless it met an earlier attempt. */
     private static Throwable describeFailedCheck(Throwable failure) {
         Throwable cause = getCause(failure);
-        if (cause instanceof RequestException exception && exception.getKind() == RequestException.Kind.TIMEOUT) {
+        if (cause instanceof RequestException exception
+                && exception.getKind() == RequestException.Kind.TIMEOUT
+                && !RequestException.EARLIER_ATTEMPT_MESSAGE.equals(exception.getMessage())) {
             return new RequestException(
                     RequestException.Kind.UNAVAILABLE,
                     "The batch was not applied: the range of one of its partitions did not answer in time");

@@ -8,6 +8,10 @@ import org.jspecify.annotations.Nullable;
 public final class RequestException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
+    /** Identifies the {@link Kind#TIMEOUT} of a write that a range takes for a second attempt. */
+    public static final String EARLIER_ATTEMPT_MESSAGE =
+            "This attempt of the write was not applied, because an earlier one with the same timestamp may have been";
+
     /** The cause of the failure. Every kind but {@link #TIMEOUT} guarantees that a write was not applied. */
     public enum Kind {
         /** The request is not valid and a retry cannot succeed. */

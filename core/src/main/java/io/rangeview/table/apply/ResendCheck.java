@@ -84,8 +84,6 @@ record ResendCheck(RangeState state) {
     }
 
     static RequestException createTimeout() {
-        return new RequestException(
-                RequestException.Kind.TIMEOUT,
-                "This attempt of the write was not applied, because an earlier one with the same timestamp may have been");
+        return new RequestException(RequestException.Kind.TIMEOUT, RequestException.EARLIER_ATTEMPT_MESSAGE);
     }
 }

@@ -2,6 +2,7 @@ package io.rangeview.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
@@ -80,6 +81,20 @@ final class ConcurrentBatchTest {
                         .toArray(CompletableFuture<?>[]::new)));
 
         assertThat(cluster.countRows(0, Shipments.TABLE)).isZero();
+    }
+
+    @Test
+    void secondAttemptOfAnAppliedBatchIsNotReportedAsNotApplied() {
+        List<PartitionWrite> batch = createBatch(1, INSERTION, INSERTION).stream()
+                .map(write -> write.toBatchPart(write.timestamp().withIssueTime(IssueTime.UNKNOWN)))
+                .toList();
+        cluster.callNode(0, node -> node.getDatabase().writeBatch(batch));
+        cluster.callNode(1, node -> node.getDatabase().writeBatch(createBatch(2, DELETION)));
+
+        Throwable failure =
+                cluster.callNode(2, node -> node.getDatabase().writeBatch(batch).handle((_, cause) -> cause));
+
+        assertThat(failure).cause().extracting("kind").isEqualTo(RequestException.Kind.TIMEOUT);
     }
 
     /** Returns a batch with one partition for each operation. Each timestamp has its own writer. */
