@@ -167,6 +167,7 @@ final class BaseScrub {
     }
 
     private void finishScan(RangeState state, @Nullable String driftCause, Consumer<Outcome> callback) {
+        replica.setMarkedAsDrifted(driftCause != null);
         if (driftCause != null) {
             if (!isDryRun) {
                 replica.reportDrift(driftCause);

@@ -62,6 +62,7 @@ public final class BaseReplica {
     private ChangeLogExtent changeLogExtent;
     private PendingWork.Summary pendingWork;
     private DamagedTables damagedTables = DamagedTables.NONE;
+    private boolean isMarkedAsDrifted;
     private long skippedIndex;
     private boolean hasSkippedCleanup;
     private volatile long failedIndex;
@@ -181,6 +182,15 @@ public final class BaseReplica {
 
     public ChainVerifier getVerifier() {
         return verifier;
+    }
+
+    /** Records the result of the latest scrub. A dry run leaves a drifted replica serving, but no view is copied from it. */
+    public void setMarkedAsDrifted(boolean isDrifted) {
+        isMarkedAsDrifted = isDrifted;
+    }
+
+    public boolean isMarkedAsDrifted() {
+        return isMarkedAsDrifted;
     }
 
     /** Stops serving because the stored rows are wrong, and starts to replace them from another replica. */

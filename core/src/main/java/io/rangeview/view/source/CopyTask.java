@@ -103,7 +103,7 @@ final class CopyTask {
             CopyReader.@Nullable ChunkEnd end) {
         for (int index = 0; index < activeFeeds.size(); index++) {
             OutgoingFeed feed = activeFeeds.get(index);
-            if (end == null || replica.isDropped(feed.getViewId())) {
+            if (end == null || replica.isMarkedAsDrifted() || replica.isDropped(feed.getViewId())) {
                 control.rejectFeed(feed, RejectionCause.UNAVAILABLE);
             } else if (feed.getStage() == OutgoingFeed.Stage.COPYING) {
                 sendChunk(feed, destinations.get(index), end);

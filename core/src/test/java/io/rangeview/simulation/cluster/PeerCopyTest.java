@@ -22,6 +22,7 @@ import io.rangeview.simulation.model.Shipments;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.WriteSet;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
@@ -120,18 +121,48 @@ final class PeerCopyTest {
     @Test
     void rebuildsTheRowsThatADryRunFindsMissing() {
         removeViewRows(target);
-        var dryRun = new JobSpecification(JobKind.REPAIR, DRIVER_VIEW.id(), 0, RANGE_COUNT - 1, true);
 
-        long jobId = submitCommand(new MetadataCommand.StartJob(dryRun)).jobId();
-        cluster.waitUntil(
-                "the dry run has ended",
-                () -> target.getMetadata().findJob(jobId).state().isTerminal());
+        long jobId = runDryRun();
 
         assertThat(target.getMetadata().findJob(jobId).getTotals().driftedSegmentCount())
                 .isEqualTo(RANGE_COUNT);
         cluster.assertConvergence(ROW_COUNT);
         assertThat(cluster.runJob(JobKind.REPAIR, DRIVER_VIEW.id()).getTotals().driftedSegmentCount())
                 .isEqualTo(RANGE_COUNT);
+    }
+
+    @Test
+    void rebuildsNoSegmentFromABaseReplicaThatTheDryRunFoundDrifted() {
+        removeTargetBaseRows();
+        removeViewRows(target);
+
+        long jobId = runDryRun();
+        cluster.waitUntilHealthy();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(target.getMetadata().findJob(jobId).getTotals().driftedBaseRanges())
+                .hasSize(RANGE_COUNT);
+        assertTargetEqualsPeer(0);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[view rows after the restart]")
+    void rebuildsNoSegmentFromADriftedBaseReplicaAfterItsRestart() {
+        removeTargetBaseRows();
+        removeViewRows(target);
+        delayChunks(Duration.ofSeconds(30));
+        runDryRun();
+
+        target.crash();
+        target.start();
+        cluster.runFor(Duration.ofSeconds(1));
+        delayChunks(Duration.ZERO);
+        cluster.runFor(Duration.ofMinutes(1));
+        cluster.waitUntilHealthy();
+
+        assertThat(cluster.listStoredRows(target, DRIVER_VIEW).size())
+                .as("view rows after the restart")
+                .isEqualTo(ROW_COUNT);
     }
 
     @Test
@@ -241,6 +272,23 @@ final class PeerCopyTest {
         cluster.runFor(Duration.ofSeconds(10));
 
         assertThat(cluster.getCounter(damaged, Counter.PEER_COPIES)).isPositive();
+    }
+
+    private void removeTargetBaseRows() {
+        SimulatedDisk disk = target.getDisk();
+        ClusterMetadata metadata = target.getMetadata();
+        var baseTable = metadata.schema().findTable(DRIVER_VIEW.view().baseTableId());
+        DriftInjector.injectDrift(
+                disk.getBaseStore(), disk.getViewStore(), metadata, baseTable, DriftKind.MISSING, ROW_COUNT / 2);
+    }
+
+    private long runDryRun() {
+        var dryRun = new JobSpecification(JobKind.REPAIR, DRIVER_VIEW.id(), 0, RANGE_COUNT - 1, true);
+        long jobId = submitCommand(new MetadataCommand.StartJob(dryRun)).jobId();
+        cluster.waitUntil(
+                "the dry run has ended",
+                () -> target.getMetadata().findJob(jobId).state().isTerminal());
+        return jobId;
     }
 
     private static void deleteLargeCells(Machine machine) {
