@@ -43,6 +43,7 @@ final class PeerTransfer {
         this.baseRangeCount = baseRangeCount;
         this.source = new Peer(endpoint, peerIds.get(0), new PeerCopyRequest(id, startKey));
         source.transfer.setAlternativeSource(peerIds.getLast());
+        source.transfer.enableProbe();
         this.confirmingPeer = new Peer(endpoint, peerIds.get(1), new PeerCopyRequest(id, null));
     }
 

@@ -33,6 +33,11 @@ public final class IncomingTransfer {
         monitor.setAlternativeSource(nodeId);
     }
 
+    /** Lets the transfer also fail as busy to measure its alternative source. The caller must be able to return from that source. */
+    public void enableProbe() {
+        monitor.enableProbe();
+    }
+
     /** Ends the transfer at both sides. It may be called again. */
     public void close() {
         if (!isClosed) {

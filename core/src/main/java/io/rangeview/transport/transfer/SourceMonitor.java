@@ -14,6 +14,9 @@ final class SourceMonitor {
     private int starvedTickCount;
     private long byteCount;
     private boolean hasSmallChunk;
+    private long totalTickCount;
+    private long totalByteCount;
+    private boolean isProbeEnabled;
 
     SourceMonitor(SourceRates rates, long sourceId) {
         this.rates = rates;
@@ -25,7 +28,13 @@ final class SourceMonitor {
         alternativeId = nodeId;
     }
 
+    void enableProbe() {
+        isProbeEnabled = true;
+    }
+
     void recordChunk(int chunkBytes) {
+        totalByteCount += chunkBytes;
+        rates.addLowerBound(sourceId, totalByteCount * TICKS_PER_SAMPLE / (totalTickCount + 1));
         byteCount += chunkBytes;
         hasSmallChunk |= chunkBytes < MIN_SAMPLED_CHUNK_BYTES;
     }
@@ -36,6 +45,7 @@ final class SourceMonitor {
      * @param isStarved whether the receiver has acknowledged all chunks, and so is not the bottleneck itself
      */
     boolean handleTick(boolean isStarved) {
+        totalTickCount++;
         starvedTickCount += isStarved ? 1 : 0;
         if (++tickCount < TICKS_PER_SAMPLE) {
             return false;
@@ -49,6 +59,9 @@ final class SourceMonitor {
         starvedTickCount = 0;
         byteCount = 0;
         hasSmallChunk = false;
-        return isSampleValid && isSourceLimiting && rates.isMuchFaster(alternativeId, sourceId);
+        return isSampleValid
+                && isSourceLimiting
+                && (rates.isMuchFaster(alternativeId, sourceId)
+                        || (isProbeEnabled && rates.tryStartProbe(alternativeId)));
     }
 }

@@ -8,16 +8,18 @@ import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One of a restore's two sources is ten times slower than the other. All times are simulated. */
 final class SlowSourceTest {
     private static final int ROW_COUNT = 300;
 
     /** A view range has about 75 chunks of one row, so the slow source would need over a minute for it. */
-    @Test
-    void finishesThePeerCopiesAtTheFasterSource() {
-        ShipmentCluster cluster = new ShipmentCluster(1, 3);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 4, 6, 10, 12, 13, 15, 16, 18})
+    void finishesThePeerCopiesAtTheFasterSource(int seed) {
+        ShipmentCluster cluster = new ShipmentCluster(seed, 3);
         cluster.createView(ShipmentCluster.DRIVER_VIEW);
         for (int id = 0; id < ROW_COUNT; id++) {
             cluster.waitFor(cluster.startWrite(cluster.getMachine(0), id, List.of(createUpsert(0, id, 20_000))));

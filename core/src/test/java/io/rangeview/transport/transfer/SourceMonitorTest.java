@@ -37,6 +37,26 @@ final class SourceMonitorTest {
         assertThat(runSample(MIB, true)).isTrue();
     }
 
+    @Test
+    void leavesASlowSourceForAnAlternativeWhoseTransferEndedWithoutASample() {
+        monitor.setAlternativeSource(ALTERNATIVE_ID);
+        new SourceMonitor(rates, ALTERNATIVE_ID).recordChunk(1);
+        assertThat(runSample(MIB, true)).isFalse();
+
+        new SourceMonitor(rates, ALTERNATIVE_ID).recordChunk(10 * MIB);
+        assertThat(runSample(MIB, true)).isTrue();
+    }
+
+    @Test
+    void probesTheAlternativeOnceIfNoOtherSourceHasASample() {
+        monitor.setAlternativeSource(ALTERNATIVE_ID);
+        monitor.enableProbe();
+
+        assertThat(runSample(MIB, false)).isFalse();
+        assertThat(runSample(MIB, true)).isTrue();
+        assertThat(runSample(MIB, true)).isFalse();
+    }
+
     private boolean runSample(int byteCount, boolean isStarved) {
         monitor.recordChunk(byteCount);
         for (int tick = 1; tick < SourceMonitor.TICKS_PER_SAMPLE; tick++) {
