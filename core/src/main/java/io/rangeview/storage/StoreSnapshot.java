@@ -14,11 +14,19 @@ public interface StoreSnapshot extends StoreReader, AutoCloseable {
 
     /**
      * As {@link #narrowTo}, for a snapshot that {@link #pinsObsoleteMemory} and that a client keeps open. All of those share one
-     * memory limit, and the caller must close one for which this returns false.
+     * memory limit, and the caller must spill or close one for which this returns false.
      */
     default boolean tryRetainRanges(Map<Family, List<KeyRange>> rangesByFamily) {
         narrowTo(rangesByFamily);
         return true;
+    }
+
+    /**
+     * As {@link #tryRetainRanges}, after that has returned false, but within a limit of disk space. The ranges of each family are
+     * ascending and disjoint. It blocks on the disk.
+     */
+    default boolean trySpillRanges(Map<Family, List<KeyRange>> rangesByFamily) {
+        return false;
     }
 
     /** Returns whether the snapshot holds a write buffer that the store no longer needs. Never blocks. */

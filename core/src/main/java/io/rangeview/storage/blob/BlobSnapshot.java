@@ -50,6 +50,11 @@ final class BlobSnapshot implements StoreSnapshot {
     }
 
     @Override
+    public boolean trySpillRanges(Map<Family, List<KeyRange>> rangesByFamily) {
+        return references.trySpillRanges(rangesByFamily);
+    }
+
+    @Override
     public boolean pinsObsoleteMemory() {
         return references.pinsObsoleteMemory();
     }

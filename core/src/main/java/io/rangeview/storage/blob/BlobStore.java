@@ -9,6 +9,7 @@ import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.WriteSink;
 import io.rangeview.storage.rocks.FlushPacer;
 import io.rangeview.storage.rocks.RocksStore;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -50,6 +51,10 @@ public final class BlobStore implements AutoCloseable {
     /** Returns whether {@code storedValue} is a reference. A relocation replaces it in RocksDB only, so it must not be cached. */
     static boolean isReference(Family family, byte @Nullable [] storedValue) {
         return family == Family.LARGE_CELLS && storedValue != null && BlobReference.decode(storedValue) != null;
+    }
+
+    public Path getDirectory() {
+        return database.getDirectory();
     }
 
     /** Prepares {@code writes} for a write buffer. Never waits for the disk. */

@@ -61,8 +61,7 @@ final class BufferExcerpt {
         });
     }
 
-    private static void forEachVersion(
-            WriteBuffer buffer, long sequence, Family family, KeyRange keys, LongConsumer action) {
+    static void forEachVersion(WriteBuffer buffer, long sequence, Family family, KeyRange keys, LongConsumer action) {
         long[] pageVersions = new long[PAGE_VERSION_COUNT];
         Scan remainder = keys.isEmpty() ? null : new Scan(keys.start(), keys.end(), false, true);
         while (remainder != null) {

@@ -40,6 +40,7 @@ final class BufferedStore implements Store, AutoCloseable {
     /** A paced flush normally ends before the next buffer is half full. */
     private static final double GROWING_FILL_FRACTION = 0.6;
 
+    private static final int MAX_SPILLED_BUFFER_COUNT = 32;
     private static final int MAX_TICKS_PER_REFRESH = 10;
 
     /** Random, because the nodes of a cluster would otherwise all flush at once. See journal/maintenance-bursts.md. */
@@ -82,6 +83,7 @@ final class BufferedStore implements Store, AutoCloseable {
     private final long bufferBytes;
     private final ChunkPool chunkPool;
     private final RetentionBudget retentionBudget;
+    private final SpillDirectory spillDirectory;
     private final RowCache rowCache;
     private final IntervalCache intervalCache;
     private final Thread flushThread;
@@ -109,6 +111,8 @@ final class BufferedStore implements Store, AutoCloseable {
         this.chunkPool = new ChunkPool(bufferBytes);
         // One buffer, which its last write can take past bufferBytes, and some excerpts.
         this.retentionBudget = new RetentionBudget(bufferBytes + bufferBytes / 4);
+        this.spillDirectory = new SpillDirectory(
+                database.getDirectory(), new RetentionBudget(MAX_SPILLED_BUFFER_COUNT * bufferBytes));
         this.prefetcher = new RowPrefetcher(key -> database.get(Family.ROWS, key), database::tryGetRows);
         this.layers = new Layers(createBuffer(), createBuffer(), FlushStage.DURABLE);
         this.flushThread = Thread.ofPlatform().name(threadName).daemon().start(this::flushUntilClosed);
@@ -178,8 +182,8 @@ final class BufferedStore implements Store, AutoCloseable {
         while (true) {
             Layers currentLayers = layers;
             WriteBuffer flushingBuffer = currentLayers.findUncopiedBuffer();
-            StoreSnapshot snapshot =
-                    new LayeredSnapshot(currentLayers.active(), flushingBuffer, databaseOpener.get(), retentionBudget);
+            StoreSnapshot snapshot = new LayeredSnapshot(
+                    currentLayers.active(), flushingBuffer, databaseOpener.get(), retentionBudget, spillDirectory);
             // Otherwise RocksDB's snapshot might hold later writes, and a pin might have come too late.
             if (layers.equals(currentLayers)) {
                 return snapshot;

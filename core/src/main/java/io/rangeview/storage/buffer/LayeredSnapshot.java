@@ -6,20 +6,26 @@ import io.rangeview.storage.Scan;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreSnapshot;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A snapshot of a {@link BufferedStore}: pins of its write buffers, over a snapshot of RocksDB. */
 final class LayeredSnapshot implements StoreSnapshot {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LayeredSnapshot.class);
+
     /** An excerpt above this fraction of its buffers saves less than sharing those with other snapshots does. */
     private static final int MAX_EXCERPT_DIVISOR = 4;
 
-    private final StoreSnapshot databaseSnapshot;
     private final AtomicBoolean isReleased = new AtomicBoolean();
     private final RetentionBudget retentionBudget;
+    private final @Nullable SpillDirectory spillDirectory;
+    private StoreSnapshot databaseSnapshot;
     private WriteBuffer activeBuffer;
     private @Nullable WriteBuffer flushingBuffer;
     private long sequence;
@@ -27,7 +33,7 @@ final class LayeredSnapshot implements StoreSnapshot {
 
     /** Creates a snapshot that cannot be retained. */
     LayeredSnapshot(WriteBuffer activeBuffer, @Nullable WriteBuffer flushingBuffer, StoreSnapshot databaseSnapshot) {
-        this(activeBuffer, flushingBuffer, databaseSnapshot, new RetentionBudget(0));
+        this(activeBuffer, flushingBuffer, databaseSnapshot, new RetentionBudget(0), null);
     }
 
     /** Takes over {@code databaseSnapshot}. {@code flushingBuffer} is null if that holds the previous buffer. */
@@ -35,7 +41,9 @@ final class LayeredSnapshot implements StoreSnapshot {
             WriteBuffer activeBuffer,
             @Nullable WriteBuffer flushingBuffer,
             StoreSnapshot databaseSnapshot,
-            RetentionBudget retentionBudget) {
+            RetentionBudget retentionBudget,
+            @Nullable SpillDirectory spillDirectory) {
+        this.spillDirectory = spillDirectory;
         this.retentionBudget = retentionBudget;
         this.activeBuffer = activeBuffer;
         this.flushingBuffer = flushingBuffer;
@@ -88,10 +96,7 @@ final class LayeredSnapshot implements StoreSnapshot {
         checkNotReleased();
         List<WriteBuffer> buffers =
                 flushingBuffer == null ? List.of(activeBuffer) : List.of(activeBuffer, flushingBuffer);
-        long excerptBytes = BufferExcerpt.estimatePeakBytes(activeBuffer, sequence, rangesByFamily)
-                + (flushingBuffer == null
-                        ? 0
-                        : BufferExcerpt.estimatePeakBytes(flushingBuffer, WriteBuffer.LATEST, rangesByFamily));
+        long excerptBytes = estimateExcerptBytes(rangesByFamily);
         long pinnedBytes = buffers.stream().mapToLong(WriteBuffer::getByteCount).sum();
         if (excerptBytes > pinnedBytes / MAX_EXCERPT_DIVISOR && retentionBudget.tryShareBuffers(buffers)) {
             budgetRelease = () -> retentionBudget.releaseBuffers(buffers);
@@ -103,6 +108,41 @@ final class LayeredSnapshot implements StoreSnapshot {
         budgetRelease = () -> retentionBudget.releaseBytes(excerptBytes);
         narrowTo(rangesByFamily);
         return true;
+    }
+
+    @Override
+    public boolean trySpillRanges(Map<Family, List<KeyRange>> rangesByFamily) {
+        checkNotReleased();
+        SpillDirectory directory = spillDirectory;
+        // The estimate counts each version twice.
+        long fileBytes = estimateExcerptBytes(rangesByFamily) / 2;
+        if (directory == null || !directory.tryReserveBytes(fileBytes)) {
+            return false;
+        }
+        budgetRelease = () -> directory.budget().releaseBytes(fileBytes);
+        try {
+            if (flushingBuffer != null) {
+                spillBuffer(directory, flushingBuffer, WriteBuffer.LATEST, rangesByFamily);
+            }
+            spillBuffer(directory, activeBuffer, sequence, rangesByFamily);
+        } catch (UncheckedIOException exception) {
+            LOGGER.warn("Cannot write a snapshot of {} bytes to {}", fileBytes, directory.path(), exception);
+            return false;
+        }
+        narrowTo(Map.of());
+        return true;
+    }
+
+    private void spillBuffer(
+            SpillDirectory directory,
+            WriteBuffer buffer,
+            long bufferSequence,
+            Map<Family, List<KeyRange>> rangesByFamily) {
+        rangesByFamily.forEach((family, ranges) -> {
+            SpillFile file = SpillFile.writeVersions(directory.path(), buffer, bufferSequence, family, ranges);
+            databaseSnapshot = new SpilledSnapshot(
+                    databaseSnapshot, family, file, buffer.listRangeDeletions(family, bufferSequence));
+        });
     }
 
     /** Ignores {@code flushingBuffer}: until their active buffers are retired, all snapshots share one retired buffer at most. */
@@ -118,6 +158,13 @@ final class LayeredSnapshot implements StoreSnapshot {
             budgetRelease.run();
             unpinBuffers();
         }
+    }
+
+    private long estimateExcerptBytes(Map<Family, List<KeyRange>> rangesByFamily) {
+        return BufferExcerpt.estimatePeakBytes(activeBuffer, sequence, rangesByFamily)
+                + (flushingBuffer == null
+                        ? 0
+                        : BufferExcerpt.estimatePeakBytes(flushingBuffer, WriteBuffer.LATEST, rangesByFamily));
     }
 
     private void unpinBuffers() {

@@ -48,11 +48,12 @@ public final class ViewSnapshot {
         return snapshot.pinsObsoleteMemory();
     }
 
-    /** Closes the snapshot if the store has no memory for it. */
+    /** Closes the snapshot if the store has neither memory nor disk space for it. */
     synchronized void narrowToRange() {
         if (!isClosed) {
             isNarrowed = true;
-            if (!snapshot.tryRetainRanges(Map.of(Family.ROWS, List.of(keys), Family.LARGE_CELLS, List.of(keys)))) {
+            var rangesByFamily = Map.of(Family.ROWS, List.of(keys), Family.LARGE_CELLS, List.of(keys));
+            if (!snapshot.tryRetainRanges(rangesByFamily) && !snapshot.trySpillRanges(rangesByFamily)) {
                 close();
             }
         }

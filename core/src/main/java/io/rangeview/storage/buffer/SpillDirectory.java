@@ -1,0 +1,13 @@
+package io.rangeview.storage.buffer;
+
+import java.nio.file.Path;
+
+/** The location of one store's {@link SpillFile}s, and the limit of their total size. */
+record SpillDirectory(Path path, RetentionBudget budget) {
+    /** A spill must not take the space that the next flush needs. */
+    private static final long MIN_FREE_BYTES = 1L << 30;
+
+    boolean tryReserveBytes(long byteCount) {
+        return path.toFile().getUsableSpace() - byteCount >= MIN_FREE_BYTES && budget.tryReserveBytes(byteCount);
+    }
+}
