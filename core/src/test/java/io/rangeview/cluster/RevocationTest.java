@@ -3,8 +3,12 @@ package io.rangeview.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangeview.cluster.metadata.MetadataFixture;
+import io.rangeview.cluster.metadata.MetadataRecovery;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleSnapshot;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
 import io.rangeview.simulation.SimulatedNetwork;
 import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.testing.ExpectedFailure;
@@ -119,6 +123,125 @@ class RevocationTest {
                 .isFalse();
     }
 
+    @Test
+    void dropHoldsAfterASecondMetadataRecoveryReplacedTheFirst() {
+        SimulatedCluster cluster = createClusterWithRole(3);
+        cluster.killNode(2);
+        setMaxStaleness(cluster, Duration.ofSeconds(8));
+        recoverMetadata(cluster, 2);
+        IntStream.range(0, 30).forEach(index -> createRole(cluster, 2, "role" + index));
+        recoverMetadata(cluster, 0);
+        cluster.restartNode(1);
+        cluster.restartNode(2);
+        cluster.getSimulator().runFor(Duration.ofSeconds(20));
+
+        dropRole(cluster, 0);
+
+        assertThat(cluster.listLiveNodes()).hasSize(3).noneMatch(RevocationTest::honoursRole);
+    }
+
+    @Test
+    void loweredMaxStalenessShortensTheLeaseOnHolderAndGrantors() {
+        SimulatedCluster cluster = createClusterWithRole(3);
+        setMaxStaleness(cluster, Duration.ofDays(1));
+        setMaxStaleness(cluster, Duration.ofSeconds(8));
+        cluster.getNetwork().isolate(SimulatedNetwork.getAddress(2));
+
+        dropRole(cluster, 0);
+
+        assertThat(honoursRole(cluster.getNode(2))).isFalse();
+    }
+
+    @Test
+    void dropIsNotAcknowledgedDuringTheLeaseOfARemovedNode() {
+        SimulatedCluster cluster = createClusterWithRole(4);
+        setMaxStaleness(cluster, Duration.ofMinutes(2));
+        cluster.getNetwork().isolate(SimulatedNetwork.getAddress(3));
+        waitForMemberCount(cluster, 3);
+
+        assertThatThrownBy(() -> dropRole(cluster, 0)).hasMessageContaining("removed node");
+
+        assertThat(honoursRole(cluster.getNode(3))).isTrue();
+        cluster.getSimulator().runFor(Duration.ofMinutes(2));
+        cluster.restartNode(1);
+        cluster.waitForResult(cluster.getNode(0).getService().awaitRolesOnAllNodes());
+        assertThat(honoursRole(cluster.getNode(3))).isFalse();
+    }
+
+    @Test
+    void dropIgnoresTheLeaseOfANodeWhoseAddressWasReused() {
+        SimulatedCluster cluster = createClusterWithRole(4);
+        setMaxStaleness(cluster, Duration.ofDays(1));
+        cluster.restartWithEmptyDisk(3);
+        cluster.waitUntilStable(4);
+
+        dropRole(cluster, 0);
+
+        assertThat(cluster.listLiveNodes()).hasSize(4).noneMatch(RevocationTest::honoursRole);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[honours the dropped role]")
+    void removedNodesDoNotRenewEachOthersLeases() {
+        SimulatedCluster cluster = createClusterWithRole(5);
+        cluster.getNetwork()
+                .partition(
+                        IntStream.of(0, 2, 3)
+                                .mapToObj(SimulatedNetwork::getAddress)
+                                .toList(),
+                        IntStream.of(1, 4)
+                                .mapToObj(SimulatedNetwork::getAddress)
+                                .toList());
+        cluster.getSimulator().runFor(Duration.ofSeconds(8));
+        for (int nodeIndex : List.of(1, 4)) {
+            var removal = new MetadataCommand.RemoveNode(cluster.getNode(nodeIndex).getNodeId());
+            assertThat(cluster.waitForResult(cluster.getNode(0).getService().submit(removal))).isEqualTo(CommandResult.ACCEPTED);
+        }
+
+        dropRole(cluster, 0);
+
+        assertThat(honoursRole(cluster.getNode(4)))
+                .as("honours the dropped role")
+                .isFalse();
+    }
+
+    private static void waitForMemberCount(SimulatedCluster cluster, int memberCount) {
+        cluster.waitUntil(
+                memberCount + " members remain",
+                () -> cluster.getNode(0).getMetadata().members().size() == memberCount);
+    }
+
+    private static void recoverMetadata(SimulatedCluster cluster, int nodeIndex) {
+        IntStream.range(0, 3).forEach(cluster::killNode);
+        SimulatedMember survivor = cluster.getNode(nodeIndex);
+        MetadataRecovery.forceSingleVoter(
+                survivor.getProcess().getDisk().getMetadataFile(),
+                survivor.getNodeId(),
+                (metadata, _) -> metadata.schema());
+        cluster.restartNode(nodeIndex);
+        cluster.getSimulator().runFor(Duration.ofSeconds(2));
+    }
+
+    /** Creates a view if the schema has none. */
+    private static void setMaxStaleness(SimulatedCluster cluster, Duration maxStaleness) {
+        Schema schema = cluster.getNode(0).getMetadata().schema();
+        if (schema.getViews().isEmpty()) {
+            schema = MetadataFixture.addView(schema);
+            updateSchema(cluster, schema);
+        }
+        Table view = schema.getViews().getFirst();
+        updateSchema(
+                cluster, schema.withTables(List.of(schema.tables().getFirst(), view.withView(view.view().withMaxStalenessMillis(maxStaleness.toMillis())))));
+    }
+
+    private static void updateSchema(SimulatedCluster cluster, Schema schema) {
+        MetadataService service = cluster.getNode(0).getService();
+        assertThat(cluster.waitForResult(service.submit(new MetadataCommand.UpdateSchema(schema.version() - 1, schema)))
+                        .isAccepted())
+                .isTrue();
+        cluster.getSimulator().runFor(Duration.ofSeconds(3));
+    }
+
     private static SimulatedCluster createClusterWithRole(int nodeCount) {
         SimulatedCluster cluster = new SimulatedCluster(1, nodeCount);
         createRole(cluster, "other");
@@ -127,7 +250,11 @@ class RevocationTest {
     }
 
     private static void createRole(SimulatedCluster cluster, String name) {
-        cluster.waitForResult(cluster.getNode(0)
+        createRole(cluster, 0, name);
+    }
+
+    private static void createRole(SimulatedCluster cluster, int nodeIndex, String name) {
+        cluster.waitForResult(cluster.getNode(nodeIndex)
                 .getService()
                 .submit(new MetadataCommand.CreateRole(new Role(name, null, List.of(), false))));
         cluster.getSimulator().runFor(Duration.ofSeconds(2));

@@ -207,7 +207,9 @@ class LoginTest {
             }
         }
 
-        assertThat(checks).anyMatch(check -> check.getNow(null) instanceof Authenticator.Outcome.Unavailable);
+        assertThat(checks)
+                .map(check -> check.getNow(null))
+                .contains(new Authenticator.Outcome.Unavailable(LoginQueue.OVERFLOW_CAUSE));
     }
 
     private void startCluster(SslContext sslContext) {

@@ -41,6 +41,7 @@ sealed interface MetadataMessage extends Encodable {
                         reader.readLong(),
                         reader.readLong(),
                         reader.readVarLong(),
+                        reader.readVarLong(),
                         reader.readLong(),
                         reader.readBoolean() ? List.of(Json.decode(reader.readBytes(), Role[].class)) : null);
             case VERSION_QUERY_TYPE -> new VersionQuery(reader.readLong(), reader.readLong());
@@ -48,6 +49,7 @@ sealed interface MetadataMessage extends Encodable {
                 new VersionReport(
                         reader.readLong(),
                         reader.readLong(),
+                        reader.readVarLong(),
                         reader.readVarLong(),
                         reader.readVarLong(),
                         reader.readVarLong());
@@ -111,20 +113,25 @@ sealed interface MetadataMessage extends Encodable {
     }
 
     /**
-     * Answers a {@link LeaseRequest}, whose first two components it repeats.
+     * Answers a {@link LeaseRequest}, whose first three components it repeats.
      *
      * @param roles those of metadata version {@code version}; null if the request had the same {@code rolesHash}
      */
     record LeaseGrant(
             long incarnation,
             long endNanos,
+            long durationNanos,
             long version,
             long rolesHash,
-            @Nullable List<Role> roles) implements MetadataMessage {
+            @Nullable List<Role> roles)
+            implements MetadataMessage {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(LEASE_GRANT_TYPE).writeLong(incarnation).writeLong(endNanos);
-            writer.writeVarLong(version).writeLong(rolesHash).writeBoolean(roles != null);
+            writer.writeVarLong(durationNanos)
+                    .writeVarLong(version)
+                    .writeLong(rolesHash)
+                    .writeBoolean(roles != null);
             if (roles != null) {
                 writer.writeBytes(Json.encode(roles));
             }
@@ -145,14 +152,21 @@ sealed interface MetadataMessage extends Encodable {
      * @param durableVersion of the metadata on the sender's disk
      * @param rolesVersion of the roles by which the sender authorizes
      * @param remainingLeaseNanos of the leases that the sender has granted to {@code absentNodeId}
+     * @param removedNodeLeaseNanos the same for all nodes that were removed while they were unreachable
      */
     record VersionReport(
-            long barrierId, long absentNodeId, long durableVersion, long rolesVersion, long remainingLeaseNanos)
+            long barrierId,
+            long absentNodeId,
+            long durableVersion,
+            long rolesVersion,
+            long remainingLeaseNanos,
+            long removedNodeLeaseNanos)
             implements MetadataMessage {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(VERSION_REPORT_TYPE).writeLong(barrierId).writeLong(absentNodeId);
             writer.writeVarLong(durableVersion).writeVarLong(rolesVersion).writeVarLong(remainingLeaseNanos);
+            writer.writeVarLong(removedNodeLeaseNanos);
         }
     }
 }

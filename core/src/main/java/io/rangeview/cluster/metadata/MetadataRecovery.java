@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * know a later schema or range map.
  */
 public final class MetadataRecovery {
-    /** Added to versions, so that they exceed any that the lost changes used. */
+    /** Added to versions once per epoch, so that they exceed any that lost changes or a replaced recovery used. */
     private static final long VERSION_GAP = 1_000_000;
 
     private static final int TABLE_ID_GAP = 1_000;
@@ -70,7 +70,7 @@ public final class MetadataRecovery {
         int epoch = Math.toIntExact(snapshot.epoch() + 1 + point.schemaVersion() + point.rangeMapVersion());
         // Sessions are reset, because a surviving node may have seen a later sequence than this file holds.
         MetadataState recovered = new MetadataState(
-                raiseVersions(state.metadata()),
+                raiseVersions(state.metadata(), (epoch - snapshot.epoch()) * VERSION_GAP),
                 Map.of(),
                 state.nextJobId(),
                 state.nextMemberNumber(),
@@ -138,19 +138,19 @@ public final class MetadataRecovery {
         return draft.toState();
     }
 
-    private static ClusterMetadata raiseVersions(ClusterMetadata metadata) {
+    private static ClusterMetadata raiseVersions(ClusterMetadata metadata, long versionGap) {
         List<RangePlacement> ranges = metadata.ranges().stream()
                 .map(old -> new RangePlacement(
-                        old.version() + VERSION_GAP,
+                        old.version() + versionGap,
                         old.epoch(),
                         old.replicas(),
                         old.founders(),
                         old.move(),
                         old.preferredLeaderId()))
                 .toList();
-        Schema schema = metadata.schema().withGaps(VERSION_GAP, TABLE_ID_GAP);
+        Schema schema = metadata.schema().withGaps(versionGap, TABLE_ID_GAP);
         return new ClusterMetadata(
-                metadata.version() + VERSION_GAP,
+                metadata.version() + versionGap,
                 metadata.identity(),
                 metadata.members(),
                 ranges,

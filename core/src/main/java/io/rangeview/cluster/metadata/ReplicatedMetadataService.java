@@ -234,7 +234,8 @@ public final class ReplicatedMetadataService implements MetadataService {
                                 absentNodeId,
                                 metadata.version(),
                                 roleLease.getVersion(),
-                                roleLease.getRemainingGrantNanos(absentNodeId)));
+                                roleLease.getRemainingGrantNanos(absentNodeId),
+                                roleLease.computeRemovedNodeGrantNanos()));
             case MetadataMessage.VersionReport report ->
                 revocationBarriers.forEach(barrier -> barrier.handleReport(senderId, report));
             case MetadataMessage.DiskConfirmation _ -> {

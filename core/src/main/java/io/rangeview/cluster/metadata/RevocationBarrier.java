@@ -19,6 +19,7 @@ import java.util.concurrent.TimeoutException;
  *
  * <p>All members but one must have that version on disk. The last, absent one must have its roles in memory, or else each
  * {@link RoleLease} that the others had granted to it must have expired. Any later grant carries the new roles.
+ * The leases granted to nodes that were removed while unreachable must have expired too.
  */
 final class RevocationBarrier {
     private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -38,6 +39,9 @@ final class RevocationBarrier {
 
     /** The end of the absent member's leases, relative to {@code startNanos}. */
     private long leaseEndOffsetNanos;
+
+    /** The end of the leases of removed nodes, relative to {@code startNanos}. */
+    private long removedLeaseEndOffsetNanos;
 
     RevocationBarrier(
             ShardRuntime runtime, Transport transport, ClusterMetadata metadata, CompletableFuture<Void> future) {
@@ -64,7 +68,12 @@ final class RevocationBarrier {
         }
         if (senderId == absentNodeId) {
             if (report.rolesVersion() >= metadata.version()) {
-                future.complete(null);
+                recordRemovedNodeLease(report);
+                pendingNodeIds.clear();
+                leaseEndOffsetNanos = 0;
+                if (haveLeasesExpired()) {
+                    future.complete(null);
+                }
             }
             return;
         }
@@ -73,6 +82,7 @@ final class RevocationBarrier {
                 || !pendingNodeIds.remove(senderId)) {
             return;
         }
+        recordRemovedNodeLease(report);
         if (absentNodeId != ShardRuntime.NO_NODE) {
             leaseEndOffsetNanos =
                     Math.max(leaseEndOffsetNanos, runtime.getNowNanos() - startNanos + report.remainingLeaseNanos());
@@ -81,6 +91,15 @@ final class RevocationBarrier {
             pendingNodeIds.clear();
             expectAllReports();
         }
+    }
+
+    private void recordRemovedNodeLease(VersionReport report) {
+        removedLeaseEndOffsetNanos = Math.max(
+                removedLeaseEndOffsetNanos, runtime.getNowNanos() - startNanos + report.removedNodeLeaseNanos());
+    }
+
+    private boolean haveLeasesExpired() {
+        return runtime.getNowNanos() - startNanos >= Math.max(leaseEndOffsetNanos, removedLeaseEndOffsetNanos);
     }
 
     private void expectAllReports() {
@@ -93,7 +112,7 @@ final class RevocationBarrier {
 
     private void pollMembers(long intervalNanos) {
         long elapsedNanos = runtime.getNowNanos() - startNanos;
-        if (pendingNodeIds.isEmpty() && elapsedNanos >= leaseEndOffsetNanos) {
+        if (pendingNodeIds.isEmpty() && haveLeasesExpired()) {
             future.complete(null);
         } else if (elapsedNanos >= CommandForwarder.TIMEOUT.toNanos()) {
             future.completeExceptionally(new TimeoutException(describeTimeout()));
@@ -109,6 +128,10 @@ final class RevocationBarrier {
     }
 
     private String describeTimeout() {
+        if (pendingNodeIds.isEmpty() && removedLeaseEndOffsetNanos > leaseEndOffsetNanos) {
+            return "The role change is committed, but a removed node that is still running may allow the old permissions for up to "
+                    + TimeUnit.NANOSECONDS.toSeconds(removedLeaseEndOffsetNanos) + " s";
+        }
         Set<Long> nodeIds = pendingNodeIds.isEmpty() ? Set.of(absentNodeId) : pendingNodeIds;
         List<String> addresses = metadata.members().stream()
                 .filter(member -> nodeIds.contains(member.getId()))

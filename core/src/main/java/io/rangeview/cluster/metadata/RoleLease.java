@@ -2,6 +2,9 @@ package io.rangeview.cluster.metadata;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.NodeInfo;
+import io.rangeview.cluster.RemovedNode;
 import io.rangeview.cluster.metadata.MetadataMessage.LeaseGrant;
 import io.rangeview.cluster.metadata.MetadataMessage.LeaseRequest;
 import io.rangeview.cluster.role.Role;
@@ -39,13 +42,20 @@ final class RoleLease {
 
     private record State(long version, List<Role> roles, long rolesHash) {}
 
+    /** The newest grant to one node. {@code requestNanos} is by the holder's clock, and {@code endNanos} by this node's. */
+    private record IssuedGrant(long incarnation, long requestNanos, long endNanos) {}
+
     private final ShardRuntime runtime;
     private final Transport transport;
     private final long startNanos;
-    private final Map<Long, Long> grantedEndNanosByNodeId = new HashMap<>();
+    private final Map<Long, IssuedGrant> grantsByNodeId = new HashMap<>();
     private final List<CompletableFuture<Void>> waiters = new ArrayList<>();
     private ClusterMetadata metadata;
     private long durationNanos;
+
+    /** Grants for requests from before the last decrease of {@code durationNanos} are ignored. */
+    private long minRequestNanos;
+
     private long renewAtNanos;
     private int requestCount;
     private long unconfirmedTickCount;
@@ -61,6 +71,7 @@ final class RoleLease {
         startNanos = runtime.getNowNanos();
         endNanos = startNanos;
         renewAtNanos = startNanos;
+        minRequestNanos = startNanos;
         durationNanos = computeDurationNanos(metadata);
         adoptRoles(metadata.version(), metadata.roles());
     }
@@ -78,9 +89,30 @@ final class RoleLease {
 
     /** Includes the leases that an earlier process of this node may have granted. */
     long getRemainingGrantNanos(long nodeId) {
-        long nowNanos = runtime.getNowNanos();
-        long remainingNanos = grantedEndNanosByNodeId.getOrDefault(nodeId, nowNanos) - nowNanos;
-        return Math.max(0, Math.max(remainingNanos, startNanos + addDriftMargin(durationNanos) - nowNanos));
+        return Math.max(
+                getRecordedGrantNanos(nodeId), startNanos + addDriftMargin(durationNanos) - runtime.getNowNanos());
+    }
+
+    /** Returns the longest remaining grant to a node that was removed while unreachable, and so may still run. */
+    long computeRemovedNodeGrantNanos() {
+        long remainingNanos = 0;
+        for (Member member : metadata.members()) {
+            if (member.isDiskLost() && !isEndpointReused(member.info())) {
+                remainingNanos = Math.max(remainingNanos, getRemainingGrantNanos(member.getId()));
+            }
+        }
+        long nowMillis = TimeUnit.MICROSECONDS.toMillis(runtime.clock().getWallClockMicros());
+        for (RemovedNode node : metadata.removedNodes()) {
+            if (!node.wasAlive() && node.info() != null && !isEndpointReused(node.info())) {
+                // Any grant of an earlier process of this node preceded the removal.
+                boolean isRecent = TimeUnit.MILLISECONDS.toNanos(nowMillis - node.removedAtMillis())
+                        < addDriftMargin(durationNanos);
+                remainingNanos = Math.max(
+                        remainingNanos,
+                        isRecent ? getRemainingGrantNanos(node.id()) : getRecordedGrantNanos(node.id()));
+            }
+        }
+        return remainingNanos;
     }
 
     /** Completes {@code future} once the roles are confirmed, or their confirmation is overdue. */
@@ -92,7 +124,7 @@ final class RoleLease {
     void handleAppliedState(MetadataSnapshot applied) {
         if (applied.getMetadata().version() != metadata.version()) {
             metadata = applied.getMetadata();
-            durationNanos = computeDurationNanos(metadata);
+            updateDuration(computeDurationNanos(metadata));
             adoptRoles(metadata.version(), metadata.roles());
         }
         isOnlyVoter = applied.position().membership().hasMajority(nodeId -> nodeId == runtime.nodeId());
@@ -123,15 +155,30 @@ final class RoleLease {
         if (metadata.findMember(runtime.nodeId()) == null) {
             return;
         }
-        grantedEndNanosByNodeId.merge(
-                senderId, runtime.getNowNanos() + addDriftMargin(request.durationNanos()), RoleLease::selectLater);
+        long requestNanos = request.endNanos() - request.durationNanos();
+        IssuedGrant previous = grantsByNodeId.get(senderId);
+        if (previous == null
+                || previous.incarnation() != request.incarnation()
+                || requestNanos - previous.requestNanos() >= 0) {
+            grantsByNodeId.put(
+                    senderId,
+                    new IssuedGrant(
+                            request.incarnation(),
+                            requestNanos,
+                            runtime.getNowNanos() + addDriftMargin(request.durationNanos())));
+        }
         State current = state;
         List<Role> roles = request.rolesHash() == current.rolesHash() ? null : current.roles();
         transport.send(
                 senderId,
                 Channel.METADATA,
                 new LeaseGrant(
-                        request.incarnation(), request.endNanos(), current.version(), current.rolesHash(), roles));
+                        request.incarnation(),
+                        request.endNanos(),
+                        request.durationNanos(),
+                        current.version(),
+                        current.rolesHash(),
+                        roles));
     }
 
     void handleGrant(LeaseGrant grant) {
@@ -140,7 +187,8 @@ final class RoleLease {
         }
         State current = state;
         boolean hasGrantedRoles = current.version() >= grant.version() || current.rolesHash() == grant.rolesHash();
-        if (hasGrantedRoles && grant.incarnation() == runtime.incarnation()) {
+        boolean isSuperseded = grant.endNanos() - grant.durationNanos() - minRequestNanos < 0;
+        if (hasGrantedRoles && grant.incarnation() == runtime.incarnation() && !isSuperseded) {
             adoptRoles(grant.version(), current.roles());
             long previousEndNanos = endNanos;
             endNanos = selectLater(previousEndNanos, grant.endNanos());
@@ -149,6 +197,26 @@ final class RoleLease {
             }
         }
         completeWaiters();
+    }
+
+    /** Shortens the lease with the duration, because a grantor records only the newest request. */
+    private void updateDuration(long newDurationNanos) {
+        if (newDurationNanos < durationNanos) {
+            long nowNanos = runtime.getNowNanos();
+            minRequestNanos = nowNanos + 1;
+            endNanos = nowNanos + Math.min(endNanos - nowNanos, newDurationNanos);
+        }
+        durationNanos = newDurationNanos;
+    }
+
+    private long getRecordedGrantNanos(long nodeId) {
+        IssuedGrant grant = grantsByNodeId.get(nodeId);
+        return grant == null ? 0 : Math.max(0, grant.endNanos() - runtime.getNowNanos());
+    }
+
+    private boolean isEndpointReused(NodeInfo info) {
+        return metadata.members().stream()
+                .anyMatch(member -> !member.isDiskLost() && member.info().hasSameEndpoint(info));
     }
 
     private void adoptRoles(long version, List<Role> roles) {
