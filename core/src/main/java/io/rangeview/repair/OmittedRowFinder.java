@@ -13,6 +13,7 @@ import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.OmittedRow;
 import io.rangeview.table.row.RowStorage;
+import io.rangeview.table.row.ValueLoader;
 import io.rangeview.table.row.ViewFunction;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -23,7 +24,10 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +44,7 @@ public final class OmittedRowFinder {
     private static final Logger LOGGER = LoggerFactory.getLogger(OmittedRowFinder.class);
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_LISTED_ROWS = 100;
+    private static final int MAX_TRACKED_ROWS = 1000;
     private static final int MAX_CHUNK_BYTES = 256 << 10;
 
     private final ShardRuntime runtime;
@@ -51,19 +56,22 @@ public final class OmittedRowFinder {
 
     private record SearchId(BaseReplica replica, int viewId) {}
 
+    /** A row outside the view is tracked but not listed, because a write to another column can move it into the view. */
+    private record OversizedRow(String primaryKey, LongPredicate visibility) {}
+
     /**
      * The immutable state of one search.
      *
-     * @param primaryKeys formatted, by base key
+     * @param primaryKeys the rows found, by base key
      * @param unscannedKeys null once the scan has ended
      * @param checkedIndex the rows were read at this log index or later
      */
     private record Findings(
-            NavigableMap<byte[], String> primaryKeys,
+            NavigableMap<byte[], OversizedRow> primaryKeys,
             @Nullable KeyRange unscannedKeys,
             long checkedIndex) {
-        boolean needsScan() {
-            return unscannedKeys != null && primaryKeys.size() < MAX_LISTED_ROWS;
+        boolean needsScan(long nowSeconds) {
+            return unscannedKeys != null && !isFull(primaryKeys, nowSeconds);
         }
     }
 
@@ -86,9 +94,25 @@ public final class OmittedRowFinder {
     public List<String> listPrimaryKeys(int viewId) {
         return findingsBySearch.entrySet().stream()
                 .filter(search -> search.getKey().viewId() == viewId)
-                .flatMap(search -> search.getValue().primaryKeys().values().stream())
+                .flatMap(search -> streamVisibleKeys(search.getValue().primaryKeys(), getNowSeconds()))
                 .limit(MAX_LISTED_ROWS)
                 .toList();
+    }
+
+    private long getNowSeconds() {
+        return TimeUnit.MICROSECONDS.toSeconds(runtime.clock().getWallClockMicros());
+    }
+
+    private static Stream<String> streamVisibleKeys(NavigableMap<byte[], OversizedRow> rows, long nowSeconds) {
+        return rows.values().stream()
+                .filter(row -> row.visibility().test(nowSeconds))
+                .map(OversizedRow::primaryKey);
+    }
+
+    private static boolean isFull(NavigableMap<byte[], OversizedRow> rows, long nowSeconds) {
+        return rows.size() >= MAX_TRACKED_ROWS
+                || (rows.size() >= MAX_LISTED_ROWS
+                        && streamVisibleKeys(rows, nowSeconds).count() >= MAX_LISTED_ROWS);
     }
 
     private void startRound() {
@@ -118,7 +142,7 @@ public final class OmittedRowFinder {
             ViewFunction view = id.replica().getSchema().findView(id.viewId());
             boolean mayBeCorrected =
                     !findings.primaryKeys().isEmpty() && id.replica().getAppliedIndex() > findings.checkedIndex();
-            if (view != null && !id.replica().isClosed() && (findings.needsScan() || mayBeCorrected)) {
+            if (view != null && !id.replica().isClosed() && (findings.needsScan(getNowSeconds()) || mayBeCorrected)) {
                 startStep(id, view, findings);
                 return;
             }
@@ -130,14 +154,15 @@ public final class OmittedRowFinder {
         BaseReplica replica = id.replica();
         Table baseTable = Objects.requireNonNull(replica.getSchema().getSchema().findTable(view.getBaseTableId()));
         long index = replica.getAppliedIndex();
+        long nowSeconds = getNowSeconds();
         replica.readSnapshot(
                 runtime.backgroundWorkers(),
-                snapshot -> updateFindings(snapshot, baseTable, view, findings, index),
+                snapshot -> updateFindings(snapshot, baseTable, view, findings, index, nowSeconds),
                 newFindings -> {
                     if (newFindings != null) {
                         recordFindings(id, view.getView(), findings, newFindings);
                     }
-                    long byteCount = findings.needsScan() ? MAX_CHUNK_BYTES : 0;
+                    long byteCount = findings.needsScan(getNowSeconds()) ? MAX_CHUNK_BYTES : 0;
                     budget.paceRead(
                             MaintenancePriority.REBUILD,
                             byteCount,
@@ -148,7 +173,7 @@ public final class OmittedRowFinder {
 
     private void recordFindings(SearchId id, Table view, Findings oldFindings, Findings findings) {
         findingsBySearch.put(id, findings);
-        if (findings.needsScan()) {
+        if (findings.needsScan(getNowSeconds())) {
             dueSearches.addLast(id);
         }
         long newRowCount = findings.primaryKeys().keySet().stream()
@@ -167,11 +192,20 @@ public final class OmittedRowFinder {
 
     /** Drops the rows that were corrected, and scans one more chunk. It blocks on the disk. */
     private static Findings updateFindings(
-            StoreReader snapshot, Table baseTable, ViewFunction view, Findings findings, long index) {
-        NavigableMap<byte[], String> primaryKeys = new TreeMap<>(findings.primaryKeys());
-        primaryKeys
-                .keySet()
-                .removeIf(key -> !view.hasOversizedKey(BaseRow.decodeLiveCells(snapshot.get(Family.ROWS, key))));
+            StoreReader snapshot, Table baseTable, ViewFunction view, Findings findings, long index, long nowSeconds) {
+        NavigableMap<byte[], OversizedRow> primaryKeys = new TreeMap<>(Arrays::compareUnsigned);
+        BiConsumer<byte[], BaseRow> collector = (key, row) -> {
+            if (view.hasOversizedKey(row)) {
+                primaryKeys.put(
+                        key,
+                        new OversizedRow(
+                                OmittedRow.formatPrimaryKey(baseTable.getPrimaryKey(), row.cells()),
+                                view.deriveVisibility(row, ValueLoader.forStoredRow(snapshot, key))));
+            }
+        };
+        for (byte[] key : findings.primaryKeys().keySet()) {
+            collector.accept(key, BaseRow.decodeLiveCells(snapshot.get(Family.ROWS, key)));
+        }
         KeyRange keys = findings.unscannedKeys();
         if (keys == null) {
             return new Findings(primaryKeys, null, index);
@@ -179,15 +213,12 @@ public final class OmittedRowFinder {
         try (StoreIterator rows = RowStorage.scanRows(snapshot, keys)) {
             for (long byteCount = 0; rows.next(); ) {
                 byte[] key = rows.getKey();
-                if (byteCount >= MAX_CHUNK_BYTES || primaryKeys.size() >= MAX_LISTED_ROWS) {
+                if (byteCount >= MAX_CHUNK_BYTES || isFull(primaryKeys, nowSeconds)) {
                     return new Findings(primaryKeys, keys.withStart(key), index);
                 }
                 byte[] record = rows.getValue();
                 byteCount += key.length + record.length;
-                BaseRow row = BaseRow.decodeLiveCells(record);
-                if (view.hasOversizedKey(row)) {
-                    primaryKeys.put(key, OmittedRow.formatPrimaryKey(baseTable.getPrimaryKey(), row.cells()));
-                }
+                collector.accept(key, BaseRow.decodeLiveCells(record));
             }
         }
         return new Findings(primaryKeys, null, index);

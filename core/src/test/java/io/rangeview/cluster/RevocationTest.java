@@ -194,8 +194,10 @@ class RevocationTest {
                                 .toList());
         cluster.getSimulator().runFor(Duration.ofSeconds(8));
         for (int nodeIndex : List.of(1, 4)) {
-            var removal = new MetadataCommand.RemoveNode(cluster.getNode(nodeIndex).getNodeId());
-            assertThat(cluster.waitForResult(cluster.getNode(0).getService().submit(removal))).isEqualTo(CommandResult.ACCEPTED);
+            var removal =
+                    new MetadataCommand.RemoveNode(cluster.getNode(nodeIndex).getNodeId());
+            assertThat(cluster.waitForResult(cluster.getNode(0).getService().submit(removal)))
+                    .isEqualTo(CommandResult.ACCEPTED);
         }
 
         dropRole(cluster, 0);
@@ -231,7 +233,10 @@ class RevocationTest {
         }
         Table view = schema.getViews().getFirst();
         updateSchema(
-                cluster, schema.withTables(List.of(schema.tables().getFirst(), view.withView(view.view().withMaxStalenessMillis(maxStaleness.toMillis())))));
+                cluster,
+                schema.withTables(List.of(
+                        schema.tables().getFirst(),
+                        view.withView(view.view().withMaxStalenessMillis(maxStaleness.toMillis())))));
     }
 
     private static void updateSchema(SimulatedCluster cluster, Schema schema) {

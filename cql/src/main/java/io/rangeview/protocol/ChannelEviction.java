@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Makes room on a full port, at the expense of the client address that holds the most idle connections. Thread-safe. */
@@ -31,6 +32,11 @@ public final class ChannelEviction {
 
     /** Closes and removes the oldest evictable channel of the address that has the most, if it has at least {@code minCount}. */
     public static void evictChannel(ChannelGroup channels, int minCount) {
+        evictChannel(channels, channels, minCount);
+    }
+
+    /** Counts all of {@code channels}, but closes and removes only one of {@code candidates}. */
+    static void evictChannel(ChannelGroup channels, Set<Channel> candidates, int minCount) {
         List<IdleChannel> idleChannels = channels.stream()
                 .map(channel -> channel.attr(IDLE_KEY).get())
                 .filter(Objects::nonNull)
@@ -40,9 +46,10 @@ public final class ChannelEviction {
         long maxCount = countsByAddress.values().stream().reduce((long) minCount, Math::max);
         idleChannels.stream()
                 .filter(idle -> countsByAddress.getOrDefault(idle.address(), 0L) == maxCount)
+                .filter(idle -> candidates.contains(idle.channel()))
                 .min(Comparator.comparingLong(IdleChannel::sinceNanos))
                 .ifPresent(idle -> {
-                    channels.remove(idle.channel());
+                    candidates.remove(idle.channel());
                     var _ = idle.channel().close();
                 });
     }

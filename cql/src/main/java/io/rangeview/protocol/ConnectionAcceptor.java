@@ -9,6 +9,8 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.handler.ssl.SslContext;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,9 +25,18 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
     /** Fewer unfinished handshakes of one address are ordinary, and would only evict each other. */
     static final int MIN_EVICTABLE_HANDSHAKES = 128;
 
+    /** Under a low connection limit, the threshold is a fraction of that limit, but at least this. */
+    static final int MIN_EVICTION_THRESHOLD = 32;
+
+    private static final int EVICTION_THRESHOLD_DIVISOR = 16;
+
     private final ServerContext server;
     private final List<EventLoop> loops;
     private final ChannelGroup clientChannels;
+
+    /** {@code clientChannels} without the refused and evicted ones, which hold a descriptor until they are closed. */
+    private final Set<Channel> admittedChannels = ConcurrentHashMap.newKeySet();
+
     private int nextLoopIndex;
 
     ConnectionAcceptor(ServerContext server, List<EventLoop> loops, ChannelGroup clientChannels) {
@@ -37,23 +48,30 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         Channel channel = (Channel) message;
-        if (clientChannels.size() >= server.options().limits().maxConnections()) {
-            ChannelEviction.evictChannel(clientChannels, MIN_EVICTABLE_HANDSHAKES);
+        int maxConnections = server.options().limits().maxConnections();
+        if (admittedChannels.size() >= maxConnections) {
+            int threshold = Math.clamp(
+                    maxConnections / EVICTION_THRESHOLD_DIVISOR, MIN_EVICTION_THRESHOLD, MIN_EVICTABLE_HANDSHAKES);
+            ChannelEviction.evictChannel(clientChannels, admittedChannels, threshold);
         }
-        int excessCount = clientChannels.size() + 1 - server.options().limits().maxConnections();
-        if (excessCount > MAX_REFUSED_CONNECTIONS) {
+        if (clientChannels.size() - maxConnections >= MAX_REFUSED_CONNECTIONS) {
             channel.unsafe().closeForcibly();
             return;
         }
+        boolean isAdmitted = admittedChannels.size() < maxConnections;
         channel.pipeline().addLast(new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel registeredChannel) {
-                addHandlers(registeredChannel, excessCount > 0);
+                addHandlers(registeredChannel, !isAdmitted);
             }
         });
         ChannelEviction.allowEviction(channel);
         nextLoopIndex = (nextLoopIndex + 1) % loops.size();
         loops.get(nextLoopIndex).register(channel);
+        if (isAdmitted) {
+            admittedChannels.add(channel);
+            channel.closeFuture().addListener(_ -> admittedChannels.remove(channel));
+        }
         clientChannels.add(channel);
     }
 

@@ -20,16 +20,22 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LoginQueue implements AutoCloseable {
     static final int MAX_QUEUED_LOGINS = 64;
-    public static final String OVERFLOW_CAUSE =
-            "the node has reached its limit of " + MAX_QUEUED_LOGINS + " queued logins";
+    public static final String OVERFLOW_CAUSE = describeOverflow(MAX_QUEUED_LOGINS);
     private static final int THREAD_IDLE_SECONDS = 30;
 
     private record Login(String roleName, String clientAddress, Runnable check, CompletableFuture<?> result) {}
 
     private final List<Login> logins = new ArrayList<>();
     private final ThreadPoolExecutor executor;
+    private final int capacity;
 
     public LoginQueue(String threadName, int threadCount) {
+        this(threadName, threadCount, Integer.MAX_VALUE);
+    }
+
+    /** Queued logins hold at most half of the port's {@code maxConnections}. */
+    public LoginQueue(String threadName, int threadCount, int maxConnections) {
+        capacity = Math.min(MAX_QUEUED_LOGINS, maxConnections / 2);
         executor = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
@@ -49,7 +55,7 @@ public final class LoginQueue implements AutoCloseable {
             if (evictedLogin == null) {
                 executor.execute(() -> removeFirstLogin().check().run());
             } else {
-                evictedLogin.result().completeExceptionally(new RejectedExecutionException(OVERFLOW_CAUSE));
+                evictedLogin.result().completeExceptionally(new RejectedExecutionException(describeOverflow(capacity)));
             }
         });
     }
@@ -63,7 +69,7 @@ public final class LoginQueue implements AutoCloseable {
     /** Returns the login that has left the queue to make room, if any. */
     private synchronized @Nullable Login addLogin(Login login) {
         logins.add(login);
-        if (logins.size() <= MAX_QUEUED_LOGINS) {
+        if (logins.size() <= capacity) {
             return null;
         }
         Login lastLogin = Collections.max(logins.reversed(), Comparator.comparingInt(this::countSimilarLogins));
@@ -75,6 +81,10 @@ public final class LoginQueue implements AutoCloseable {
         Login firstLogin = Collections.min(logins, Comparator.comparingInt(this::countSimilarLogins));
         logins.remove(firstLogin);
         return firstLogin;
+    }
+
+    private static String describeOverflow(int capacity) {
+        return "the node has reached its limit of " + capacity + " queued logins";
     }
 
     private int countSimilarLogins(Login login) {

@@ -109,6 +109,16 @@ class LimitsTest {
     }
 
     @Test
+    void evictionAdmitsAClientWhileSilentConnectionsAwaitTheirRefusal() throws IOException {
+        startServer(LONG_TIMEOUT, LONG_TIMEOUT);
+        while (clients.size() < ConnectionAcceptor.MIN_EVICTION_THRESHOLD) {
+            connectWithoutStartup();
+        }
+
+        assertThat(connectClient().exchangeMessage(Options.INSTANCE)).isInstanceOf(Supported.class);
+    }
+
+    @Test
     void refusesRequestsAboveTheConnectionAndNodeLimitsWithoutExecutingThem() throws IOException {
         startServer(LONG_TIMEOUT, LONG_TIMEOUT);
         RawClient first = connectClient();

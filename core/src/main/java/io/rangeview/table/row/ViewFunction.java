@@ -14,6 +14,7 @@ import io.rangeview.schema.ViewDefinition;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -138,6 +139,18 @@ public final class ViewFunction {
             }
         }
         return false;
+    }
+
+    /** Returns a test of whether {@code row} satisfies the view's {@code WHERE} clause at a Unix time in seconds. */
+    public LongPredicate deriveVisibility(BaseRow row, ValueLoader loader) {
+        boolean hasKey = keyColumnIds.stream()
+                .mapToObj(columnId -> Cell.find(row.cells(), columnId))
+                .allMatch(cell -> cell != null && !cell.isTombstone());
+        if (!hasKey || !matchesFilter(row, loader)) {
+            return _ -> false;
+        }
+        RowExpiry expiry = filter.deriveExpiry(row, _ -> false, loader);
+        return nowSeconds -> expiry == null || expiry.isRowVisible(nowSeconds);
     }
 
     private boolean matchesFilter(BaseRow row, ValueLoader loader) {

@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.request.ReadResult;
+import io.rangeview.request.RowOperation;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.row.ViewFunction;
 import java.time.Duration;
@@ -56,6 +58,23 @@ final class OmittedRowTest {
     }
 
     @Test
+    void listsARowOnlyWhileItsOtherKeyColumnHasAValue() {
+        writeStops(1, OVERSIZED_BYTES);
+        assignCell(new RowOperation.Assignment(Shipments.DRIVER, null));
+        cluster.createView(createManifestView());
+        cluster.runFor(Duration.ofSeconds(3));
+
+        assertThat(listRefusals()).isEmpty();
+        assertThat(listOmittedKeys()).isEmpty();
+
+        assignCell(new RowOperation.Assignment(Shipments.DRIVER, Values.encodeInt(1)));
+        assertThat(listOmittedKeys()).containsOnly("id = 0 AND stop = 0");
+
+        assignCell(new RowOperation.Assignment(Shipments.DRIVER, null));
+        assertThat(listOmittedKeys()).isEmpty();
+    }
+
+    @Test
     void listsFurtherRowsAsTheFirstAreCorrected() {
         writeStops(110, OVERSIZED_BYTES);
         cluster.createView(createManifestView());
@@ -77,6 +96,12 @@ final class OmittedRowTest {
 
         assertThat(getView()).isEqualTo(DRIVER_VIEW);
         assertThat(listRefusals()).isEmpty();
+    }
+
+    private void assignCell(RowOperation.Assignment assignment) {
+        RowOperation upsert = new RowOperation.Upsert(List.of(Values.encodeInt(0)), true, List.of(assignment));
+        cluster.waitFor(cluster.startWrite(machine, 0, List.of(upsert)));
+        cluster.runFor(Duration.ofSeconds(3));
     }
 
     private void writeStops(int stopCount, int manifestBytes) {

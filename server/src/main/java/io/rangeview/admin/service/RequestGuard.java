@@ -16,6 +16,7 @@ import io.rangeview.protocol.Credentials;
 import io.rangeview.protocol.LoginQueue;
 import io.rangeview.protocol.LoginVerifier;
 import io.rangeview.query.log.AuditLog;
+import io.rangeview.runtime.DescriptorBudget;
 import java.util.Base64;
 import java.util.Locale;
 import java.util.Objects;
@@ -43,7 +44,10 @@ final class RequestGuard implements AutoCloseable {
 
     private final MetadataService metadataService;
     private final AuditLog auditLog;
-    private final LoginQueue loginQueue = new LoginQueue("admin-login", MAX_CONCURRENT_HASHES);
+    private final LoginQueue loginQueue = new LoginQueue(
+            "admin-login",
+            MAX_CONCURRENT_HASHES,
+            DescriptorBudget.readFromProcess().getMaxAdminConnections());
 
     /** Null if the node requires no credentials. */
     private final @Nullable LoginVerifier logins;
