@@ -7,8 +7,8 @@
 **Cause.** The connection limits ignored `RLIMIT_NOFILE`, RocksDB kept every file open, and a file that cannot be opened is fatal.
 
 **Fix.** `DescriptorBudget` gives both client ports together at most half of the limit. Below 16,384 it also bounds each RocksDB instance to
-an eighth. The stores' own blob files and the connections to peers are still unbounded: they grow with the data and the cluster, and not
-with clients.
+an eighth. [Blob files](blob-file-descriptors.md) have a share too. The connections to peers are still unbounded: they grow with the cluster,
+and not with clients.
 
 **Test.** `IdleConnectionIT.cqlConnectionsLeaveDescriptorsForFiles`.
 

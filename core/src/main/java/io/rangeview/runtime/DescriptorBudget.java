@@ -27,6 +27,11 @@ public record DescriptorBudget(int limit) {
         return limit / 2 - getMaxAdminConnections();
     }
 
+    /** Returns how many blob files of all stores stay open between reads. */
+    public int getMaxBlobFiles() {
+        return limit >= MIN_LIMIT_FOR_UNBOUNDED_STORE_FILES ? limit / 2 : limit / 8;
+    }
+
     /** Returns RocksDB's {@code max_open_files} for each store. With -1 it keeps all files open, which makes reads cheaper. */
     public int getMaxStoreFiles() {
         return limit >= MIN_LIMIT_FOR_UNBOUNDED_STORE_FILES ? -1 : limit / 8;

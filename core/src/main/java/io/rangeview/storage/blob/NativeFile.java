@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.rangeview.runtime.DescriptorBudget;
 import io.rangeview.runtime.OperatingSystem;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.StorageException;
@@ -16,6 +17,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +46,13 @@ final class NativeFile implements AutoCloseable {
     private static final MethodHandle FADVISE = linkHint("posix_fadvise");
     private static final MethodHandle SYNC_FILE_RANGE = linkHint("sync_file_range");
 
+    private static final int NO_DESCRIPTOR = -1;
+    private static final Semaphore PROCESS_PERMITS =
+            new Semaphore(DescriptorBudget.readFromProcess().getMaxBlobFiles());
+
     private final Path path;
-    private final int descriptor;
+    private final Semaphore descriptorPermits;
+    private final int retainedDescriptor;
 
     /** Held shared during each call, so that none uses a descriptor that has been closed and reused. */
     private final StampedLock usageLock = new StampedLock();
@@ -56,17 +63,25 @@ final class NativeFile implements AutoCloseable {
         long call() throws Throwable;
     }
 
+    private interface DescriptorCall {
+        long call(int descriptor) throws Throwable;
+    }
+
     NativeFile(Path path) {
+        this(path, PROCESS_PERMITS);
+    }
+
+    /** Keeps the file open if it gets one of {@code descriptorPermits}, and otherwise opens it for each call. */
+    NativeFile(Path path, Semaphore descriptorPermits) {
         this.path = path;
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment callState = arena.allocate(CALL_STATE);
-            MemorySegment name = arena.allocateFrom(path.toString());
-            descriptor = (int) use(() -> (int) OPEN.invokeExact(callState, name, O_RDONLY));
-            if (descriptor < 0) {
-                throw createFailure("open", callState);
-            }
+        this.descriptorPermits = descriptorPermits;
+        int descriptor = openDescriptor();
+        if (descriptorPermits.tryAcquire()) {
+            retainedDescriptor = descriptor;
+        } else {
+            retainedDescriptor = NO_DESCRIPTOR;
+            closeDescriptor(descriptor);
         }
-        use(() -> (int) FADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_RANDOM));
     }
 
     /** Returns {@code length} bytes from {@code offset}, or null if the file ends before that. */
@@ -96,7 +111,7 @@ final class NativeFile implements AutoCloseable {
 
     /** Starts to read a part of the file into the page cache. */
     void prefetch(long offset, long length) {
-        use(() -> (int) FADVISE.invokeExact(descriptor, offset, length, POSIX_FADV_WILLNEED));
+        use(descriptor -> (int) FADVISE.invokeExact(descriptor, offset, length, POSIX_FADV_WILLNEED));
     }
 
     /**
@@ -105,7 +120,7 @@ final class NativeFile implements AutoCloseable {
      */
     void startWriteback(long endOffset) {
         int flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE;
-        use(() -> (int) SYNC_FILE_RANGE.invokeExact(descriptor, 0L, endOffset, flags));
+        use(descriptor -> (int) SYNC_FILE_RANGE.invokeExact(descriptor, 0L, endOffset, flags));
     }
 
     @Override
@@ -114,7 +129,10 @@ final class NativeFile implements AutoCloseable {
         try {
             if (!isClosed) {
                 isClosed = true;
-                invoke(() -> (int) CLOSE.invokeExact(descriptor));
+                if (retainedDescriptor != NO_DESCRIPTOR) {
+                    closeDescriptor(retainedDescriptor);
+                    descriptorPermits.release();
+                }
             }
         } finally {
             usageLock.unlockWrite(stamp);
@@ -122,19 +140,43 @@ final class NativeFile implements AutoCloseable {
     }
 
     private long readOnce(MemorySegment callState, MemorySegment output, long offset) {
-        return use(() -> (long) PREAD.invokeExact(callState, descriptor, output, output.byteSize(), offset));
+        return use(descriptor -> (long) PREAD.invokeExact(callState, descriptor, output, output.byteSize(), offset));
     }
 
-    private long use(NativeCall call) {
+    private long use(DescriptorCall call) {
         long stamp = usageLock.readLock();
         try {
             if (isClosed) {
                 throw new StorageException(path + " is closed");
             }
-            return invoke(call);
+            int descriptor = retainedDescriptor == NO_DESCRIPTOR ? openDescriptor() : retainedDescriptor;
+            try {
+                return invoke(() -> call.call(descriptor));
+            } finally {
+                if (retainedDescriptor == NO_DESCRIPTOR) {
+                    closeDescriptor(descriptor);
+                }
+            }
         } finally {
             usageLock.unlockRead(stamp);
         }
+    }
+
+    private int openDescriptor() {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment callState = arena.allocate(CALL_STATE);
+            MemorySegment name = arena.allocateFrom(path.toString());
+            int descriptor = (int) invoke(() -> (int) OPEN.invokeExact(callState, name, O_RDONLY));
+            if (descriptor < 0) {
+                throw createFailure("open", callState);
+            }
+            invoke(() -> (int) FADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_RANDOM));
+            return descriptor;
+        }
+    }
+
+    private static void closeDescriptor(int descriptor) {
+        invoke(() -> (int) CLOSE.invokeExact(descriptor));
     }
 
     private static long invoke(NativeCall call) {

@@ -1,0 +1,13 @@
+# Blob files could use up the file descriptors
+
+**Found by** an independent model tester (admin).
+
+**How it showed.** Under a limit of 1,024 descriptors, a node with 380 idle connections exited after 3.5 GB of inserts.
+
+**Cause.** Every blob file stayed open, whatever the limit.
+
+**Fix.** Blob files keep at most an eighth of the descriptors, or half from a limit of 16,384. Further files are opened for each call.
+
+**Test.** `NativeFileBudgetTest`.
+
+**Cost.** Each read of a file beyond the budget takes three more system calls.
