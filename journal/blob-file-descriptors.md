@@ -6,7 +6,8 @@
 
 **Cause.** Every blob file stayed open, whatever the limit.
 
-**Fix.** Blob files keep at most an eighth of the descriptors, or half from a limit of 16,384. Further files are opened for each call.
+**Fix.** The blob files of each store keep at most 1/16 of the descriptors, or a quarter from a limit of 16,384.
+Further files are opened for each call.
 
 **Test.** `NativeFileBudgetTest`.
 

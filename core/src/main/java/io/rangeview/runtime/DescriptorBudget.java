@@ -27,9 +27,9 @@ public record DescriptorBudget(int limit) {
         return limit / 2 - getMaxAdminConnections();
     }
 
-    /** Returns how many blob files of all stores stay open between reads. */
+    /** Returns how many blob files of each store stay open between reads. */
     public int getMaxBlobFiles() {
-        return limit >= MIN_LIMIT_FOR_UNBOUNDED_STORE_FILES ? limit / 2 : limit / 8;
+        return limit >= MIN_LIMIT_FOR_UNBOUNDED_STORE_FILES ? limit / 4 : limit / 16;
     }
 
     /** Returns RocksDB's {@code max_open_files} for each store. With -1 it keeps all files open, which makes reads cheaper. */

@@ -1,5 +1,6 @@
 package io.rangeview.storage.blob;
 
+import io.rangeview.runtime.DescriptorBudget;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.StorageException;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
@@ -50,6 +52,8 @@ final class BlobFiles implements AutoCloseable {
     private final Map<Integer, BlobFile> filesByNumber = new ConcurrentHashMap<>();
     private final AtomicInteger lastNumber = new AtomicInteger();
     private final ArrayDeque<Retirement> retirements = new ArrayDeque<>();
+    private final Semaphore descriptorPermits =
+            new Semaphore(DescriptorBudget.readFromProcess().getMaxBlobFiles());
     private volatile Epoch currentEpoch = new Epoch();
 
     BlobFiles(Path directory, DuplicateIndex duplicateIndex) {
@@ -61,7 +65,12 @@ final class BlobFiles implements AutoCloseable {
                 if (name.matches()) {
                     int number = Integer.parseInt(name.group(1));
                     lastNumber.accumulateAndGet(number, Math::max);
-                    addFile(new BlobFile(number, entry, Files.size(entry), new NativeFile(entry), new SharingState(0)));
+                    addFile(new BlobFile(
+                            number,
+                            entry,
+                            Files.size(entry),
+                            new NativeFile(entry, descriptorPermits),
+                            new SharingState(0)));
                 }
             }
         } catch (IOException | StorageException exception) {
@@ -73,7 +82,7 @@ final class BlobFiles implements AutoCloseable {
     /** Starts a file, which readers find after {@link #addFile}. */
     BlobWriter createWriter(LongConsumer pacer) {
         int number = lastNumber.incrementAndGet();
-        return new BlobWriter(number, getPath(number), pacer);
+        return new BlobWriter(number, getPath(number), pacer, descriptorPermits);
     }
 
     void addFile(BlobFile file) {

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongConsumer;
 
 /**
@@ -31,7 +32,7 @@ final class BlobWriter implements AutoCloseable {
     private boolean isFinished;
 
     /** {@code pacer} gets the size of each part before it goes to the disk, and may block. */
-    BlobWriter(int number, Path path, LongConsumer pacer) {
+    BlobWriter(int number, Path path, LongConsumer pacer, Semaphore descriptorPermits) {
         this.number = number;
         this.path = path;
         this.pacer = pacer;
@@ -40,7 +41,7 @@ final class BlobWriter implements AutoCloseable {
         } catch (IOException exception) {
             throw createFailure(exception);
         }
-        content = new NativeFile(path);
+        content = new NativeFile(path, descriptorPermits);
     }
 
     BlobReference append(byte[] value, int checksum) {

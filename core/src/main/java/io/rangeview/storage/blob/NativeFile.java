@@ -5,7 +5,6 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.rangeview.runtime.DescriptorBudget;
 import io.rangeview.runtime.OperatingSystem;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.StorageException;
@@ -47,8 +46,6 @@ final class NativeFile implements AutoCloseable {
     private static final MethodHandle SYNC_FILE_RANGE = linkHint("sync_file_range");
 
     private static final int NO_DESCRIPTOR = -1;
-    private static final Semaphore PROCESS_PERMITS =
-            new Semaphore(DescriptorBudget.readFromProcess().getMaxBlobFiles());
 
     private final Path path;
     private final Semaphore descriptorPermits;
@@ -65,10 +62,6 @@ final class NativeFile implements AutoCloseable {
 
     private interface DescriptorCall {
         long call(int descriptor) throws Throwable;
-    }
-
-    NativeFile(Path path) {
-        this(path, PROCESS_PERMITS);
     }
 
     /** Keeps the file open if it gets one of {@code descriptorPermits}, and otherwise opens it for each call. */
