@@ -25,6 +25,10 @@ any request of unknown outcome.
 The first version identified a statement by its text. A second tester showed that the documented repetition, with `IF EXISTS`,
 then did not stop the late `DROP`. A statement is now identified by the object that it changes, which also keeps passwords out.
 
+A third tester showed that lateness cannot be judged by the client's clock alone. With a clock 30 s ahead, the late `TRUNCATE`
+still ran, and a slow clock behind a shared address got timeouts. An attempt is now also late if its client's later statement has a timestamp
+2 s higher, and never if its connection was opened after that statement arrived.
+
 ## Test
 
 `StatementHistoryTest` and `ResentStatementIT`.

@@ -6,5 +6,14 @@ package io.rangeview.cluster;
  * @param id a random number, which all commands of the execution share
  * @param objectHash the hash of the name of the keyspace, table, view, type or role that it changes
  * @param isResendable whether its driver resends it after a broken connection, perhaps from another address
+ * @param connectionMicros a cluster time that is not after the opening of its connection
+ * @param startMicros a cluster time that is not before its arrival
  */
-public record StatementAttempt(long id, long writerId, long objectHash, long timestampMicros, boolean isResendable) {}
+public record StatementAttempt(
+        long id,
+        long writerId,
+        long objectHash,
+        long timestampMicros,
+        boolean isResendable,
+        long connectionMicros,
+        long startMicros) {}

@@ -19,10 +19,12 @@ import org.jspecify.annotations.Nullable;
 final class RequestTracker {
     private final Database database;
     private final ClientClock clientClock = new ClientClock();
+    private final long connectionMicros;
     private boolean doesDriverResend;
 
     RequestTracker(Database database) {
         this.database = database;
+        this.connectionMicros = database.findClusterTimeMicros().orElse(0);
     }
 
     /** Notes that the driver sends a request to another node when this connection breaks. */
@@ -47,7 +49,8 @@ final class RequestTracker {
         IssueTime issueTime = clusterMicros.isPresent()
                 ? clientClock.estimateIssueTime(timestampMicros, monotonicMicros, clusterMicros.getAsLong())
                 : IssueTime.UNKNOWN;
-        return client.withOrigin(new RequestOrigin(issueTime, doesDriverResend ? hashRequest(request) : 0));
+        return client.withOrigin(
+                new RequestOrigin(issueTime, doesDriverResend ? hashRequest(request) : 0, connectionMicros));
     }
 
     void finishRequest(Message request) {

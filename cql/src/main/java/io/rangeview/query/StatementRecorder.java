@@ -31,7 +31,9 @@ record StatementRecorder(Database database, RandomGenerator random) {
                 client.writerId(),
                 objectHash,
                 options.timestampMicros(),
-                client.origin().requestHash() != 0);
+                client.origin().requestHash() != 0,
+                client.origin().connectionMicros(),
+                database.findClusterTimeMicros().orElse(Long.MAX_VALUE));
     }
 
     /**

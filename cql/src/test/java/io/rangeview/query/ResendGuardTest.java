@@ -92,7 +92,7 @@ class ResendGuardTest {
     }
 
     private void sendRequest(String statement, long requestHash) {
-        fixture.client = QueryFixture.SUPERUSER.withOrigin(new RequestOrigin(IssueTime.UNKNOWN, requestHash));
+        fixture.client = QueryFixture.SUPERUSER.withOrigin(new RequestOrigin(IssueTime.UNKNOWN, requestHash, 0));
         fixture.executeQuery(statement, new QueryOptions(List.of(), null, false, 0, null, MICROS));
     }
 }

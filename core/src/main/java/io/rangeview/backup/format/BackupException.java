@@ -15,7 +15,7 @@ public final class BackupException extends RuntimeException {
     public enum Kind {
         /** A node or range is not available. The step is repeated until it succeeds. */
         UNAVAILABLE,
-        /** The location failed. The step is repeated a few times. */
+        /** The location failed, or the replica has damaged rows. The step is repeated a few times. */
         STORAGE,
         /** The location did not answer. That took long, so the step is repeated less often. */
         STORAGE_TIMEOUT,

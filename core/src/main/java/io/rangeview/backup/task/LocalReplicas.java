@@ -37,6 +37,7 @@ public record LocalReplicas(ShardRuntime runtime, ShardCalls<ReplicaHost> hosts)
     /** Opens a snapshot that holds every acknowledged write. The caller passes it to {@link #openScan}. */
     CompletableFuture<ReplicaSnapshot> openSnapshot(int range) {
         return this.<BaseReplica>callFreshReplica(range, (replica, done) -> done.accept(replica))
+                .thenCompose(this::refuseIfDamaged)
                 .thenCompose(replica -> new Steps(runtime)
                         .runOnWorker(
                                 runtime.foregroundWorkers(),
@@ -70,6 +71,20 @@ public record LocalReplicas(ShardRuntime runtime, ShardCalls<ReplicaHost> hosts)
             Optional.ofNullable(host.findReplica(range)).ifPresent(replica -> replica.reportDrift(cause));
             done.accept(true);
         });
+    }
+
+    /** The step is repeated a few times, in which another replica may serve it, and then the job fails. */
+    private CompletableFuture<BaseReplica> refuseIfDamaged(BaseReplica replica) {
+        return this.<String>callShard(
+                        replica.getRange(),
+                        (_, done) -> done.accept(replica.isDamaged() ? replica.describeDamage() : ""))
+                .thenApply(damage -> {
+                    if (!damage.isEmpty()) {
+                        throw new BackupException(
+                                BackupException.Kind.STORAGE, "range " + replica.getRange() + ": " + damage);
+                    }
+                    return replica;
+                });
     }
 
     private static boolean hasLoggedBatch(StoreReader store, DrainedReplica drained) {

@@ -26,11 +26,11 @@ record StatementHistory(List<StatementAttempt> attempts, List<StatementAttempt> 
         for (StatementAttempt other : attempts) {
             if (other.id() != attempt.id()
                     && other.objectHash() == attempt.objectHash()
-                    && (mayResend(other, attempt) || (isLate && mayRepeat(other, attempt)))) {
+                    && (mayResend(other, attempt) || mayRepeat(other, attempt, isLate))) {
                 return true;
             }
         }
-        return isLate && evictedAttempts.stream().anyMatch(other -> mayRepeat(other, attempt));
+        return evictedAttempts.stream().anyMatch(other -> mayRepeat(other, attempt, isLate));
     }
 
     StatementHistory withAttempt(StatementAttempt attempt) {
@@ -56,7 +56,11 @@ record StatementHistory(List<StatementAttempt> attempts, List<StatementAttempt> 
                 && (attempt.isResendable() || other.writerId() == attempt.writerId());
     }
 
-    private static boolean mayRepeat(StatementAttempt other, StatementAttempt attempt) {
-        return other.writerId() == attempt.writerId() && other.timestampMicros() >= attempt.timestampMicros();
+    /** A clock that is ahead hides lateness, so a large gap counts too. No attempt precedes its own connection. */
+    private static boolean mayRepeat(StatementAttempt other, StatementAttempt attempt, boolean isLate) {
+        long gapMicros = other.timestampMicros() - attempt.timestampMicros();
+        return other.writerId() == attempt.writerId()
+                && other.startMicros() >= attempt.connectionMicros()
+                && gapMicros >= (isLate ? 0 : ClusterClock.TOLERANCE_MICROS);
     }
 }

@@ -19,6 +19,23 @@ final class StatementHistoryTest {
     private final MetadataFixture cluster = new MetadataFixture("abc", 4);
     private long nextAttemptId;
     private boolean isResendable = true;
+    private long connectionMicros;
+
+    @Test
+    void refusesARepeatedAttemptOfAClientWhoseClockIsAhead() {
+        recordAttempt(WRITER_ID, OBJECT_HASH, 35_000_000);
+
+        assertThat(changeSchema(WRITER_ID, OBJECT_HASH, 30_000_000)).isFalse();
+    }
+
+    @Test
+    void appliesALowerTimestampFromAConnectionThatWasOpenedLater() {
+        recordAttempt(WRITER_ID, OBJECT_HASH, 35_000_000);
+        cluster.advanceTime(Duration.ofMinutes(1));
+        connectionMicros = 1;
+
+        assertThat(changeSchema(WRITER_ID, OBJECT_HASH, 30_000_000)).isTrue();
+    }
 
     @Test
     void appliesEqualTimestampsOfTwoClientsThatDoNotResend() {
@@ -72,7 +89,14 @@ final class StatementHistoryTest {
     }
 
     private void recordAttempt(long writerId, long objectHash, long timestampMicros) {
-        var attempt = new StatementAttempt(nextAttemptId++, writerId, objectHash, timestampMicros, isResendable);
+        var attempt = new StatementAttempt(
+                nextAttemptId++,
+                writerId,
+                objectHash,
+                timestampMicros,
+                isResendable,
+                connectionMicros,
+                connectionMicros);
         assertThat(cluster.submit(new RunStatement(attempt, null))).isEqualTo(CommandResult.ACCEPTED);
     }
 
@@ -80,7 +104,14 @@ final class StatementHistoryTest {
     private boolean changeSchema(long writerId, long objectHash, long timestampMicros) {
         Schema oldSchema = cluster.getMetadata().schema();
         cluster.submit(new RunStatement(
-                new StatementAttempt(nextAttemptId++, writerId, objectHash, timestampMicros, isResendable),
+                new StatementAttempt(
+                        nextAttemptId++,
+                        writerId,
+                        objectHash,
+                        timestampMicros,
+                        isResendable,
+                        connectionMicros,
+                        connectionMicros),
                 new UpdateSchema(oldSchema.version(), MetadataFixture.addView(oldSchema))));
         return cluster.getMetadata().schema().version() != oldSchema.version();
     }

@@ -296,6 +296,24 @@ final class UnreplaceableReplicaTest {
         return tables;
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aBackupOfADamagedTableFailsAndNamesIt(int nodeCount) {
+        startCluster(nodeCount);
+        replaceRecord(nodeCount, null);
+        runRepair();
+
+        var command = new MetadataCommand.StartJob(
+                JobSpecification.createBackupJob(JobKind.BACKUP, 1, BackupFixtures.WHOLE_BACKUP, false));
+        long jobId = cluster.callNode(0, node -> node.getMetadataService().submit(command))
+                .jobId();
+        cluster.runFor(Duration.ofMinutes(2));
+
+        Job backup = cluster.getMachine(0).getMetadata().findJob(jobId);
+        assertThat(backup.state()).isEqualTo(JobState.FAILED);
+        assertThat(backup.toString()).contains("freight.shipments");
+    }
+
     /** Lets each replica scan its rows, fail to find a source, and serve again. */
     private void detectDamage() {
         long jobId = startRepair();

@@ -6,8 +6,9 @@ import io.rangeview.request.IssueTime;
  * What a connection knows about the request that is being executed.
  *
  * @param requestHash a hash of the statements, the values and the timestamp if the driver resends requests, else 0
+ * @param connectionMicros the cluster time at which the connection was opened, or 0 if that is unknown
  */
-public record RequestOrigin(IssueTime issueTime, long requestHash) {
+public record RequestOrigin(IssueTime issueTime, long requestHash, long connectionMicros) {
     /** The origin of a request without a driver timestamp. */
-    public static final RequestOrigin UNKNOWN = new RequestOrigin(IssueTime.UNKNOWN, 0);
+    public static final RequestOrigin UNKNOWN = new RequestOrigin(IssueTime.UNKNOWN, 0, 0);
 }
