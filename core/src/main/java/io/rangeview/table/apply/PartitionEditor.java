@@ -110,7 +110,7 @@ final class PartitionEditor {
             if (deletedRowCount == MAX_DELETED_ROWS_PER_ENTRY
                     || deletedBytes >= MAX_DELETED_BYTES_PER_ENTRY
                     || buffer.getBudget().isStepFull(deleteMemoryBytes)) {
-                unfinishedDeletes.add(new PendingDelete.Remainder(keys.withStart(rowKey), order.withoutRefusal()));
+                unfinishedDeletes.add(new PendingDelete.Remainder(keys.withStart(rowKey), order.toLaterStep()));
                 buffer.getBudget().chargeBytes(MemoryCosts.estimateLoggedKey(rowKey));
                 break;
             }
@@ -149,7 +149,9 @@ final class PartitionEditor {
             return false;
         }
         Stamp tombstone = remainder.order().createTombstoneStamp();
-        return remainder.order().overrides(upsert.order().createValueStamp(0).toStored())
+        // A late delete would keep the new cell, but then report that it was applied in part.
+        WriteOrder deleteOrder = remainder.order().withRefusals(WriteOrder.Refusals.NONE);
+        return deleteOrder.overrides(upsert.order().createValueStamp(0).toStored())
                 && upsert.order().withoutRefusal().beats(isOfThisWrite ? tombstone : tombstone.toStored());
     }
 

@@ -27,10 +27,11 @@ record PendingDelete(WriteId id, List<Remainder> remainders) implements Encodabl
 
         /** Repeats the step's deletion, which changes nothing, with an order that can be refused. */
         private boolean hasKeptCell(PartitionEditor partition) {
-            if (order.isFormat3() || order.refusals() == WriteOrder.Refusals.SUPPRESSED) {
+            if (order.isFormat3() || order.refusals().isSuppressed()) {
                 return !order.isFormat3();
             }
-            WriteOrder refusableOrder = order.withRefusals(WriteOrder.Refusals.SAME_WRITER);
+            WriteOrder refusableOrder = order.withRefusals(
+                    order.refusals().isLate() ? WriteOrder.Refusals.ANY_WRITER : WriteOrder.Refusals.SAME_WRITER);
             try {
                 partition.getRows().stream()
                         .filter(row -> keys.contains(row.getKey()))
@@ -59,11 +60,11 @@ record PendingDelete(WriteId id, List<Remainder> remainders) implements Encodabl
         }
         partition
                 .getUnfinishedDeletes()
-                .replaceAll(remainder -> new Remainder(
-                        remainder.keys(), remainder.order().withRefusals(WriteOrder.Refusals.SUPPRESSED)));
+                .replaceAll(remainder ->
+                        new Remainder(remainder.keys(), remainder.order().withSuppressedRefusal()));
         return new RequestException(
                 RequestException.Kind.TIMEOUT,
-                "The delete was applied in part: it has kept values that may have been written after it, because its"
+                "The delete was applied in part: it has kept values that may have been written after it, because a"
                         + " client has used a higher timestamp in the same partition. Retry to delete them too");
     }
 

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * log order.
  *
  * <p>Where its {@link Refusals} forbid a refusal, it loses instead, unless only the age of its timestamp would refuse it.
+ * A later step of a delete loses in that case too.
  * Among the operations of one write only timestamps count, as in Cassandra.
  *
  * @param overtake null for an entry of {@link EntryFormat#FORMAT_3}, which wins wherever it cannot be refused
@@ -63,7 +64,19 @@ record WriteOrder(
         /** For a statement on several partitions. */
         SAME_WRITER,
         /** As {@link #NONE}, for a delete that has kept a cell which would have refused it. */
-        SUPPRESSED
+        SUPPRESSED,
+        /** As {@link #NONE}, for a delete whose timestamp was too old to beat another writer's in its first step. */
+        NONE_LATE,
+        /** As {@link #SUPPRESSED}, after {@link #NONE_LATE}. */
+        SUPPRESSED_LATE;
+
+        boolean isLate() {
+            return this == NONE_LATE || this == SUPPRESSED_LATE;
+        }
+
+        boolean isSuppressed() {
+            return this == SUPPRESSED || this == SUPPRESSED_LATE;
+        }
     }
 
     WriteOrder(WriteTimestamp timestamp, long leaderTimeMicros, Refusals refusals, @Nullable Overtake overtake) {
@@ -114,6 +127,15 @@ record WriteOrder(
 
     WriteOrder withoutRefusal() {
         return isRefusable() ? withRefusals(Refusals.NONE) : this;
+    }
+
+    /** Returns the order of the steps of a delete that follow the current one. */
+    WriteOrder toLaterStep() {
+        return !isFormat3() && isRefusableByAge() ? withRefusals(Refusals.NONE_LATE) : withoutRefusal();
+    }
+
+    WriteOrder withSuppressedRefusal() {
+        return withRefusals(refusals.isLate() ? Refusals.SUPPRESSED_LATE : Refusals.SUPPRESSED);
     }
 
     WriteOrder withRefusals(Refusals newRefusals) {
@@ -254,6 +276,12 @@ record WriteOrder(
         return refusals == Refusals.ANY_WRITER || refusals == Refusals.SAME_WRITER;
     }
 
+    private boolean isRefusableByAge() {
+        return refusals == Refusals.ANY_WRITER
+                && timestamp.source() == WriteTimestamp.Source.DRIVER
+                && timestamp.micros() < leaderTimeMicros - ClusterClock.TOLERANCE_MICROS;
+    }
+
     private boolean isWrittenAfterRead(Stamp stored) {
         long logMicros = getLogMicros(stored);
         // Without a writer, the origin may tell only when an older value was copied here.
@@ -311,13 +339,13 @@ record WriteOrder(
     }
 
     private boolean overridesOtherWriter(Stamp stored) {
-        if (refusals == Refusals.ANY_WRITER && timestamp.micros() < leaderTimeMicros - ClusterClock.TOLERANCE_MICROS) {
+        if (isRefusableByAge()) {
             throw createRefusal(" is more than 2 s behind the server's clock, and another client stored timestamp "
                     + stored.micros()
                     + " in the same row. Correct the client's clock and retry, or state the order"
                     + " with USING TIMESTAMP");
         }
-        return true;
+        return !refusals.isLate();
     }
 
     private RequestException createRefusal(String predicate) {

@@ -1,10 +1,12 @@
 package io.rangeview.table.apply;
 
 import static io.rangeview.table.apply.ExtendedRange.LABELS;
+import static io.rangeview.table.apply.ExtendedRange.WAYPOINTS;
 import static io.rangeview.table.apply.ExtendedRange.assign;
 import static io.rangeview.table.apply.ExtendedRange.createWrite;
 import static io.rangeview.table.apply.ExtendedRange.encodeTexts;
 import static io.rangeview.table.apply.ExtendedRange.insert;
+import static io.rangeview.table.apply.ExtendedRange.updateElements;
 import static io.rangeview.table.apply.TestRange.DEPOT;
 import static io.rangeview.table.apply.TestRange.NOTE;
 import static io.rangeview.table.apply.TestRange.NOW_MICROS;
@@ -16,6 +18,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.request.BatchRank;
 import io.rangeview.request.Condition;
 import io.rangeview.request.Conditions;
+import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException.Kind;
@@ -67,6 +70,47 @@ class OvertakenWriteTest {
 
         assertThat(write(createDelayed(1), deleteStops(0, LARGE_ROW_COUNT))).isEqualTo(Kind.TIMEOUT);
         assertThat(range.readRows(DEPOT)).containsExactly("own", "other");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void laterStepsOfAnOldDeleteKeepNewerRowsOfOtherWritersSinceFormat4(EntryFormat entryFormat) {
+        format = entryFormat;
+
+        Kind failure = deleteAfterOtherWriter(Duration.ofSeconds(5));
+
+        assertThat(range.readRows(DEPOT))
+                .isEqualTo(format == EntryFormat.FORMAT_3 ? List.of() : List.of("step2", "step3"));
+        assertThat(failure).isEqualTo(format == EntryFormat.FORMAT_3 ? null : Kind.TIMEOUT);
+        range.checkDigestsAndView();
+    }
+
+    @Test
+    void laterStepsOfARecentDeleteRemoveNewerRowsOfOtherWriters() {
+        assertThat(deleteAfterOtherWriter(Duration.ofSeconds(1))).isNull();
+        assertThat(range.readRows(DEPOT)).isEmpty();
+    }
+
+    @Test
+    void oldLargeDeleteWithoutNewerRowsSucceeds() {
+        write(WriteTimestamp.ofDriver(NOW_MICROS, OTHER_WRITER), updateRows(LARGE_ROW_COUNT));
+        range.advanceTime(Duration.ofSeconds(5));
+
+        assertThat(write(createDelayed(1), deleteStops(0, LARGE_ROW_COUNT))).isNull();
+        assertThat(range.readRows(DEPOT)).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[list after both writes]")
+    void listAssignmentPrecedesTheAppendThatOvertookIt() {
+        assertThat(assignListAfterUpdate(ElementUpdate.Kind.ADD))
+                .as("list after both writes")
+                .containsExactly("[assigned,added]");
+    }
+
+    @Test
+    void listAssignmentFollowsThePrependThatOvertookIt() {
+        assertThat(assignListAfterUpdate(ElementUpdate.Kind.PREPEND)).containsExactly("[added,assigned]");
     }
 
     @Test
@@ -269,6 +313,27 @@ class OvertakenWriteTest {
         assertThat(isApplied(createDelayed(1), EXISTS, update(1, DEPOT, "south")))
                 .isTrue();
         assertThat(range.readRows(DEPOT)).containsExactly("south");
+    }
+
+    /** Applies a delete of four steps, whose second and third meet a higher timestamp, and returns its failure. */
+    private Kind deleteAfterOtherWriter(Duration delay) {
+        int rowCount = 3 * LARGE_ROW_COUNT;
+        write(createPipelined(0), updateRows(rowCount));
+        write(
+                createOfOtherWriter(),
+                update(LARGE_ROW_COUNT, DEPOT, "step2"),
+                update(2 * LARGE_ROW_COUNT, DEPOT, "step3"));
+        range.advanceTime(delay);
+        return write(createDelayed(1), deleteStops(0, rowCount));
+    }
+
+    /** Applies a list update and then the assignment that was issued before it, and returns the rows. */
+    private List<String> assignListAfterUpdate(ElementUpdate.Kind kind) {
+        assertThat(write(createPipelined(2), updateElements(1, WAYPOINTS, kind, null, encodeTexts("added"))))
+                .isNull();
+        assertThat(write(createPipelined(1), assign(1, WAYPOINTS, encodeTexts("assigned"))))
+                .isNull();
+        return range.readRows(WAYPOINTS);
     }
 
     /** Returns a timestamp of {@link #WRITER} that was issued before any write was proposed. */
