@@ -106,14 +106,19 @@ final class WriteRouter implements PartSender {
 
     /** Other batches wait for a checked part, so it is sent without operations. If that fails, their wait times out. */
     private void cancelPartsIfRefused(Queue<CheckedPart> checkedParts, @Nullable Throwable failure) {
-        if (failure != null
-                && getCause(failure) instanceof RequestException refusal
-                && refusal.getKind() != RequestException.Kind.TIMEOUT) {
+        if (failure != null && getCause(failure) instanceof RequestException refusal && isAttemptRefused(refusal)) {
             for (CheckedPart checked : checkedParts) {
                 PartitionWrite emptyPart = checked.part().withoutOperations();
                 var _ = submitWrite(emptyPart, EncodedWrite.create(WriteKind.BATCH_PART, emptyPart), _ -> true);
             }
         }
+    }
+
+    /** The timeout of a second attempt leaves only the outcome of the first open, which has another batch id. */
+    private static boolean isAttemptRefused(RequestException failure) {
+        return failure.getKind() != RequestException.Kind.TIMEOUT
+                || RequestException.EARLIER_ATTEMPT_MESSAGE.equals(failure.getMessage())
+                || RequestException.PENDING_ATTEMPT_MESSAGE.equals(failure.getMessage());
     }
 
     private static Throwable getCause(Throwable failure) {

@@ -12,6 +12,9 @@ public final class RequestException extends RuntimeException {
     public static final String EARLIER_ATTEMPT_MESSAGE =
             "This attempt of the write was not applied, because an earlier one with the same timestamp may have been";
 
+    /** As {@link #EARLIER_ATTEMPT_MESSAGE}, while the first attempt is unfinished. */
+    public static final String PENDING_ATTEMPT_MESSAGE = "an earlier attempt of the write is being applied";
+
     /** The cause of the failure. Every kind but {@link #TIMEOUT} guarantees that a write was not applied. */
     public enum Kind {
         /** The request is not valid and a retry cannot succeed. */

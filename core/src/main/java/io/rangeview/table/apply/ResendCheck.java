@@ -42,7 +42,7 @@ record ResendCheck(RangeState state) {
     /** Returns the outcome of a possible resend that is not applied. Release 0.1.0 acknowledged a finished one. */
     WriteOutcome createOutcome(WriteId id, WriteTimestamp timestamp) {
         if (isBeingApplied(id)) {
-            String message = "an earlier attempt of the write is being applied";
+            String message = RequestException.PENDING_ATTEMPT_MESSAGE;
             return new WriteOutcome(id, new RequestException(RequestException.Kind.TIMEOUT, message));
         }
         return new WriteOutcome(id, timestamp.isFormat1() ? null : createTimeout());

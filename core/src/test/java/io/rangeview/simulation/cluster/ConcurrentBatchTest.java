@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The coordinator's and the leader's share in ordering logged batches. A failed batch fails the test. */
 final class ConcurrentBatchTest {
 
+    private static final long RESEND_HASH = 77;
     private static final List<byte[]> STOP = List.of(Values.encodeInt(0));
     private static final RowOperation INSERTION = new RowOperation.Upsert(STOP, true, List.of());
     private static final RowOperation DELETION = new RowOperation.DeleteRow(STOP);
@@ -95,6 +96,34 @@ final class ConcurrentBatchTest {
                 cluster.callNode(2, node -> node.getDatabase().writeBatch(batch).handle((_, cause) -> cause));
 
         assertThat(failure).cause().extracting("kind").isEqualTo(RequestException.Kind.TIMEOUT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void secondAttemptOfAnAppliedBatchDelaysNoOtherBatch(boolean failsCheck) {
+        List<PartitionWrite> batch = createBatch(1, DELETION, DELETION).stream()
+                .map(write -> new PartitionWrite(
+                        write.tableId(),
+                        write.schemaVersion(),
+                        write.partitionKey(),
+                        write.operations(),
+                        write.timestamp().withIssueTime(IssueTime.UNKNOWN),
+                        false,
+                        null,
+                        RESEND_HASH,
+                        null))
+                .toList();
+        cluster.callNode(0, node -> node.getDatabase().writeBatch(batch));
+        if (failsCheck) {
+            cluster.callNode(1, node -> node.getDatabase().writeBatch(createBatch(2, INSERTION)));
+        }
+
+        Throwable failure =
+                cluster.callNode(2, node -> node.getDatabase().writeBatch(batch).handle((_, cause) -> cause));
+        assertThat(failure).cause().hasMessage(RequestException.EARLIER_ATTEMPT_MESSAGE);
+        cluster.callNode(1, node -> node.getDatabase().writeBatch(createBatch(9, INSERTION, INSERTION)));
+
+        assertThat(cluster.countRows(0, Shipments.TABLE)).isEqualTo(2);
     }
 
     /** Returns a batch with one partition for each operation. Each timestamp has its own writer. */
