@@ -27,7 +27,8 @@ then did not stop the late `DROP`. A statement is now identified by the object t
 
 A third tester showed that lateness cannot be judged by the client's clock alone. With a clock 30 s ahead, the late `TRUNCATE`
 still ran, and a slow clock behind a shared address got timeouts. An attempt is now also late if its client's later statement has a timestamp
-2 s higher, and never if its connection was opened after that statement arrived.
+2 s higher, and never if its connection was opened after that statement arrived. That did not help a slow clock on an older connection, whose
+statement looks exactly like a delayed one. The timeout stays, because the alternative is a late `TRUNCATE`.
 
 ## Test
 

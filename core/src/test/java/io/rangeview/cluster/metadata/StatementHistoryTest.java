@@ -7,6 +7,7 @@ import io.rangeview.cluster.MetadataCommand.RunStatement;
 import io.rangeview.cluster.MetadataCommand.UpdateSchema;
 import io.rangeview.cluster.StatementAttempt;
 import io.rangeview.schema.Schema;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -86,6 +87,17 @@ final class StatementHistoryTest {
 
         assertThat(changeSchema(WRITER_ID, OBJECT_HASH, 100)).isFalse();
         assertThat(changeSchema(WRITER_ID, OBJECT_HASH, 101)).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[the statement of the slower clock is applied]")
+    void appliesTheStatementOfASlowerClockOnAnEarlierConnectionOfTheSameAddress() {
+        cluster.advanceTime(Duration.ofMinutes(1));
+        recordAttempt(WRITER_ID, OBJECT_HASH, 60_000_000);
+
+        assertThat(changeSchema(WRITER_ID, OBJECT_HASH, 30_000_000))
+                .as("the statement of the slower clock is applied")
+                .isTrue();
     }
 
     private void recordAttempt(long writerId, long objectHash, long timestampMicros) {
