@@ -8,8 +8,8 @@
 
 **Fix.** Each 5,000 elements get their own write time, so the list can span batches, and a retry stores no element twice.
 
-**Rejected, and what remains.** Such a fix is not atomic: an interruption leaves part of the list until the next `compare --fix`. Rounding expiries would change TTLs and only raise the limit, so it was not tried. From the code, `import --keep-writetime` also fails on a list with over 10,000 runs of expiries under one write time, but deletes nothing.
+**Rejected, and what remains.** Such a fix is not atomic: an interruption leaves part of the list until the next `compare --fix`. Rounding expiries would change TTLs and only raise the limit, so it was not tried. `import --keep-writetime` also fails on a list with over 10,000 runs of expiries under one write time, but deletes nothing.
 
-**Test.** `FailedRequestIT.fixRetriesAListWithMoreExpiriesThanABatchHasStatements`. `fixOfALongListIsCompleteAfterItsFirstRequest` is expected to fail.
+**Test.** `FailedRequestIT.fixRetriesAListWithMoreExpiriesThanABatchHasStatements`. `fixOfALongListIsCompleteAfterItsFirstRequest` and `importsAListWithMoreExpiriesThanABatchHasStatements` are expected to fail.
 
 **Cost.** The write time of a fix rises by one microsecond for each 5,000 elements.

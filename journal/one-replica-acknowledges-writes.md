@@ -18,7 +18,11 @@ a recovered range from one that has yet to grow.
 **Limits.** If all ranges were overridden and no move has started, as on the last live node, one replica still acknowledges writes. A joining node
 coordinates requests, so `system.peers` lists it.
 
-**Test.** `SingleReplicaTest`.
+**What remains.** Growth and the override of all ranges both still break the promise that a majority of min(3, nodes) replicas has each
+acknowledged write. The second case lasts for as long as no other node has disk space for a replica, and no fix for it was tried.
+
+**Test.** `SingleReplicaTest`. Its `growingClusterAcknowledgesNoWriteWithOneCopy` and
+`clusterWithAllRangesOverriddenAcknowledgesNoWriteWithOneCopy` are expected to fail.
 
 **Cost.** A recovered range serves only reads until it has a second replica. Each member has one more field in the metadata.
 

@@ -9,6 +9,7 @@
 **Fix.** The gap of the metadata, schema and placement versions is multiplied by the increase of the epoch. The gap of table ids is unchanged,
 because they have 32 bits. So the id of a table that was created between the recoveries, and is lost with the first, can be used again.
 
-**Test.** `RevocationTest.dropHoldsAfterASecondMetadataRecoveryReplacedTheFirst`.
+**Test.** `RevocationTest.dropHoldsAfterASecondMetadataRecoveryReplacedTheFirst`. `secondMetadataRecoveryDoesNotReuseTheTableIdsOfTheFirst`
+is expected to fail. It shows the reused id; the effect on stored rows was not tested.
 
 **Cost.** Versions are larger numbers after a recovery.

@@ -207,6 +207,44 @@ class RevocationTest {
                 .isFalse();
     }
 
+    @Test
+    @ExpectedFailure(message = "[honours the role after an acknowledged drop]")
+    void restartedPeersWaitForALeaseFromBeforeMaxStalenessWasLowered() {
+        SimulatedCluster cluster = createClusterWithRole(3);
+        setMaxStaleness(cluster, Duration.ofHours(1));
+        cluster.getNetwork().isolate(SimulatedNetwork.getAddress(2));
+        setMaxStaleness(cluster, Duration.ofSeconds(8));
+        cluster.restartNode(0);
+        cluster.restartNode(1);
+        cluster.getSimulator().runFor(Duration.ofSeconds(5));
+        MetadataService service = cluster.getNode(0).getService();
+
+        assertThat(cluster.waitForResult(service.submit(new MetadataCommand.DropRole(ROLE_NAME))))
+                .isEqualTo(CommandResult.ACCEPTED);
+        boolean isAcknowledged =
+                cluster.waitForResult(service.awaitRolesOnAllNodes().handle((_, failure) -> failure == null));
+
+        assertThat(isAcknowledged && honoursRole(cluster.getNode(2)))
+                .as("honours the role after an acknowledged drop")
+                .isFalse();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[next table id after the second recovery]")
+    void secondMetadataRecoveryDoesNotReuseTheTableIdsOfTheFirst() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3);
+        recoverMetadata(cluster, 0);
+        Schema firstSchema =
+                MetadataFixture.addView(cluster.getNode(0).getMetadata().schema());
+        updateSchema(cluster, firstSchema);
+
+        recoverMetadata(cluster, 1);
+
+        assertThat(cluster.getNode(1).getMetadata().schema().nextTableId())
+                .as("next table id after the second recovery")
+                .isNotIn(firstSchema.tables().stream().map(Table::id).toList());
+    }
+
     private static void waitForMemberCount(SimulatedCluster cluster, int memberCount) {
         cluster.waitUntil(
                 memberCount + " members remain",

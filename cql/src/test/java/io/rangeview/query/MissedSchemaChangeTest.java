@@ -9,6 +9,7 @@ import io.rangeview.query.api.QueryException.Kind;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
 import io.rangeview.schema.Values;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -90,6 +91,22 @@ class MissedSchemaChangeTest {
         fixture.executeQuery("ALTER TABLE books ADD IF NOT EXISTS title text");
 
         assertThat(fixture.database.schemaBarrierCount).isOne();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[barriers before AlreadyExists]")
+    void waitsForAllRangesWhenAPlainCreationOfADroppedNameIsRetried() {
+        String creation = "CREATE TABLE books (id int PRIMARY KEY)";
+        fixture.executeQuery("DROP TABLE books");
+        fixture.executeQuery(creation);
+        fixture.executeQuery("CREATE TABLE IF NOT EXISTS books (id int PRIMARY KEY)");
+        assertThat(fixture.database.schemaBarrierCount).isOne();
+
+        assertRefused(() -> fixture.executeQuery(creation), Kind.ALREADY_EXISTS, "already exists");
+
+        assertThat(fixture.database.schemaBarrierCount)
+                .as("barriers before AlreadyExists")
+                .isEqualTo(2);
     }
 
     private void executeOnOtherNode(String... statements) {

@@ -154,12 +154,24 @@ class FailedRequestIT {
                 .doesNotThrowAnyException();
     }
 
-    /** Writes a list whose values repeat, and whose elements all have different expiries. */
-    private void fixLongList(String tableName, RetryingSession target) {
-        session.execute("CREATE TABLE k." + tableName + " (id int PRIMARY KEY, stops list<int>)");
-        session.execute("UPDATE k." + tableName + " SET stops = [9] WHERE id = 1");
-        TableLayout table = TableLayout.loadLayout(session, "k", tableName).withWriteTimeColumns();
-        Instant now = Instant.now();
+    @Test
+    @ExpectedFailure(message = "the number of statements in a batch is 10100")
+    void importsAListWithMoreExpiriesThanABatchHasStatements() {
+        session.execute("CREATE TABLE k.paths (id int PRIMARY KEY, stops list<int>)");
+        TableLayout table = TableLayout.loadLayout(session, "k", "paths").withWriteTimeColumns();
+        var target = new RetryingSession(session, ProcessCluster.TIMEOUT);
+
+        new CellWriter(target, table, true, new WriteBatcher(target, 1))
+                .mergeRow(createLongListRow(Instant.now()), CellBinder.UNKNOWN_READ_MICROS)
+                .join();
+
+        assertThat(session.execute("SELECT stops FROM k.paths")
+                        .map(row -> row.getList(0, Integer.class))
+                        .one())
+                .hasSize(LONG_LIST_SIZE);
+    }
+
+    private static CellRow createLongListRow(Instant now) {
         List<Cell> cells = IntStream.range(0, LONG_LIST_SIZE)
                 .mapToObj(index -> new Cell(
                         null,
@@ -167,7 +179,16 @@ class FailedRequestIT {
                         now.toEpochMilli() * 1000,
                         now.getEpochSecond() + 90_000 + index))
                 .toList();
-        var sourceRow = new CellRow(KEY, Map.of(1, cells), Cell.ABSENT_MARKER);
+        return new CellRow(KEY, Map.of(1, cells), Cell.ABSENT_MARKER);
+    }
+
+    /** Writes a list whose values repeat, and whose elements all have different expiries. */
+    private void fixLongList(String tableName, RetryingSession target) {
+        session.execute("CREATE TABLE k." + tableName + " (id int PRIMARY KEY, stops list<int>)");
+        session.execute("UPDATE k." + tableName + " SET stops = [9] WHERE id = 1");
+        TableLayout table = TableLayout.loadLayout(session, "k", tableName).withWriteTimeColumns();
+        Instant now = Instant.now();
+        CellRow sourceRow = createLongListRow(now);
         fixValueColumn(target, table, new RowVerifier.RowPair(now, sourceRow, readCells(table)));
     }
 

@@ -1,6 +1,7 @@
 package io.rangeview.simulation.cluster;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.RemovedNode;
 import io.rangeview.cluster.job.Job;
@@ -40,6 +41,7 @@ final class Machine {
     private boolean isSkipInjected;
     private boolean isJobFailureAllowed;
     private long wallClockOffsetMicros;
+    private DiskUsage diskUsage = DiskUsage.UNLIMITED;
 
     Machine(SimulatedCluster cluster, int index, SimulatedDisk disk) {
         this.cluster = cluster;
@@ -198,6 +200,11 @@ final class Machine {
         return getAddress().getAddress().getHostAddress();
     }
 
+    /** Sets the usage that the node reports to the metadata leader. It does not limit the simulated disk. */
+    void setDiskUsage(DiskUsage diskUsage) {
+        this.diskUsage = diskUsage;
+    }
+
     private void installDisk(SimulatedDisk newDisk) {
         disk = newDisk;
         disk.getBaseStore().setWriteListener(writes -> cluster.getProofChecker().recordBaseWrites(this, writes));
@@ -209,6 +216,7 @@ final class Machine {
                 nodeId, "rack" + index % 3, "machine" + index, toString(), SimulatedNetwork.PORT, 9042, 7180);
         return MetadataOptions.createDefault(
                         shape.identity(), self, nodeId == cluster.getFounderId(), cluster.getSeedAddresses())
+                .withDiskUsageSupplier(() -> diskUsage)
                 .withNodeDownTimeout(shape.nodeDownTimeout())
                 .withBackgroundRepairInterval(shape.backgroundRepairInterval());
     }

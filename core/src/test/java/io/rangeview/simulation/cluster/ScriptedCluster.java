@@ -46,6 +46,10 @@ final class ScriptedCluster {
         waitUntilServing();
     }
 
+    SimulatedCluster getCluster() {
+        return cluster;
+    }
+
     Machine getMachine(int index) {
         return cluster.getMachines().get(index);
     }

@@ -3,12 +3,17 @@ package io.rangeview.simulation.cluster;
 import static io.rangeview.simulation.cluster.ClusterFixtures.getNodeId;
 import static io.rangeview.simulation.cluster.ClusterFixtures.isSuccessful;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.schema.Values;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 
 /** Ranges with one replica, in a cluster of several nodes. */
@@ -46,6 +51,51 @@ final class SingleReplicaTest {
             assertThat(founder.getMetadata().acceptsSingleCopy()).isEqualTo(joinedCount == 1);
             return joinedCount == 3;
         });
+    }
+
+    @Test
+    @ExpectedFailure(message = "[acknowledged with one copy]")
+    void growingClusterAcknowledgesNoWriteWithOneCopy() {
+        ScriptedCluster cluster = new ScriptedCluster(1, Duration.ofDays(1), List.of(Shipments.TABLE));
+        Machine founder = cluster.getMachine(0);
+        cluster.getCluster().getNetwork().setFilter((_, _, channel, _) -> channel == Channel.SNAPSHOT);
+        cluster.addMachine();
+        cluster.addMachine();
+        cluster.waitUntil(
+                "three nodes are members",
+                Duration.ofSeconds(60),
+                () -> founder.getMetadata().members().size() == 3);
+
+        Throwable failure = catchThrowableOfType(
+                CompletionException.class,
+                () -> cluster.write(
+                        Shipments.TABLE,
+                        List.of(Values.encodeInt(0)),
+                        List.of(ShipmentCluster.createUpsert(0, 1, 10))));
+
+        assertThat(founder.getMetadata().getReplicas(0)).hasSize(1);
+        assertThat(failure == null).as("acknowledged with one copy").isFalse();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[acknowledged with one copy]")
+    void clusterWithAllRangesOverriddenAcknowledgesNoWriteWithOneCopy() {
+        ShipmentCluster cluster = new ShipmentCluster(1, 3, 1);
+        Machine survivor = cluster.getMachine(0);
+        // No move starts while the other nodes report no free space.
+        cluster.getMachine(1).setDiskUsage(new DiskUsage(0, 0));
+        cluster.getMachine(2).setDiskUsage(new DiskUsage(0, 0));
+        cluster.runFor(Duration.ofSeconds(5));
+        var override = new MetadataCommand.OverrideRange(0, 0, getNodeId(survivor), true);
+        cluster.waitFor(cluster.call(survivor, node -> node.getMetadataService().submit(override)));
+        cluster.runFor(Duration.ofSeconds(10));
+
+        boolean isAcknowledged =
+                isSuccessful(cluster, cluster.startWrite(survivor, 0, List.of(ShipmentCluster.createUpsert(0, 1, 10))));
+
+        assertThat(survivor.getMetadata().ranges().getFirst().getReplicasAfterMove())
+                .hasSize(1);
+        assertThat(isAcknowledged).as("acknowledged with one copy").isFalse();
     }
 
     private static void setSnapshotsDropped(ShipmentCluster cluster, boolean isDropped) {
