@@ -17,3 +17,6 @@ replica. This also covers builds, rebuilds and restores after the dry run. A rep
 **What remains.** The mark is held in memory. If the node restarts before the rebuild ends, the copy continues from its drifted rows, until a `repair` corrects both stores.
 `rebuildsNoSegmentFromADriftedBaseReplicaAfterItsRestart` is expected to fail. The stored restore marker would make the restart replace the replica, which a dry run
 must not cause, so this needs a new state record. That was not attempted.
+
+An independent model tester (views) then showed that drift in the base store alone and any later restart suffice: a view created afterwards had 200 of 400 rows
+on that node, and the status listed no problem. `BuildAfterDryRunTest.copiesNoDriftAfterARestart` is expected to fail.

@@ -14,6 +14,7 @@ import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.buffer.RocksStores;
+import io.rangeview.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,9 +33,7 @@ final class RetainedSnapshotMemoryTest {
     @Test
     void snapshotsOfOneWriteBufferDoNotEachCopyIt(@TempDir Path directory) {
         Simulator simulator = new Simulator(1);
-        SimulatedProcess process = new SimulatedProcess(
-                new SimulatedNetwork(simulator), SimulatedNetwork.getAddress(0), new SimulatedDisk(simulator), 1);
-        RetainedSnapshots retainedSnapshots = new RetainedSnapshots(process.getShard(0));
+        RetainedSnapshots retainedSnapshots = createRetainedSnapshots(simulator);
         try (RocksStores stores = RocksStores.open(directory, 256 << 20)) {
             Store store = stores.getViewStore();
             writeRows(store, ROW_COUNT);
@@ -80,6 +79,41 @@ final class RetainedSnapshotMemoryTest {
             snapshots.getFirst().close();
             assertThat(snapshots.get(2).tryRetainRanges(ranges)).isTrue();
         }
+    }
+
+    @Test
+    @ExpectedFailure(message = "[lost snapshots]")
+    void retainsTheSnapshotsOfFiveReadsOf64BucketsAcrossFlushes(@TempDir Path directory) {
+        Simulator simulator = new Simulator(1);
+        RetainedSnapshots retainedSnapshots = createRetainedSnapshots(simulator);
+        try (RocksStores stores = RocksStores.open(directory, 256 << 20)) {
+            Store store = stores.getViewStore();
+            writeRows(store, 1);
+            KeyRange keys = KeyRange.ofPrefix(new byte[] {0});
+            List<SnapshotId> ids = Stream.generate(
+                            () -> new ViewSnapshot(store.openSnapshot(), keys, (_, _, _, _) -> null))
+                    .limit(5 * 64)
+                    .map(snapshot -> retainedSnapshots.retainSnapshot(0, snapshot))
+                    .toList();
+            assertThat(ids).doesNotContainNull();
+
+            store.flush();
+            writeRows(store, 1);
+            store.flush();
+            simulator.runFor(Duration.ofSeconds(1));
+
+            assertThat(ids.stream()
+                            .filter(id -> retainedSnapshots.renewSnapshot(id) == null)
+                            .count())
+                    .as("lost snapshots")
+                    .isZero();
+        }
+    }
+
+    private static RetainedSnapshots createRetainedSnapshots(Simulator simulator) {
+        SimulatedProcess process = new SimulatedProcess(
+                new SimulatedNetwork(simulator), SimulatedNetwork.getAddress(0), new SimulatedDisk(simulator), 1);
+        return new RetainedSnapshots(process.getShard(0));
     }
 
     private static void writeRows(Store store, int rowCount) {

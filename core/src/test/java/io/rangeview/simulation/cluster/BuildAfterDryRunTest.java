@@ -1,0 +1,114 @@
+package io.rangeview.simulation.cluster;
+
+import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobSpecification;
+import io.rangeview.repair.DriftInjector;
+import io.rangeview.repair.DriftKind;
+import io.rangeview.schema.Table;
+import io.rangeview.simulation.SimulatedDisk;
+import io.rangeview.simulation.model.Shipments;
+import io.rangeview.testing.ExpectedFailure;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Views that are created after a dry run has reported a drifted base replica. */
+final class BuildAfterDryRunTest {
+    private static final int ROW_COUNT = 20;
+    private static final Duration BUILD_TIMEOUT = Duration.ofSeconds(40);
+    private static final Table INTACT_TABLE = Shipments.createTable(3);
+    private static final Table NEW_VIEW = Shipments.createDriverView(4);
+
+    @Test
+    @ExpectedFailure(message = "[rows of the new view]")
+    void copiesNoDriftAfterARestart() {
+        ShipmentCluster cluster = new ShipmentCluster(1, 3, 1);
+        Machine drifted = cluster.getMachine(2);
+        cluster.createView(DRIVER_VIEW);
+        long jobId = injectAndDetectDrift(cluster, List.of(drifted));
+        cluster.waitUntil(
+                "the dry run has ended",
+                () -> drifted.getMetadata().findJob(jobId).state().isTerminal());
+
+        drifted.crash();
+        drifted.start();
+        cluster.runFor(Duration.ofSeconds(15));
+        cluster.createView(NEW_VIEW);
+        cluster.runFor(BUILD_TIMEOUT);
+
+        assertThat(cluster.listStoredRows(cluster.getMachine(0), NEW_VIEW)).hasSize(ROW_COUNT);
+        assertThat(cluster.listStoredRows(drifted, NEW_VIEW).size())
+                .as("rows of the new view")
+                .isEqualTo(ROW_COUNT);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[the view of the intact table is readable]")
+    void buildsFromATableCreatedAfterTheDryRun() {
+        ShipmentCluster cluster = new ShipmentCluster(1, 3, 1);
+        cluster.createView(DRIVER_VIEW);
+        injectAndDetectDrift(cluster, cluster.getMachines());
+
+        assertBuildFromIntactTable(cluster);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[the view of the intact table is readable]")
+    void buildsFromAnIntactTableCreatedBeforeTheDryRun() {
+        ShipmentCluster cluster = new ShipmentCluster(1, 3, 1);
+        Machine machine = cluster.getMachine(0);
+        cluster.createView(DRIVER_VIEW);
+        cluster.waitFor(cluster.call(
+                machine, node -> node.getDatabase().changeSchema(schema -> schema.withTable(INTACT_TABLE))));
+        injectAndDetectDrift(cluster, cluster.getMachines());
+
+        assertBuildFromIntactTable(cluster);
+    }
+
+    private static void assertBuildFromIntactTable(ShipmentCluster cluster) {
+        Machine machine = cluster.getMachine(0);
+        Table view = NEW_VIEW.withView(NEW_VIEW.view().withBaseTableId(INTACT_TABLE.id()));
+        cluster.waitFor(cluster.call(
+                machine,
+                node -> node.getDatabase().changeSchema(schema -> schema.withTables(List.of(INTACT_TABLE, view)))));
+        cluster.runFor(BUILD_TIMEOUT);
+
+        assertThat(ClusterFixtures.isSuccessful(cluster, cluster.startRead(machine, view, 0, false)))
+                .as("the view of the intact table is readable")
+                .isTrue();
+    }
+
+    private static long injectAndDetectDrift(ShipmentCluster cluster, List<Machine> driftedMachines) {
+        Machine machine = cluster.getMachine(0);
+        cluster.writeRows(machine, ROW_COUNT, 1, 10);
+        cluster.assertConvergence(ROW_COUNT);
+        for (Machine drifted : driftedMachines) {
+            SimulatedDisk disk = drifted.getDisk();
+            DriftInjector.injectDrift(
+                    disk.getBaseStore(),
+                    disk.getViewStore(),
+                    machine.getMetadata(),
+                    Shipments.TABLE,
+                    DriftKind.MISSING,
+                    ROW_COUNT / 2);
+            disk.getBaseStore().flush();
+        }
+
+        var command = new MetadataCommand.StartJob(new JobSpecification(JobKind.REPAIR, DRIVER_VIEW.id(), 0, 0, true));
+        long jobId = cluster.waitFor(
+                        cluster.call(machine, node -> node.getMetadataService().submit(command)))
+                .jobId();
+        cluster.waitUntil(
+                "the dry run has reported drift",
+                () -> !machine.getMetadata()
+                        .findJob(jobId)
+                        .getTotals()
+                        .driftedBaseRanges()
+                        .isEmpty());
+        return jobId;
+    }
+}
