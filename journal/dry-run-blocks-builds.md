@@ -5,4 +5,9 @@ drift in one table, which was then dropped. After `TRUNCATE` of another table, t
 
 **Cause.** The drift mark covered all tables of the replica, including later ones. `TRUNCATE` creates a table and builds its views.
 
-**Open.** `BuildAfterDryRunTest.buildsFromATableCreatedAfterTheDryRun` and `buildsFromAnIntactTableCreatedBeforeTheDryRun` are expected to fail.
+**Fix.** The mark lists the tables of the scanned snapshot, so it does not cover a table that is created or truncated later. It has no cost.
+
+**Test.** `BuildAfterDryRunTest.buildsFromATableCreatedAfterTheDryRun`.
+
+**What remains.** The scan stops at the first drift, so the mark still covers intact tables that existed then.
+`buildsFromAnIntactTableCreatedBeforeTheDryRun` is expected to fail. With drift in all three simulated replicas, the dry run reported it but had not ended after two minutes.

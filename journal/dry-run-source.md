@@ -12,7 +12,7 @@ replica. This also covers builds, rebuilds and restores after the dry run. A rep
 
 **Test.** `PeerCopyTest.rebuildsNoSegmentFromABaseReplicaThatTheDryRunFoundDrifted`.
 
-**Cost.** If a dry run has found every reachable replica of a range drifted, as on one node, builds and rebuilds from that range wait for a `repair`, for all tables.
+**Cost.** If a dry run has found every reachable replica of a range drifted, as on one node, builds and rebuilds from that range wait for a `repair`, for all tables that existed at the scan.
 
 **What remains.** The mark is held in memory. If the node restarts before the rebuild ends, the copy continues from its drifted rows, until a `repair` corrects both stores.
 `rebuildsNoSegmentFromADriftedBaseReplicaAfterItsRestart` is expected to fail. The stored restore marker would make the restart replace the replica, which a dry run

@@ -167,7 +167,9 @@ final class BaseScrub {
     }
 
     private void finishScan(RangeState state, @Nullable String driftCause, Consumer<Outcome> callback) {
-        replica.setMarkedAsDrifted(driftCause != null);
+        // The scan stops at the first drift, so any table of its snapshot may have drifted.
+        replica.setSuspectTableIds(
+                driftCause == null ? List.of() : state.getSchema().listBaseTableIds());
         if (driftCause != null) {
             if (!isDryRun) {
                 replica.reportDrift(driftCause);

@@ -62,7 +62,7 @@ public final class BaseReplica {
     private ChangeLogExtent changeLogExtent;
     private PendingWork.Summary pendingWork;
     private DamagedTables damagedTables = DamagedTables.NONE;
-    private boolean isMarkedAsDrifted;
+    private List<Integer> suspectTableIds = List.of();
     private long skippedIndex;
     private boolean hasSkippedCleanup;
     private volatile long failedIndex;
@@ -184,13 +184,13 @@ public final class BaseReplica {
         return verifier;
     }
 
-    /** Records the result of the latest scrub. A dry run leaves a drifted replica serving, but no view is copied from it. */
-    public void setMarkedAsDrifted(boolean isDrifted) {
-        isMarkedAsDrifted = isDrifted;
+    /** Records the result of the latest scrub. A dry run leaves a drifted replica serving, but no view is copied from {@code tableIds}. */
+    public void setSuspectTableIds(List<Integer> tableIds) {
+        suspectTableIds = tableIds;
     }
 
-    public boolean isMarkedAsDrifted() {
-        return isMarkedAsDrifted;
+    public boolean isMarkedAsDrifted(int tableId) {
+        return suspectTableIds.contains(tableId);
     }
 
     /** Stops serving because the stored rows are wrong, and starts to replace them from another replica. */

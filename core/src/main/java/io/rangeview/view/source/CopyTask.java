@@ -27,6 +27,7 @@ final class CopyTask {
     private final FeedControl control;
     private final Runnable idleListener;
     private final BaseReplica replica;
+    private final int tableId;
     private final KeyRange tableKeys;
     private final List<OutgoingFeed> feeds = new ArrayList<>();
     private boolean isBusy;
@@ -42,6 +43,7 @@ final class CopyTask {
         this.control = control;
         this.idleListener = idleListener;
         this.replica = replica;
+        this.tableId = tableId;
         this.tableKeys = replica.getKeyspace().getRowKeys(tableId);
     }
 
@@ -103,7 +105,7 @@ final class CopyTask {
             CopyReader.@Nullable ChunkEnd end) {
         for (int index = 0; index < activeFeeds.size(); index++) {
             OutgoingFeed feed = activeFeeds.get(index);
-            if (end == null || replica.isMarkedAsDrifted() || replica.isDropped(feed.getViewId())) {
+            if (end == null || replica.isMarkedAsDrifted(tableId) || replica.isDropped(feed.getViewId())) {
                 control.rejectFeed(feed, RejectionCause.UNAVAILABLE);
             } else if (feed.getStage() == OutgoingFeed.Stage.COPYING) {
                 sendChunk(feed, destinations.get(index), end);

@@ -47,7 +47,6 @@ final class BuildAfterDryRunTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[the view of the intact table is readable]")
     void buildsFromATableCreatedAfterTheDryRun() {
         ShipmentCluster cluster = new ShipmentCluster(1, 3, 1);
         cluster.createView(DRIVER_VIEW);
