@@ -10,4 +10,4 @@ drift in one table, which was then dropped. After `TRUNCATE` of another table, t
 **Test.** `BuildAfterDryRunTest.buildsFromATableCreatedAfterTheDryRun`.
 
 **What remains.** The scan stops at the first drift, so the mark still covers intact tables that existed then.
-`buildsFromAnIntactTableCreatedBeforeTheDryRun` is expected to fail. With drift in all three simulated replicas, the dry run reported it but had not ended after two minutes.
+`buildsFromAnIntactTableCreatedBeforeTheDryRun` is expected to fail. With drift in all three simulated replicas, the dry run reported it and failed after two minutes (`endsADryRunThatFindsEveryReplicaDrifted`).

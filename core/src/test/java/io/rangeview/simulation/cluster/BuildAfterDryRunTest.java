@@ -68,6 +68,20 @@ final class BuildAfterDryRunTest {
         assertBuildFromIntactTable(cluster);
     }
 
+    @Test
+    @ExpectedFailure(message = "has no majority of matching replicas")
+    void endsADryRunThatFindsEveryReplicaDrifted() {
+        ShipmentCluster cluster = new ShipmentCluster(1, 3, 1);
+        cluster.createView(DRIVER_VIEW);
+        long jobId = injectAndDetectDrift(cluster, cluster.getMachines());
+
+        cluster.runFor(Duration.ofMinutes(3));
+
+        assertThat(cluster.getMachine(0).getMetadata().findJob(jobId).state().isTerminal())
+                .as("the dry run has ended")
+                .isTrue();
+    }
+
     private static void assertBuildFromIntactTable(ShipmentCluster cluster) {
         Machine machine = cluster.getMachine(0);
         Table view = NEW_VIEW.withView(NEW_VIEW.view().withBaseTableId(INTACT_TABLE.id()));
