@@ -4,10 +4,13 @@ import io.rangeview.admin.ClientCredentials;
 import io.rangeview.cli.console.FailureMessages;
 import io.rangeview.cli.local.LocalCluster;
 import io.rangeview.cli.local.LocalNode;
+import io.rangeview.cli.transfer.InputText;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.server.directory.ClusterDirectory;
 import io.rangeview.server.security.TrustedAuthorities;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -110,13 +113,21 @@ public class LoginArguments {
     }
 
     final String readPassword() throws IOException {
-        String password = passwordFile == null
-                ? System.getenv(PASSWORD_VARIABLE)
-                : Files.readString(passwordFile).lines().findFirst().orElse("");
+        String password = passwordFile == null ? System.getenv(PASSWORD_VARIABLE) : readFirstLine(passwordFile);
         if (password == null || password.isEmpty()) {
             throw createUsageError("--username needs a password in --password-file or " + PASSWORD_VARIABLE);
         }
         return password;
+    }
+
+    private static String readFirstLine(Path file) throws IOException {
+        try (BufferedReader reader = InputText.openReader(Files.newInputStream(file), StandardCharsets.UTF_8)) {
+            String line = Objects.requireNonNullElse(reader.readLine(), "");
+            if (InputText.hasInvalidBytes(line)) {
+                throw new CommandException("the password file " + file + " is not valid UTF-8");
+            }
+            return line;
+        }
     }
 
     final ParameterException createUsageError(String message) {

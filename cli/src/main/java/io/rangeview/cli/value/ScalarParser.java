@@ -19,9 +19,9 @@ import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.TINY
 import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.UUID;
 import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.VARINT;
 
-import com.datastax.oss.driver.api.core.data.CqlDuration;
 import com.datastax.oss.driver.api.core.type.DataType;
-import io.rangeview.schema.DurationValue;
+import io.rangeview.query.term.DurationLiterals;
+import io.rangeview.schema.InvalidValueException;
 import io.rangeview.schema.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -56,7 +56,7 @@ final class ScalarParser {
     byte[] parseScalar(String text, DataType type) {
         try {
             return ValueTypes.isText(type) ? encodeText(text) : encodeValue(ValueTypes.stripSpaces(text), type);
-        } catch (IllegalArgumentException | DateTimeException failure) {
+        } catch (IllegalArgumentException | DateTimeException | InvalidValueException failure) {
             throw createFailure(text, type, String.valueOf(failure.getMessage()));
         } catch (ArithmeticException _) {
             throw createFailure(text, type, "it is out of range");
@@ -89,7 +89,7 @@ final class ScalarParser {
             case DATE ->
                 Values.encodeInt(Math.toIntExact(temporals.parseDate(text).toEpochDay()) ^ Integer.MIN_VALUE);
             case TIME -> Values.encodeBigint(temporals.parseTime(text).toNanoOfDay());
-            case DURATION -> encodeDuration(CqlDuration.from(text));
+            case DURATION -> DurationLiterals.parseDuration(text).encodeValue();
             default -> throw new IllegalArgumentException("the type is not supported");
         };
     }
@@ -176,9 +176,5 @@ final class ScalarParser {
             return new byte[] {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, -1, -1, address[0], address[1], address[2], address[3]};
         }
         return address;
-    }
-
-    private static byte[] encodeDuration(CqlDuration duration) {
-        return new DurationValue(duration.getMonths(), duration.getDays(), duration.getNanoseconds()).encodeValue();
     }
 }

@@ -21,7 +21,6 @@ import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.UUID
 import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.VARCHAR;
 import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.VARINT;
 
-import com.datastax.oss.driver.api.core.data.CqlDuration;
 import com.datastax.oss.driver.api.core.type.ContainerType;
 import com.datastax.oss.driver.api.core.type.DataType;
 import com.datastax.oss.driver.api.core.type.DataTypes;
@@ -33,6 +32,7 @@ import com.datastax.oss.driver.api.core.type.UserDefinedType;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.util.NetUtil;
+import io.rangeview.query.term.DurationLiterals;
 import io.rangeview.schema.DurationValue;
 import io.rangeview.schema.Values;
 import java.io.IOException;
@@ -194,14 +194,8 @@ public final class ValueFormatter {
                 LocalDate.ofEpochDay((int) Values.decodeInteger(value) ^ Integer.MIN_VALUE)
                         .toString();
             case TIME -> DateTimeFormatter.ISO_LOCAL_TIME.format(LocalTime.ofNanoOfDay(Values.decodeInteger(value)));
-            case DURATION -> formatDuration(DurationValue.decodeValue(value));
+            case DURATION -> DurationLiterals.formatDuration(DurationValue.decodeValue(value));
             default -> throw new IllegalArgumentException("the type " + type.asCql(false, true) + " is not supported");
         };
-    }
-
-    private static String formatDuration(DurationValue duration) {
-        String text = CqlDuration.newInstance(duration.months(), duration.days(), duration.nanos())
-                .toString();
-        return text.isEmpty() ? "0s" : text;
     }
 }

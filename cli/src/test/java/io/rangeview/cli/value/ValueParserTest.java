@@ -13,6 +13,7 @@ import com.datastax.oss.driver.api.core.type.codec.registry.CodecRegistry;
 import com.datastax.oss.driver.internal.core.metadata.schema.parsing.DataTypeCqlNameParser;
 import com.datastax.oss.driver.internal.core.type.UserDefinedTypeBuilder;
 import io.rangeview.cli.value.Notation.DateOrder;
+import io.rangeview.schema.DurationValue;
 import io.rangeview.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
@@ -283,6 +284,16 @@ class ValueParserTest {
     void readsARegionWhoseNameStartsLikeAm() {
         assertThat(convertText(parser, "2030-05-06 17:08:09 America/New_York", DataTypes.TIMESTAMP))
                 .isEqualTo("2030-05-06T21:08:09Z");
+    }
+
+    @Test
+    void restoresTheMinimumDuration() {
+        byte[] value = new DurationValue(Integer.MIN_VALUE, Integer.MIN_VALUE, Long.MIN_VALUE).encodeValue();
+
+        String text = formatter.formatText(value, DataTypes.DURATION);
+
+        assertThat(text).isEqualTo("-178956970y8mo2147483648d2562047h47m16s854ms775us808ns");
+        assertThat(parser.parseText(text, DataTypes.DURATION)).isEqualTo(value);
     }
 
     private String convertText(ValueParser valueParser, String text, DataType type) {

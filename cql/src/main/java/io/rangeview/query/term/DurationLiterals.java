@@ -8,7 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Parses and formats durations such as {@code 1h30m} and {@code P1DT12H}. Invalid text throws a {@link RuntimeException}. */
-final class DurationLiterals {
+public final class DurationLiterals {
     /** One capturing group for each of {@link #UNITS}. */
     private static final Pattern UNIT_FORMAT = Pattern.compile("(?=\\d)(?:(\\d+)y)?(?:(\\d+)mo)?(?:(\\d+)w)?"
             + "(?:(\\d+)d)?(?:(\\d+)h)?(?:(\\d+)m)?(?:(\\d+)s)?(?:(\\d+)ms)?(?:(\\d+)[uµ]s)?(?:(\\d+)ns)?");
@@ -37,7 +37,7 @@ final class DurationLiterals {
 
     private DurationLiterals() {}
 
-    static DurationValue parseDuration(String text) {
+    public static DurationValue parseDuration(String text) {
         int sign = text.startsWith("-") ? -1 : 1;
         String magnitude = text.substring(sign < 0 ? 1 : 0).toLowerCase(Locale.ROOT);
         Pattern isoFormat = magnitude.contains(":") ? ALTERNATIVE_ISO_FORMAT : ISO_FORMAT;
@@ -60,7 +60,7 @@ final class DurationLiterals {
     }
 
     /** Uses every unit but weeks. */
-    static String formatDuration(DurationValue duration) {
+    public static String formatDuration(DurationValue duration) {
         long months = duration.months();
         long nanos = duration.nanos();
         StringBuilder text = new StringBuilder(months < 0 || duration.days() < 0 || nanos < 0 ? "-" : "");

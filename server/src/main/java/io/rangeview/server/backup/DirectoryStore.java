@@ -49,12 +49,21 @@ final class DirectoryStore implements FileStore {
         try (DirectoryStream<Path> paths = Files.newDirectoryStream(
                 resolveName(location, directory), path -> !path.toString().endsWith(TEMPORARY_SUFFIX))) {
             for (Path path : paths) {
-                sizesByName.put(directory + "/" + path.getFileName(), Files.size(path));
+                sizesByName.put(directory + "/" + path.getFileName(), getFileSize(path));
             }
         } catch (NoSuchFileException _) {
             return Map.of();
         }
         return sizesByName;
+    }
+
+    /** Returns 0, which no backup file has, for a dangling link or a file that was deleted since it was listed. */
+    private static long getFileSize(Path path) throws IOException {
+        try {
+            return Files.size(path);
+        } catch (NoSuchFileException _) {
+            return 0;
+        }
     }
 
     /** Names come from manifests, which anybody who can write to the location may have made. */

@@ -157,7 +157,9 @@ public final class CredentialFiles {
     }
 
     private String readPassword() throws IOException {
-        String password = new String(Files.readAllBytes(getSecretFile(PASSWORD_FILE)), UTF_8).strip();
+        String password = new String(Files.readAllBytes(getSecretFile(PASSWORD_FILE)), UTF_8)
+                .replaceFirst("^\ufeff", "")
+                .strip();
         if (password.length() < MIN_PASSWORD_LENGTH) {
             throw new ConfigurationException(
                     directory.resolve(PASSWORD_FILE) + " must hold at least " + MIN_PASSWORD_LENGTH + " characters");

@@ -23,4 +23,16 @@ final class DirectoryStoreTest {
 
         assertThat(location.resolve("data").toFile().list()).containsExactly("checkpoint");
     }
+
+    @Test
+    void danglingLinkHidesNoFile() throws IOException {
+        var store = new DirectoryStore();
+        assertThat(store.listFiles(location.toString(), "backups")).isEmpty();
+        store.writeFile(location.toString(), "backups/1.manifest", new byte[10]);
+        Files.createSymbolicLink(location.resolve("backups/2.manifest"), location.resolve("unmounted"));
+
+        assertThat(store.listFiles(location.toString(), "backups"))
+                .containsOnlyKeys("backups/1.manifest", "backups/2.manifest")
+                .containsEntry("backups/1.manifest", 10L);
+    }
 }

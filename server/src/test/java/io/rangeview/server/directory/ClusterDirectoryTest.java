@@ -60,6 +60,14 @@ class ClusterDirectoryTest {
     }
 
     @Test
+    void ignoresTheByteOrderMarkOfThePasswordFile() throws IOException {
+        ClusterDirectory cluster = initializeCluster("cluster");
+        Files.writeString(root.resolve("cluster/admin-password"), "\ufeffa-password-of-an-operator\r\n");
+
+        assertThat(cluster.readClientCredentials().password()).isEqualTo("a-password-of-an-operator");
+    }
+
+    @Test
     void keepsThePasswordOutOfStringForms() {
         ClusterDirectory cluster = initializeCluster("cluster");
         String text = cluster.readClientCredentials() + " "
