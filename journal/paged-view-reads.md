@@ -48,7 +48,7 @@ In a run of the history checker under faults, 5,605 paged reads had no violation
 - The previous snapshot is also unusable if a later page meets a value that expired between its proof and its opening, or a moved row whose
   referenced value is in no base snapshot.
 - For 10 minutes after a shard has met such an expiry, its paged reads of that view first request a proof of the current second, which avoids the error. Other reads [wait for it briefly](paging-unproven-expiry.md).
-- A row that returns to its partition after over 10 s, or after its delete was evicted, can be on two pages. So can one that changes its partition.
+- A row that changes its partition can be on two pages. So could [one that returned](paging-returning-row.md).
 - Each live row of such a view costs a hash lookup, and a possible move the decoding of its record.
 - A shard holds [thousands of further snapshots](paging-snapshot-eviction.md), and evicts first those that no page has needed. Those never move to disk.
 - A paging state grows by 17 bytes, and 33 for each bucket. States of version 2 continue unchecked.

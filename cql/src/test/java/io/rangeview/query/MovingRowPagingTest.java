@@ -97,6 +97,24 @@ final class MovingRowPagingTest {
     }
 
     @Test
+    void groupsOfWholePartitionsNeedNoSnapshotOfAnEarlierPage() {
+        String query = "SELECT depot, count(*) FROM by_eta GROUP BY depot";
+        for (int id = 0; id < ROW_COUNT; id++) {
+            fixture.executeQuery("UPDATE loads SET depot = %d WHERE id = %d".formatted(id % 4, id));
+        }
+        List<List<Object>> expectedRows = fixture.selectRows(query);
+
+        readPage(query);
+        for (int id = 0; id < ROW_COUNT; id++) {
+            fixture.executeQuery("UPDATE loads SET eta = -1 WHERE id = " + id);
+        }
+        expireSnapshots();
+        readPage(query);
+
+        assertThat(rows).isEqualTo(expectedRows);
+    }
+
+    @Test
     void failedPageCanBeRepeated() {
         String query = QUERIES.getFirst();
         readPage(query);

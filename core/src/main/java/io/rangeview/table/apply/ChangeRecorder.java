@@ -151,7 +151,7 @@ final class ChangeRecorder {
                 if (newViewRow != null && (oldViewRow == null || !Arrays.equals(oldViewRow.key(), newViewRow.key()))) {
                     partition.countInsertedViewKey(newViewRow.key());
                 }
-                recordViewChange(view.getView().id(), oldViewRow, newViewRow, editor, segmentChanges);
+                recordViewChange(view, oldViewRow, newViewRow, editor.getKey(), editor, segmentChanges);
                 keyLimiter.limitKeys(view, segmentChanges);
             }
         }
@@ -178,11 +178,13 @@ final class ChangeRecorder {
 
     /** Covers the five cases: no view row, inserted, deleted, updated in place, and moved to another key. */
     private void recordViewChange(
-            int viewId,
+            ViewFunction view,
             @Nullable ViewRow oldRow,
             @Nullable ViewRow newRow,
+            byte[] baseKey,
             ValueLoader loader,
             List<SegmentChange> changes) {
+        int viewId = view.getView().id();
         if (oldRow != null && newRow != null && Arrays.equals(oldRow.key(), newRow.key())) {
             if (!Arrays.equals(oldRow.record(), newRow.record())) {
                 Supplier<RowMutation> update = () ->
@@ -198,11 +200,13 @@ final class ChangeRecorder {
         }
         if (oldRow != null) {
             Supplier<RowMutation> delete =
-                    () -> RowMutation.createDelete(oldRow.key(), LargeCells.listColumnIds(oldRow.cells()));
+                    () -> RowMutation.createDelete(oldRow.key(), LargeCells.listColumnIds(oldRow.cells()))
+                            .withBaseKeyHash(view.hashBaseKey(baseKey));
             changes.add(recordDelta(viewId, SegmentChange.Kind.DELETE, oldRow.key(), delete, -oldRow.computeHash()));
         }
         if (newRow != null) {
-            Supplier<RowMutation> insert = () -> RowMutation.createPut(newRow, List.of(), loader);
+            Supplier<RowMutation> insert =
+                    () -> RowMutation.createPut(newRow, List.of(), loader).withBaseKeyHash(view.hashBaseKey(baseKey));
             changes.add(recordDelta(viewId, SegmentChange.Kind.INSERT, newRow.key(), insert, newRow.computeHash()));
         }
     }

@@ -16,15 +16,27 @@ import org.jspecify.annotations.Nullable;
  * @param record the new record, or null to delete the row
  * @param largeValues the large cells to store
  * @param removedLargeColumnIds the large cells to delete
+ * @param baseKeyHash identifies the base row of a live insert or delete in a view whose rows can move within their partition, and is
+ *     {@link #NO_HASH} otherwise. Only feeds encode it
  */
 public record RowMutation(
-        byte[] key, byte @Nullable [] record, List<LargeValue> largeValues, List<Integer> removedLargeColumnIds)
+        byte[] key,
+        byte @Nullable [] record,
+        List<LargeValue> largeValues,
+        List<Integer> removedLargeColumnIds,
+        long baseKeyHash)
         implements Encodable {
+    public static final long NO_HASH = 0;
 
     /** Nearly all mutations have two empty lists. Sharing one saves two cache misses on each thread that handles them. */
     public RowMutation {
         largeValues = largeValues.isEmpty() ? List.of() : largeValues;
         removedLargeColumnIds = removedLargeColumnIds.isEmpty() ? List.of() : removedLargeColumnIds;
+    }
+
+    public RowMutation(
+            byte[] key, byte @Nullable [] record, List<LargeValue> largeValues, List<Integer> removedLargeColumnIds) {
+        this(key, record, largeValues, removedLargeColumnIds, NO_HASH);
     }
 
     /** The value of one large cell. */
@@ -73,6 +85,10 @@ public record RowMutation(
         return createReplacement(row.key(), row.record(), oldLargeColumnIds, row.cells(), loader);
     }
 
+    public RowMutation withBaseKeyHash(long hash) {
+        return hash == baseKeyHash ? this : new RowMutation(key, record, largeValues, removedLargeColumnIds, hash);
+    }
+
     public void addTo(WriteSet writes) {
         if (record == null) {
             writes.delete(Family.ROWS, key);
@@ -119,6 +135,15 @@ public record RowMutation(
                 reader.readNullableBytes(),
                 reader.readList(LargeValue::readFrom),
                 reader.readList(ByteReader::readVarInt));
+    }
+
+    public void writeToFeed(ByteWriter writer) {
+        writeTo(writer);
+        writer.writeVarLong(baseKeyHash);
+    }
+
+    public static RowMutation readFromFeed(ByteReader reader) {
+        return readFrom(reader).withBaseKeyHash(reader.readVarLong());
     }
 
     private static boolean hasSameLargeValue(List<Cell> oldCells, Cell cell) {

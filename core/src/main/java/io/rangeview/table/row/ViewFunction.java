@@ -44,6 +44,7 @@ public final class ViewFunction {
     private final BitSet baseKeyColumnIds = new BitSet();
     private final ViewFilter filter;
     private final boolean needsKeySuffix;
+    private final boolean hasMutableClustering;
     private final @Nullable ViewBuckets buckets;
 
     public ViewFunction(Table baseTable, Table view) {
@@ -55,6 +56,7 @@ public final class ViewFunction {
         baseTable.getPrimaryKey().forEach(column -> baseKeyColumnIds.set(column.id()));
         this.filter = new ViewFilter(baseTable, view, keyColumnIds);
         this.needsKeySuffix = needsKeySuffix(baseTable, view);
+        this.hasMutableClustering = hasMutableClustering(baseTable, view);
     }
 
     /** Returns whether each key of {@code view} ends with the partition prefix of its base row. */
@@ -72,6 +74,11 @@ public final class ViewFunction {
         return view.clusteringKey().stream()
                 .anyMatch(column ->
                         !requireNonNull(baseTable.findColumn(column.id())).isPrimaryKey());
+    }
+
+    /** Returns the {@link RowMutation#baseKeyHash} for an insert or delete of the base row at {@code baseKey}. */
+    public long hashBaseKey(byte[] baseKey) {
+        return hasMutableClustering ? (Hashes.hashBytes(baseKey) >>> 1) | 1 : RowMutation.NO_HASH;
     }
 
     public Table getView() {

@@ -3,6 +3,7 @@ package io.rangeview.view.gate;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * One shard's segments of one view, as readers see them. Nobody changes the collections after construction.
@@ -23,12 +24,28 @@ public record GateState(BitSet heldRanges, GateStatus common, Map<Integer, GateS
 
     /** Returns whether a view range is ready in {@code earlier} and not in this state. */
     public boolean closesAnyRangeOf(GateState earlier) {
-        if (common.isReady() && exceptions.isEmpty() && heldRanges.equals(earlier.heldRanges)) {
+        if (isFullyReady(earlier.heldRanges)) {
             return false;
         }
         return earlier.heldRanges.stream()
                 .anyMatch(range ->
                         earlier.getStatus(range).isReady() && !getStatus(range).isReady());
+    }
+
+    /** Returns the view ranges whose build starts or whose replica is removed between {@code earlier} and this state. */
+    IntStream findDiscardedRanges(GateState earlier) {
+        return isFullyReady(earlier.heldRanges)
+                ? IntStream.empty()
+                : IntStream.concat(
+                                earlier.heldRanges.stream(),
+                                heldRanges.stream().filter(range -> !earlier.heldRanges.get(range)))
+                        .filter(range -> !getStatus(range).isComplete()
+                                && getStatus(range).condition()
+                                        != earlier.getStatus(range).condition());
+    }
+
+    private boolean isFullyReady(BitSet ranges) {
+        return common.isReady() && exceptions.isEmpty() && heldRanges.equals(ranges);
     }
 
     /** Returns a state that lets a read pass only if both this one and {@code other} do. */

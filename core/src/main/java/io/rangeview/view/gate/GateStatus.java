@@ -32,6 +32,10 @@ public record GateStatus(
         return condition == Condition.READY;
     }
 
+    boolean isComplete() {
+        return condition.compareTo(Condition.CATCHING_UP) <= 0;
+    }
+
     public GateStatus combine(GateStatus other) {
         if (!isReady() || !other.isReady()) {
             GateStatus worse = condition.compareTo(other.condition) >= 0 ? this : other;

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The recent moves of view rows within their partitions on one node. It can prove that no row has crossed a page boundary since
@@ -32,6 +33,13 @@ public final class MoveHistory {
     private final Long2LongHashMap unknownMoveMicrosBySlot = new Long2LongHashMap(Long.MIN_VALUE);
 
     private final Map<Integer, Long2LongHashMap> startMicrosByViewAndRange = new HashMap<>();
+
+    /** By a hash of the partition, the latest times of a departure, of an arrival, and of the departure of a row that has returned. */
+    private final Long2LongHashMap departureMicrosBySlot = new Long2LongHashMap(Long.MIN_VALUE);
+
+    private final Long2LongHashMap arrivalMicrosBySlot = new Long2LongHashMap(Long.MIN_VALUE);
+    private final Long2LongHashMap returnedDepartureMicrosBySlot = new Long2LongHashMap(Long.MIN_VALUE);
+    private @Nullable DepartedRows departedRows;
     private long byteCount;
     private long maxClockOffsetMicros = Long.MIN_VALUE;
 
@@ -39,6 +47,10 @@ public final class MoveHistory {
 
         static PartitionId fromKey(byte[] key) {
             return new PartitionId(RowKeys.getTableId(key), RowKeys.getToken(key));
+        }
+
+        long hashRow(long baseKeyHash) {
+            return Hashes.combine(Hashes.combine(viewId, token), baseKeyHash);
         }
 
         int getSlot() {
@@ -114,6 +126,33 @@ public final class MoveHistory {
         recordUnknownMove(PartitionId.fromKey(key), nowMicros);
     }
 
+    /** Records that a row left its partition from {@code key}, and that no {@link #recordMove} will report its return. */
+    public synchronized void recordDeparture(byte[] key, long baseKeyHash, long timeMicros) {
+        PartitionId partition = PartitionId.fromKey(key);
+        if (departedRows == null) {
+            departedRows = new DepartedRows();
+        }
+        departedRows.addDeparture(partition.hashRow(baseKeyHash), key, timeMicros);
+        advanceTime(departureMicrosBySlot, partition, timeMicros);
+    }
+
+    /**
+     * Records that a row has entered its partition at {@code key}.
+     *
+     * @param unrecordedMicros the latest time at which it may have left without a {@link #recordDeparture}, or {@link Long#MIN_VALUE}
+     */
+    public synchronized void recordArrival(byte[] key, long baseKeyHash, long unrecordedMicros, long nowMicros) {
+        PartitionId partition = PartitionId.fromKey(key);
+        advanceTime(arrivalMicrosBySlot, partition, nowMicros);
+        advanceTime(returnedDepartureMicrosBySlot, partition, unrecordedMicros);
+        if (departedRows != null) {
+            long departureMicros = Math.min(
+                    departureMicrosBySlot.get(partition.getSlot()),
+                    departedRows.findDepartureMicros(partition.hashRow(baseKeyHash), key));
+            advanceTime(returnedDepartureMicrosBySlot, partition, departureMicros);
+        }
+    }
+
     /** Keeps the highest offset of {@code clock}, so that a backward step of the cluster time makes no move look earlier. */
     synchronized void recordClockOffset(ClusterClock clock) {
         if (clock.isSynchronized()) {
@@ -134,6 +173,19 @@ public final class MoveHistory {
     /** As {@link #mayHaveCrossed}, for any boundary in the partition of {@code key}. */
     synchronized boolean mayHaveMoved(int viewRange, byte[] key, long sinceClusterMicros, ClusterClock clock) {
         return mayHaveMatchingMove(viewRange, key, sinceClusterMicros, clock, _ -> true);
+    }
+
+    /**
+     * Returns whether a row may have left the partition of {@code key} since {@code originClusterMicros}, and have returned since
+     * {@code sinceClusterMicros} without a recorded move. The result is valid only if {@link #mayHaveCrossed} has returned false for the latter.
+     */
+    synchronized boolean mayHaveReturned(int viewRange, byte[] key, long sinceClusterMicros, long originClusterMicros) {
+        PartitionId partition = PartitionId.fromKey(key);
+        Long2LongHashMap startMicrosByRange = startMicrosByViewAndRange.get(partition.viewId());
+        long startMicros = startMicrosByRange == null ? Long.MAX_VALUE : startMicrosByRange.get(viewRange);
+        long departureMicros = Math.max(startMicros, returnedDepartureMicrosBySlot.get(partition.getSlot()));
+        return arrivalMicrosBySlot.get(partition.getSlot()) >= sinceClusterMicros - maxClockOffsetMicros
+                && departureMicros >= originClusterMicros - maxClockOffsetMicros;
     }
 
     private boolean mayHaveMatchingMove(
@@ -165,7 +217,13 @@ public final class MoveHistory {
     }
 
     private void recordUnknownMove(PartitionId partition, long timeMicros) {
+        advanceTime(unknownMoveMicrosBySlot, partition, timeMicros);
+    }
+
+    private static void advanceTime(Long2LongHashMap microsBySlot, PartitionId partition, long timeMicros) {
         int slot = partition.getSlot();
-        unknownMoveMicrosBySlot.put(slot, Math.max(timeMicros, unknownMoveMicrosBySlot.get(slot)));
+        if (timeMicros > microsBySlot.get(slot)) {
+            microsBySlot.put(slot, timeMicros);
+        }
     }
 }

@@ -27,9 +27,15 @@ record PageBoundary(ShardRuntime runtime, ViewGate gate, ReadRequest request, in
     boolean mayHaveBeenCrossed() {
         byte[] boundaryKey =
                 request.isReversed() ? request.keys().end() : request.keys().start();
-        long sinceMicros = getPreviousId().provenMicros() - (isPreviousSnapshotLocal() ? 0 : CLOCK_MARGIN_MICROS);
+        long sinceMicros = getPreviousId().provenMicros() - getClockMarginMicros();
+        MoveHistory history = gate.getMoveHistory();
+        return history.mayHaveCrossed(viewRange, boundaryKey, sinceMicros, runtime.clusterClock())
+                || history.mayHaveReturned(viewRange, boundaryKey, sinceMicros, getOriginMicros());
+    }
 
-        return gate.getMoveHistory().mayHaveCrossed(viewRange, boundaryKey, sinceMicros, runtime.clusterClock());
+    /** Returns the {@link SnapshotId#originMicros} of a new snapshot in which this page starts. */
+    long getOriginMicros() {
+        return getPreviousId().originMicros() - getClockMarginMicros();
     }
 
     /** Returns whether this replica may lack a move that the previous snapshot had, and so needs new proofs. */
@@ -42,12 +48,17 @@ record PageBoundary(ShardRuntime runtime, ViewGate gate, ReadRequest request, in
                         || provenMicros - CLOCK_MARGIN_MICROS < getPreviousId().openMicros());
     }
 
-    /** A view range that is being built again may have been incomplete when {@code snapshot} was opened. */
+    /** A view range that has been or is being built again may have been incomplete when {@code snapshot} was opened. */
     boolean allowsPreviousSnapshot(ViewSnapshot snapshot, GateStatus status, long maxAgeNanos) {
         ProbeStamp proof = snapshot.getProof();
         return proof != null
-                && status.condition().compareTo(GateStatus.Condition.CATCHING_UP) <= 0
+                && !gate.hasBuildStartedSince(request.tableId(), viewRange, snapshot.getCloseCount())
+                && status.isComplete()
                 && ProofAge.computeNanos(runtime, proof, request) < maxAgeNanos;
+    }
+
+    private long getClockMarginMicros() {
+        return isPreviousSnapshotLocal() ? 0 : CLOCK_MARGIN_MICROS;
     }
 
     private boolean isPreviousSnapshotLocal() {

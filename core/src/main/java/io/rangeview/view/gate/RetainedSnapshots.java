@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +25,7 @@ final class RetainedSnapshots {
     static final int MAX_PAGING_SNAPSHOT_COUNT = 16_384;
 
     private static final int MIN_PAGING_SNAPSHOTS_PER_SHARD = 2048;
+    private static final int MAX_SUPERSEDED_COUNT = 1024;
 
     static final long MAX_PAGING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
@@ -41,6 +43,9 @@ final class RetainedSnapshots {
 
     /** The other snapshots that paging states name, least recently used first. */
     private final SequencedSet<SnapshotId> requiredPagingIds = new LinkedHashSet<>();
+
+    /** Those whose next page has been answered, oldest first. Only a repeated request for that page can need them. */
+    private final SequencedSet<SnapshotId> supersededIds = new LinkedHashSet<>();
 
     private boolean isSweepScheduled;
 
@@ -75,6 +80,14 @@ final class RetainedSnapshots {
         return id;
     }
 
+    /** Replaces the id that {@link #retainSnapshot} has just returned by one with {@code originMicros}. */
+    SnapshotId setOrigin(SnapshotId id, long originMicros) {
+        RetainedSnapshot retained = Objects.requireNonNull(snapshotsById.remove(id));
+        SnapshotId newId = id.withOriginMicros(originMicros);
+        snapshotsById.put(newId, new RetainedSnapshot(newId, retained.snapshot, retained.lastUseNanos));
+        return newId;
+    }
+
     /** Restarts the idle timeout of a snapshot and returns it, or null if it is not retained. */
     @Nullable
     ViewSnapshot renewSnapshot(SnapshotId id) {
@@ -99,6 +112,7 @@ final class RetainedSnapshots {
         retained.idleTimeoutNanos = Math.clamp(idleTimeoutNanos, IDLE_TIMEOUT_NANOS, MAX_PAGING_TIMEOUT_NANOS);
         moveTestsBySpeculativeId.remove(id);
         movedPagingIds.remove(id);
+        supersededIds.remove(id);
         boolean wasRequired = requiredPagingIds.remove(id);
         int maxCount = Math.max(MIN_PAGING_SNAPSHOTS_PER_SHARD, MAX_PAGING_SNAPSHOT_COUNT / runtime.shardCount());
         if (countPagingSnapshots() == maxCount) {
@@ -111,11 +125,28 @@ final class RetainedSnapshots {
         }
     }
 
+    /** A snapshot that a paging state names stays until its timeout, as the first to be evicted, because a driver may send that state again. */
+    void releaseOrSupersede(SnapshotId id) {
+        boolean isNamed = moveTestsBySpeculativeId.remove(id) != null
+                || movedPagingIds.remove(id)
+                || requiredPagingIds.remove(id)
+                || supersededIds.remove(id);
+        if (!isNamed || Objects.requireNonNull(snapshotsById.get(id)).isNarrowed) {
+            releaseSnapshot(id);
+            return;
+        }
+        supersededIds.add(id);
+        if (supersededIds.size() > MAX_SUPERSEDED_COUNT) {
+            releaseSnapshot(supersededIds.getFirst());
+        }
+    }
+
     void releaseSnapshot(SnapshotId id) {
         RetainedSnapshot retained = snapshotsById.remove(id);
         if (retained != null) {
             moveTestsBySpeculativeId.remove(id);
             movedPagingIds.remove(id);
+            supersededIds.remove(id);
             requiredPagingIds.remove(id);
             runOnWorker(retained.snapshot::close);
         }
@@ -123,6 +154,9 @@ final class RetainedSnapshots {
 
     /** Partitions with moves get half of {@code maxCount}, so that a new snapshot of another one can wait for its first move. */
     private SnapshotId chooseEvictedId(int maxCount) {
+        if (!supersededIds.isEmpty()) {
+            return supersededIds.getFirst();
+        }
         while (!moveTestsBySpeculativeId.isEmpty() && movedPagingIds.size() <= maxCount / 2) {
             Map.Entry<SnapshotId, BooleanSupplier> oldest = moveTestsBySpeculativeId.pollFirstEntry();
             if (!oldest.getValue().getAsBoolean()) {
@@ -154,6 +188,10 @@ final class RetainedSnapshots {
 
     /** The disk space is reserved for the snapshots that some client is known to need. */
     private void narrowSnapshot(RetainedSnapshot retained) {
+        if (supersededIds.contains(retained.id)) {
+            releaseSnapshot(retained.id);
+            return;
+        }
         retained.isNarrowed = true;
         boolean maySpill = !moveTestsBySpeculativeId.containsKey(retained.id) && !movedPagingIds.contains(retained.id);
         runtime.foregroundWorkers().submit(() -> retained.snapshot.narrowToRange(maySpill), isOpen -> {
@@ -164,7 +202,10 @@ final class RetainedSnapshots {
     }
 
     private int countPagingSnapshots() {
-        return moveTestsBySpeculativeId.size() + movedPagingIds.size() + requiredPagingIds.size();
+        return moveTestsBySpeculativeId.size()
+                + movedPagingIds.size()
+                + requiredPagingIds.size()
+                + supersededIds.size();
     }
 
     /** Without a cluster time, the id has the widest bounds. */

@@ -26,6 +26,10 @@ public final class ViewGate {
     private final Map<Integer, AtomicReferenceArray<GateState>> statesByViewId = new ConcurrentHashMap<>();
     private final Map<Integer, ViewGenerations> generationsByViewId = new ConcurrentHashMap<>();
     private final AtomicLong closeCount = new AtomicLong();
+
+    /** By view and view range, the close count with which its latest build or removal started. */
+    private final Map<Integer, Map<Integer, Long>> buildCloseCountsByViewId = new ConcurrentHashMap<>();
+
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final MoveHistory moveHistory = new MoveHistory();
 
@@ -50,10 +54,24 @@ public final class ViewGate {
     /** Closes what {@code nextState} closes, and opens nothing. Call it before the store write that leads to that state. */
     public void prepareState(int viewId, int shardIndex, GateState nextState) {
         GateState state = getState(viewId, shardIndex);
-        if (nextState.closesAnyRangeOf(state)) {
+        boolean closesRange = nextState.closesAnyRangeOf(state);
+        int[] discardedRanges = nextState.findDiscardedRanges(state).toArray();
+        if (closesRange) {
             setState(viewId, shardIndex, state.intersect(nextState));
-            closeCount.incrementAndGet();
+        } else if (discardedRanges.length == 0) {
+            return;
         }
+        long newCloseCount = closeCount.incrementAndGet();
+        for (int range : discardedRanges) {
+            buildCloseCountsByViewId
+                    .computeIfAbsent(viewId, _ -> new ConcurrentHashMap<>())
+                    .merge(range, newCloseCount, Math::max);
+        }
+    }
+
+    /** Returns whether this node has given up any segment of the view range since {@link #getCloseCount} returned {@code oldCloseCount}. */
+    boolean hasBuildStartedSince(int viewId, int viewRange, long oldCloseCount) {
+        return buildCloseCountsByViewId.getOrDefault(viewId, Map.of()).getOrDefault(viewRange, 0L) > oldCloseCount;
     }
 
     public MoveHistory getMoveHistory() {
@@ -121,6 +139,7 @@ public final class ViewGate {
                             shardState != null && !shardState.heldRanges().isEmpty());
             if (!isHeld) {
                 moveHistory.removeView(viewId);
+                buildCloseCountsByViewId.remove(viewId);
             }
             return isHeld ? states : null;
         });

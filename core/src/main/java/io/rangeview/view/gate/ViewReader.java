@@ -187,7 +187,7 @@ public final class ViewReader {
     }
 
     public void releaseSnapshot(SnapshotId snapshotId) {
-        retainedSnapshots.releaseSnapshot(snapshotId);
+        retainedSnapshots.releaseOrSupersede(snapshotId);
     }
 
     /**
@@ -280,13 +280,22 @@ public final class ViewReader {
                 isRecentProofRequired,
                 deadlineNanos,
                 reply -> {
-                    if (reply instanceof Reply.Success success && boundary.mayHaveBeenCrossed()) {
-                        requireNonNull(success.result()).snapshotIds().forEach(this::releaseSnapshot);
-                        continuePreviousPage(boundary, read);
+                    if (reply instanceof Reply.Success success) {
+                        finishPageStart(boundary, read, requireNonNull(success.result()));
                     } else {
                         callback.accept(reply);
                     }
                 });
+    }
+
+    private void finishPageStart(PageBoundary boundary, GatedRead read, ReadResult result) {
+        if (boundary.mayHaveBeenCrossed()) {
+            result.snapshotIds().forEach(this::releaseSnapshot);
+            continuePreviousPage(boundary, read);
+            return;
+        }
+        SnapshotId id = retainedSnapshots.setOrigin(result.snapshotIds().getFirst(), boundary.getOriginMicros());
+        read.callback().accept(new Reply.Success(result.withSnapshotIds(List.of(id))));
     }
 
     private void continuePreviousPage(PageBoundary boundary, GatedRead read) {
@@ -478,7 +487,8 @@ public final class ViewReader {
                                 snapshot,
                                 getRetainedKeys(read),
                                 createPageReader(generations, request),
-                                status.oldestProof());
+                                status.oldestProof(),
+                                closeCount);
                     }
                     return new ReadOutcome(new Reply.Success(result), retainedSnapshot);
                 }

@@ -22,6 +22,7 @@ public final class ViewSnapshot {
     private final PageReader reader;
     private final KeyRange keys;
     private final @Nullable ProbeStamp proof;
+    private final long closeCount;
     private boolean isNarrowed;
     private boolean isClosed;
 
@@ -34,12 +35,17 @@ public final class ViewSnapshot {
 
     /** Takes over {@code snapshot}. {@code keys} include those of all later reads. */
     public ViewSnapshot(StoreSnapshot snapshot, KeyRange keys, PageReader reader) {
-        this(snapshot, keys, reader, null);
+        this(snapshot, keys, reader, null, 0);
     }
 
-    /** @param proof the oldest proof of the view range when the snapshot was opened */
-    ViewSnapshot(StoreSnapshot snapshot, KeyRange keys, PageReader reader, @Nullable ProbeStamp proof) {
+    /**
+     * @param proof the oldest proof of the view range when the snapshot was opened
+     * @param closeCount the {@link ViewGate#getCloseCount} at that time
+     */
+    ViewSnapshot(
+            StoreSnapshot snapshot, KeyRange keys, PageReader reader, @Nullable ProbeStamp proof, long closeCount) {
         this.proof = proof;
+        this.closeCount = closeCount;
         this.snapshot = snapshot;
         this.reader = reader;
         this.keys = keys;
@@ -62,6 +68,10 @@ public final class ViewSnapshot {
     @Nullable
     ProbeStamp getProof() {
         return proof;
+    }
+
+    long getCloseCount() {
+        return closeCount;
     }
 
     /** Never blocks. It must not be called once {@link #narrowToRange} may have started. */

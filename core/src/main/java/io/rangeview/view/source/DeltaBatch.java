@@ -16,7 +16,7 @@ record DeltaBatch(FeedPosition end, List<ViewDelta> deltas) implements Encodable
         writer.writeVarLong(deltas.size());
         for (ViewDelta delta : deltas) {
             writer.writeVarLong(delta.index()).writeVarLong(delta.viewId()).writeVarLong(delta.viewRange());
-            delta.mutation().writeTo(writer);
+            delta.mutation().writeToFeed(writer);
         }
     }
 
@@ -26,6 +26,6 @@ record DeltaBatch(FeedPosition end, List<ViewDelta> deltas) implements Encodable
 
     private static ViewDelta readDelta(ByteReader reader) {
         return new ViewDelta(
-                reader.readVarLong(), reader.readVarInt(), reader.readVarInt(), RowMutation.readFrom(reader));
+                reader.readVarLong(), reader.readVarInt(), reader.readVarInt(), RowMutation.readFromFeed(reader));
     }
 }

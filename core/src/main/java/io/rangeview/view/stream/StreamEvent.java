@@ -54,7 +54,7 @@ public sealed interface StreamEvent extends Encodable {
                     .writeVarLong(feedNumber)
                     .writeEnum(kind)
                     .writeVarLong(fromCursor));
-            writer.writeList(mutations, RowMutation::writeTo);
+            writer.writeList(mutations, RowMutation::writeToFeed);
         }
     }
 
@@ -143,7 +143,7 @@ public sealed interface StreamEvent extends Encodable {
                         reader.readEnum(Frame.KINDS),
                         reader.readVarLong(),
                         FeedPosition.readFrom(reader),
-                        reader.readList(RowMutation::readFrom));
+                        reader.readList(RowMutation::readFromFeed));
             case QUEUED_TAG -> new Queued(reader.readVarInt());
             case START_TAG -> new Start(reader.readVarInt(), FeedPosition.readFrom(reader));
             case LIVE_TAG -> new Live(reader.readVarInt());

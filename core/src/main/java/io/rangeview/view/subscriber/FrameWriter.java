@@ -31,7 +31,7 @@ final class FrameWriter {
         this.store = store;
         this.writer = writer;
         this.checkpointer = checkpointer;
-        this.moveDetector = new MoveDetector(environment, moveHistory, new RecentDeletes());
+        this.moveDetector = new MoveDetector(environment, moveHistory, new RecentDeletes(moveHistory));
     }
 
     /** Writes a live frame that {@link SegmentGroup#canApply} allows, and that has waited {@code queuedNanos} at its source. */
@@ -56,7 +56,7 @@ final class FrameWriter {
         group.skipTo(frame.position());
         int rowCount = frame.mutations().size();
         if (frame.kind() == FrameKind.CATCH_UP) {
-            moveDetector.recordCatchUpRows(frame.mutations());
+            moveDetector.recordCatchUpRows(group.getFeed(), frame.mutations());
             counters.add(Counters.Counter.CATCH_UP_ROWS, rowCount);
             writer.runAfterWrite(acknowledgement);
             return;

@@ -43,6 +43,7 @@ public final class IncomingFeed {
     private long rebuildNumber;
     private long copiedRowCount;
     private long removedHighWaterMark;
+    private long lastCatchUpMicros = Long.MIN_VALUE;
     private boolean isRecordOutdated;
 
     IncomingFeed(int viewId, int baseRange, RangeLayout layout) {
@@ -78,6 +79,14 @@ public final class IncomingFeed {
 
     public int getBaseRange() {
         return baseRange;
+    }
+
+    long getLastCatchUpMicros() {
+        return lastCatchUpMicros;
+    }
+
+    void setLastCatchUpMicros(long timeMicros) {
+        lastCatchUpMicros = timeMicros;
     }
 
     public int getEpoch() {

@@ -3,10 +3,13 @@ package io.rangeview.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
+import io.rangeview.request.SnapshotId;
 import io.rangeview.request.SnapshotRetention;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
@@ -15,12 +18,14 @@ import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The second page of a view partition with the ids 0 to 5, ordered by {@code version}, after a first page of three rows. */
 final class PageBoundaryTest {
@@ -77,8 +82,110 @@ final class PageBoundaryTest {
         assertThat(readSecondPage(SnapshotRetention.PAGE_START)).containsExactly(3, 4, 5);
     }
 
+    @ParameterizedTest(name = "key expires: {0}")
+    @ValueSource(booleans = {false, true})
+    void returningRowIsNotRepeatedAfterAnUpdateOfItsBasePartition(boolean doesKeyExpire) {
+        maxStalenessMillis = Duration.ofSeconds(30).toMillis();
+        cluster.waitFor(cluster.startWrite(coordinator, 0, List.of(createUpsert(1, 0, 5, doesKeyExpire ? 13 : 0))));
+        readFirstPage(1, false, SnapshotRetention.PAGE_END);
+        if (!doesKeyExpire) {
+            cluster.waitFor(cluster.startWrite(coordinator, 0, List.of(createUpsert(1, 1, 5, 0))));
+        }
+        cluster.waitUntil(
+                "the row has left",
+                () -> cluster.listStoredRows(coordinator, view).stream()
+                                .filter(row -> row.values().get(Shipments.DRIVER) == 0)
+                                .count()
+                        == 6);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        writeRow(0, 0, 0, 1000);
+        cluster.waitFor(cluster.startWrite(coordinator, 0, List.of(createUpsert(1, 0, 100, 0))));
+
+        assertThat(readSecondPage(SnapshotRetention.PAGE_START)).containsExactly(2, 3, 4, 5);
+    }
+
     @Test
-    @ExpectedFailure(message = "[ids of the second page]")
+    void returningRowIsNotRepeatedAfterItLeftInACatchUp() {
+        readFirstPage(1, false, SnapshotRetention.PAGE_END);
+        List<RowOperation> moves = new ArrayList<>(List.of(createUpsert(0, 1, 0, 0)));
+        for (int stop = 1; stop <= 17; stop++) {
+            cluster.waitFor(
+                    cluster.startWrite(coordinator, 0, List.of(ShipmentCluster.createUpsert(stop, 2, 1 << 20))));
+            moves.add(createUpsert(stop, 1, 0, 0));
+        }
+
+        cluster.waitFor(cluster.startWrite(coordinator, 0, moves));
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.getCounter(coordinator, Counter.CATCH_UP_ROWS)).isPositive();
+        ReadResult otherPage = readRows(request.withSnapshots(SnapshotRetention.ALWAYS, List.of()));
+        writeRow(0, 0, 100);
+
+        // A replica that needed no catch-up can have served a page in between.
+        SnapshotId laterId = otherPage.snapshotIds().getFirst();
+        firstPage = firstPage.withSnapshotIds(List.of(
+                laterId.withOriginMicros(firstPage.snapshotIds().getFirst().originMicros())));
+        assertExpired(SnapshotRetention.PAGE_START);
+    }
+
+    @ParameterizedTest(name = "first replica lost: {0}")
+    @ValueSource(booleans = {false, true})
+    void rowThatReturnsMinutesAndPagesLaterIsNotRepeated(boolean isReplicaLost) {
+        readFirstPage(1, false, SnapshotRetention.PAGE_END);
+        writeRow(0, 1, 0);
+        if (isReplicaLost) {
+            crashCoordinator();
+        }
+        cluster.runFor(Duration.ofMinutes(2));
+        firstPage = readRows(request.withKeys(firstPage.remainingKeys())
+                .withRowLimit(1)
+                .withSnapshots(SnapshotRetention.PAGE_START, firstPage.snapshotIds()));
+
+        writeRow(0, 0, 100);
+
+        assertThat(readSecondPage(SnapshotRetention.PAGE_START)).containsExactly(4, 5);
+    }
+
+    @Test
+    void lateArrivalsThatRepeatNoRowAreNoCrossing() {
+        readFirstPage(1, false, SnapshotRetention.PAGE_END);
+        writeRow(0, 1, 0);
+        writeRow(4, 1, 40);
+        for (int driver = 0; driver < 2; driver++) {
+            writeStops(100, driver, 3000);
+        }
+        cluster.runFor(Duration.ofMinutes(2));
+
+        writeStops(101, 0, 3000);
+        writeRow(4, 0, 40);
+        writeRow(6, 0, 100);
+
+        assertThat(readSecondPage(SnapshotRetention.PAGE_START)).containsExactly(3, 4, 5, 6);
+    }
+
+    @Test
+    void repeatedRequestForAPageSucceedsAfterACrossing() {
+        readFirstPage(1, false, SnapshotRetention.PAGE_END);
+        readSecondPage(SnapshotRetention.PAGE_START);
+        coordinator.callNode(node -> node.getDatabase().releaseSnapshots(firstPage.snapshotIds()));
+
+        writeRow(0, 0, 100);
+
+        assertThat(readSecondPage(SnapshotRetention.PAGE_START)).containsExactly(3, 4, 5);
+    }
+
+    @Test
+    void snapshotFromBeforeARebuildIsNotContinued() {
+        maxStalenessMillis = Duration.ofHours(1).toMillis();
+        readFirstPage(1, false, SnapshotRetention.PAGE_END);
+
+        cluster.runJob(JobKind.REBUILD, view.id());
+        cluster.waitUntilHealthy();
+
+        assertExpired(SnapshotRetention.PAGE_START);
+    }
+
+    @Test
     void rowThatReturnsAfterItsDeleteWasEvictedIsNotRepeated() {
         maxStalenessMillis = Duration.ofSeconds(30).toMillis();
         readFirstPage(1, false, SnapshotRetention.PAGE_END);
@@ -163,15 +270,24 @@ final class PageBoundaryTest {
         writeRow(id, driver, version, 0);
     }
 
-    private void writeRow(int id, int driver, int version, int ttlSeconds) {
-        List<RowOperation.Assignment> assignments = List.of(
-                new RowOperation.Assignment(Shipments.DRIVER, Values.encodeInt(driver)),
-                new RowOperation.Assignment(Shipments.VERSION, Values.encodeInt(version)));
+    private void writeStops(int id, int driver, int stopCount) {
         cluster.waitFor(cluster.startWrite(
                 coordinator,
                 id,
-                List.of(new RowOperation.Upsert(
-                        List.of(Values.encodeInt(0)), true, assignments, List.of(), ttlSeconds))));
+                IntStream.range(0, stopCount)
+                        .mapToObj(stop -> createUpsert(stop, driver, -1, 0))
+                        .toList()));
+    }
+
+    private void writeRow(int id, int driver, int version, int ttlSeconds) {
+        cluster.waitFor(cluster.startWrite(coordinator, id, List.of(createUpsert(0, driver, version, ttlSeconds))));
+    }
+
+    private static RowOperation createUpsert(int stop, int driver, int version, int ttlSeconds) {
+        List<RowOperation.Assignment> assignments = List.of(
+                new RowOperation.Assignment(Shipments.DRIVER, Values.encodeInt(driver)),
+                new RowOperation.Assignment(Shipments.VERSION, Values.encodeInt(version)));
+        return new RowOperation.Upsert(List.of(Values.encodeInt(stop)), true, assignments, List.of(), ttlSeconds);
     }
 
     private ReadResult readRows(ReadRequest read) {

@@ -68,6 +68,45 @@ final class MoveHistoryTest implements Clock {
         assertThat(mayHaveCrossed(20, 50)).isTrue();
     }
 
+    @ParameterizedTest(name = "{0} later departures")
+    @ValueSource(ints = {0, 100_000, 1_000_000})
+    void reportsAReturnAfterAnyNumberOfDepartures(int departureCount) {
+        history.recordDeparture(createKey(0, 10), 1, 200);
+        recordDepartures(1, departureCount);
+
+        history.recordArrival(createKey(0, 30), 1, Long.MIN_VALUE, 500);
+
+        assertThat(history.mayHaveReturned(0, createKey(0, 20), 500, 200)).isTrue();
+        assertThat(history.mayHaveReturned(0, createKey(0, 20), 501, 200)).isFalse();
+        assertThat(history.mayHaveReturned(0, createKey(0, 20), 500, 201)).isFalse();
+    }
+
+    @Test
+    void reportsNoReturnAmongManyDeparturesAndArrivalsOfDistinctRows() {
+        recordDepartures(0, 100_000);
+
+        for (int index = 0; index < 100_000; index++) {
+            history.recordArrival(createKey(0, 30), 1_000_000 + index, Long.MIN_VALUE, 500);
+        }
+
+        assertThat(history.mayHaveReturned(0, createKey(0, 20), 200, 200)).isFalse();
+    }
+
+    @Test
+    void anyArrivalMayBeAReturnForAReadThatPrecedesTheHistory() {
+        assertThat(history.mayHaveReturned(0, createKey(0, 20), 200, 5)).isFalse();
+
+        history.recordArrival(createKey(0, 30), 1, Long.MIN_VALUE, 500);
+
+        assertThat(history.mayHaveReturned(0, createKey(0, 20), 200, 5)).isTrue();
+    }
+
+    private void recordDepartures(long token, int departureCount) {
+        for (int index = 0; index < departureCount; index++) {
+            history.recordDeparture(createKey(token, 10), 2 + index, 300);
+        }
+    }
+
     private boolean mayHaveCrossed(int boundary, long sinceMicros) {
         return history.mayHaveCrossed(0, createKey(0, boundary), sinceMicros, clock);
     }

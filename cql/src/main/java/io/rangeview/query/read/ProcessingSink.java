@@ -44,12 +44,13 @@ final class ProcessingSink implements RowSink {
         List<byte @Nullable []> lastRow = null;
         long oldSkippedRowCount = processor.getSkippedRowCount();
         for (int index = 0; index < result.rowCount(); index++) {
+            List<byte @Nullable []> previousRow = lastRow;
             lastRow = select.layout.readRow(reader);
             if (!processor.addRow(lastRow)) {
                 if (processor.isInFinishedPartition(lastRow)) {
                     return skipPartition(false, lastRow);
                 }
-                KeyRange rowKeys = processor.getKeyLayout().getRowKeys(lastRow);
+                KeyRange rowKeys = getResumeKeys(previousRow, lastRow);
                 return new Progress(false, select.order.isReversed() ? rowKeys.end() : rowKeys.start());
             }
         }
@@ -63,6 +64,14 @@ final class ProcessingSink implements RowSink {
             return new Progress(shouldContinue, null);
         }
         return skipPartition(shouldContinue, lastRow);
+    }
+
+    /** Where rows move, a page ends before a partition of which it has no row, because a boundary within it could be crossed. */
+    private KeyRange getResumeKeys(@Nullable List<byte @Nullable []> previousRow, List<byte @Nullable []> row) {
+        RowKeyLayout keyLayout = processor.getKeyLayout();
+        KeyRange partitionKeys = keyLayout.getPartitionKeys(row);
+        boolean isFirstRow = previousRow == null || !partitionKeys.equals(keyLayout.getPartitionKeys(previousRow));
+        return select.hasMutableClustering && isFirstRow ? partitionKeys : keyLayout.getRowKeys(row);
     }
 
     private Progress skipPartition(boolean shouldContinue, List<byte @Nullable []> row) {
