@@ -44,8 +44,7 @@ ranks above the evicted batches.
 A range keeps 4,096 rows of unfinished parts, and 2,048 evicted rows that conflict with them. Beyond that, a late part wins. Refusing further checks
 instead would fail large concurrent batches that conflict with nothing.
 
-By reasoning, not seen: if a client's own batches overlap in time and have different partitions, or overlap its plain writes, its order can contradict the ranks. The client's
-order then wins in the partitions where both meet.
+A client's order can [contradict the ranks](raised-rank-mixes-batches.md). By reasoning, so can its plain writes; its order then wins in the partitions where both meet.
 
 ## Tests
 

@@ -9,11 +9,13 @@ Tombstones were compared without refusals, and without them another writer alway
 
 ## Fix
 
-From entry format 4, such a delete keeps them, as its later steps keep newer rows.
+From entry format 4, such a delete keeps them, as its later steps keep newer rows. The first version missed a delete in a logged batch or with `IN`,
+which its age never refuses.
 
 ## Test
 
-`OvertakenWriteTest.oldRangeDeleteKeepsANewerTombstoneOfAnotherWriterSinceFormat4`. It was not run on real nodes.
+`OvertakenWriteTest.oldRangeDeleteKeepsANewerTombstoneOfAnotherWriterSinceFormat4` and `oldRangeDeleteOfSeveralPartitionsKeepsANewerTombstoneOfAnotherWriter`.
+It was not run on real nodes.
 
 ## Cost
 

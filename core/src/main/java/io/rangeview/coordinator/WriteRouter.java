@@ -122,13 +122,19 @@ final class WriteRouter implements PartSender {
     private record CheckedPart(
             PartitionWrite part, @Nullable ReadResult result) {}
 
+    /** @throws RequestException if no rank satisfies all checks */
     private static @Nullable BatchRank raiseRank(@Nullable BatchRank initialRank, Queue<CheckedPart> checkedParts) {
-        return initialRank == null
-                ? null
-                : checkedParts.stream()
-                        .map(checked -> initialRank.addCheckResult(checked.result()))
-                        .max(BatchRank.ORDER)
-                        .orElseThrow();
+        if (initialRank == null) {
+            return null;
+        }
+        BatchRank rank = checkedParts.stream()
+                .map(checked -> initialRank.addCheckResult(checked.result()))
+                .max(BatchRank.ORDER)
+                .orElseThrow();
+        if (checkedParts.stream().anyMatch(checked -> rank.exceedsCheckResult(checked.result()))) {
+            throw rank.createRefusal();
+        }
+        return rank;
     }
 
     private CompletableFuture<Void> logBatch(PartitionWrite firstWrite, LoggedBatch batch) {

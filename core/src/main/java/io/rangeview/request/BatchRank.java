@@ -42,9 +42,24 @@ public record BatchRank(long position, long timestampMicros, long batchId, int l
         return raised.isAbove(other) ? raised : raiseTo(other.position + 1);
     }
 
-    /** Returns the result of a check that requires this rank. */
-    public ReadResult toCheckResult() {
-        return new ReadResult(0, new ByteWriter().writeLong(position).toByteArray(), null, List.of());
+    /** Returns the result of a check that requires at least this rank, and at most {@code maxPosition}. */
+    public ReadResult toCheckResult(long maxPosition) {
+        return new ReadResult(
+                0, new ByteWriter().writeLong(position).writeLong(maxPosition).toByteArray(), null, List.of());
+    }
+
+    /** @param checkResult as in {@link #addCheckResult} */
+    public boolean exceedsCheckResult(@Nullable ReadResult checkResult) {
+        return checkResult != null && position > new ByteReader(checkResult.rows(), Long.BYTES, Long.BYTES).readLong();
+    }
+
+    /** Returns the refusal of a batch for which no rank keeps the order of its client. */
+    public RequestException createRefusal() {
+        return new RequestException(
+                RequestException.Kind.INVALID,
+                "The write was not applied: its batch with timestamp " + timestampMicros
+                        + " was overtaken by a later batch of the same client and by a batch of another client."
+                        + " Retry to replace their values");
     }
 
     /** @param checkResult from {@link #toCheckResult}, or null if the check has not raised the rank */

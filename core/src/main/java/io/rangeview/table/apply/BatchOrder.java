@@ -27,12 +27,18 @@ record BatchOrder(RecentWrite incoming, List<RecentWrite> writes, RecentWrites r
     /** A part that is unfinished for so long probably has a logging range that is unavailable, or has lost data. */
     private static final long STALL_MICROS = TimeUnit.SECONDS.toMicros(5);
 
+    private static final long ORPHAN_MICROS = TimeUnit.SECONDS.toMicros(30);
+
     BatchOrder(RecentWrite incoming, RecentWrites recentWrites) {
         this(incoming, recentWrites.listWrites(incoming.partitionHash()), recentWrites);
     }
 
     static boolean isStalled(RecentWrite part, long nowMicros) {
         return nowMicros - part.proposalMicros() >= STALL_MICROS;
+    }
+
+    static boolean isOrphaned(RecentWrite part, long nowMicros) {
+        return nowMicros - part.proposalMicros() >= ORPHAN_MICROS;
     }
 
     static boolean isOverdue(RecentWrite part, long nowMicros) {
@@ -44,28 +50,28 @@ record BatchOrder(RecentWrite incoming, List<RecentWrite> writes, RecentWrites r
      * Returns the rank that the incoming check requires, or null if that would be above a later batch of its client.
      *
      * @param isIssuedLater whether a write is one that the check's client issued while the batch was in progress
+     * @param earliestOvertakeMicros as in {@link EvictedWrites#getEarliestOvertakeMicros}
      */
     @Nullable
-    BatchRank findRequiredRank(Predicate<RecentWrite> isIssuedLater) {
+    BatchRank findRequiredRank(Predicate<RecentWrite> isIssuedLater, long earliestOvertakeMicros) {
         List<RecentWrite> batches =
                 writes.stream().filter(this::isConflictingBatch).toList();
         List<RecentWrite> laterBatches = batches.stream().filter(isIssuedLater).toList();
+        Predicate<RecentWrite> isHigher = other -> other.hasWriterOf(incoming)
+                && other.timestampMicros() > incoming.timestampMicros()
+                && other.proposalMicros() >= earliestOvertakeMicros;
         // The part will lose to these too, although they may have been issued earlier, by another clock.
-        List<RecentWrite> higherBatches = batches.stream()
-                .filter(other -> other.hasWriterOf(incoming) && other.timestampMicros() > incoming.timestampMicros())
-                .toList();
+        List<RecentWrite> higherBatches = batches.stream().filter(isHigher).toList();
         List<RecentWrite> otherBatches =
                 batches.stream().filter(other -> !other.hasWriterOf(incoming)).toList();
-        BatchRank ownRank = raiseRank(
-                incoming.getRank(),
-                batches,
-                other -> other.hasWriterOf(incoming) && other.timestampMicros() <= incoming.timestampMicros());
+        BatchRank ownRank =
+                raiseRank(incoming.getRank(), batches, other -> other.hasWriterOf(incoming) && !isHigher.test(other));
         BatchRank appliedRank = raiseRank(ownRank, otherBatches, RecentWrite::isFinished);
         // Otherwise a deferred part could wait for ever for new batches from a slower clock.
         BatchRank deferredRank = raiseRank(appliedRank, otherBatches, other -> getStage(other) == Stage.DEFERRED);
         // An evicted batch may still be unfinished in another partition.
         BatchRank evictedRank =
-                deferredRank.raiseTo(recentWrites.getEvictedWrites().getNextBatchPosition());
+                deferredRank.raiseTo(recentWrites.getEvictedWrites().getNextBatchPosition(incoming.partitionHash()));
         for (BatchRank rank : List.of(evictedRank, deferredRank, appliedRank)) {
             if (isBelowAll(rank, higherBatches)) {
                 return rank;
@@ -76,6 +82,26 @@ record BatchOrder(RecentWrite incoming, List<RecentWrite> writes, RecentWrites r
                         && isCoveredSinceOvertake(batches, laterBatches)
                 ? ownRank
                 : null;
+    }
+
+    /**
+     * Returns the highest position to which other partitions may raise the incoming check. Beyond it, the part would lose here to an
+     * applied batch of another client, which it would beat in the partitions that its own client's later batch does not write.
+     */
+    long findMaxPosition(long earliestOvertakeMicros) {
+        return writes.stream()
+                .filter(later -> isConflictingBatch(later)
+                        && later.overtakes(incoming)
+                        && later.proposalMicros() >= earliestOvertakeMicros)
+                .filter(later -> writes.reversed().stream()
+                        .anyMatch(other -> !other.hasWriterOf(incoming)
+                                && other.isFinished()
+                                && isConflictingBatch(other)
+                                && other.getRank().isAbove(later.getRank())
+                                && other.mayConflictWith(later)))
+                .mapToLong(later -> later.getRank().position())
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** Returns whether the incoming batch will be either covered here or above all applied ones, whatever its final rank. */
@@ -118,12 +144,20 @@ record BatchOrder(RecentWrite incoming, List<RecentWrite> writes, RecentWrites r
         return null;
     }
 
-    /** @param isComplete whether the incoming part will win every cell that it names */
+    /** @param isComplete whether no finished write has overtaken the incoming part */
     List<RecentWrite> listAwaitedParts(boolean isComplete) {
-        // An evicted part is not covered, because the range could forget that before the part arrives.
-        return recentWrites.listUnfinishedParts(incoming.partitionHash()).stream()
+        List<RecentWrite> lowerParts = recentWrites.listUnfinishedParts(incoming.partitionHash()).stream()
                 .filter(other -> isConflictingBatch(other) && hasLowerRank(other))
-                .filter(other -> !isComplete
+                .toList();
+        // Another partition may have raised the rank above a later batch of the same client, to which the part still
+        // loses.
+        boolean winsAllCells = isComplete
+                && lowerParts.stream()
+                        .noneMatch(other ->
+                                other.hasWriterOf(incoming) && other.timestampMicros() > incoming.timestampMicros());
+        // An evicted part is not covered, because the range could forget that before the part arrives.
+        return lowerParts.stream()
+                .filter(other -> !winsAllCells
                         || !incoming.covers(other)
                         || recentWrites.mayHaveEvictedWritesSince(other.proposalMicros()))
                 .toList();
@@ -139,7 +173,7 @@ record BatchOrder(RecentWrite incoming, List<RecentWrite> writes, RecentWrites r
         return other.batchStep() != null && incoming.getRank().isAbove(other.getRank());
     }
 
-    private boolean isConflictingBatch(RecentWrite other) {
+    boolean isConflictingBatch(RecentWrite other) {
         return other.batchStep() != null
                 && other.getRank().batchId() != incoming.getRank().batchId()
                 && other.mayConflictWith(incoming);

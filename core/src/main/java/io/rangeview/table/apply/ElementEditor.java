@@ -144,14 +144,19 @@ final class ElementEditor {
             removeMatchingElements(order::overrides);
             return;
         }
-        if (order.beatsColumnDeletion(deletion)) {
+        boolean replacesValue = order.beatsColumnDeletion(deletion);
+        if (replacesValue) {
             long micros = Math.max(Long.MIN_VALUE + 1, tombstone.micros()) - 1;
             deletion = new Stamp(micros, tombstone.origin(), tombstone.expiresAtSeconds(), true);
         }
         removeMatchingElements(order::beats);
-        List<Element> laterElements = isList && order.isOvertaken() ? removeAppendedElements(order) : List.of();
+        List<Element> laterElements =
+                isList && replacesValue && order.isOvertaken() ? removeAppendedElements(order) : List.of();
         addElements(listNewEntries(value, order), order, valueStamp);
-        laterElements.forEach(element -> elements.put(allocateAppendedKey(), element));
+        // The highest keys leave room for the write's own appends.
+        for (int index = 0; index < laterElements.size(); index++) {
+            elements.put(Values.encodeInt(Integer.MAX_VALUE - laterElements.size() + index), laterElements.get(index));
+        }
     }
 
     /** Of the elements that survive an overtaken assignment, removes and returns those that belong after the assigned ones. */
@@ -160,20 +165,11 @@ final class ElementEditor {
         if (stored == null) {
             return List.of();
         }
-        // The list has grown in both directions from its oldest elements.
-        boolean isOldestPrepended = order.isOvertakenByPrepend(column.id());
-        long oldestMicros = Long.MAX_VALUE;
-        int startIndex = stored.getCount();
-        for (int index = 0; index < stored.getCount(); index++) {
-            long micros = order.getLogMicros(stored.getStamp(index));
-            if (!stored.isRemoved(index) && (micros < oldestMicros || (micros == oldestMicros && isOldestPrepended))) {
-                oldestMicros = micros;
-                startIndex = isOldestPrepended ? index + 1 : index;
-            }
-        }
         List<Element> removedElements = new ArrayList<>();
-        for (int index = startIndex; index < stored.getCount(); index++) {
-            if (stored.removeElement(index)) {
+        for (int index = 0; index < stored.getCount(); index++) {
+            if (!stored.isRemoved(index)
+                    && (!order.followsListElement(column.id(), stored.getStamp(index)) || !removedElements.isEmpty())) {
+                stored.removeElement(index);
                 removedElements.add(new Element(stored.getValue(index), stored.getStamp(index)));
             }
         }

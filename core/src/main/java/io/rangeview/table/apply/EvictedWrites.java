@@ -21,33 +21,37 @@ final class EvictedWrites implements Encodable {
     private static final int MAX_WRITER_COUNT = 1024;
     private static final long MAX_CORRECT_OFFSET_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
 
+    private final PartitionMaxima nextBatchPositions = new PartitionMaxima();
+    private final PartitionMaxima maxTimestamps = new PartitionMaxima();
     private Map<Long, Bounds> currentBoundsByWriter = new TreeMap<>();
     private Map<Long, Bounds> previousBoundsByWriter = new TreeMap<>();
     private long generationStartMicros;
     private long lastConditionMicros;
+    private long lastListEditMicros;
     private long lastProposalMicros;
-    private long nextBatchPosition;
-    private long maxTimestampMicros;
 
     /** @param minOffsetMicros the least proposal time minus timestamp */
-    record Bounds(long maxTimestampMicros, long minOffsetMicros) {
+    record Bounds(long maxTimestampMicros, long minOffsetMicros, long lastProposalMicros) {
         Bounds addBounds(Bounds other) {
             return new Bounds(
                     Math.max(maxTimestampMicros, other.maxTimestampMicros),
-                    Math.min(minOffsetMicros, other.minOffsetMicros));
+                    Math.min(minOffsetMicros, other.minOffsetMicros),
+                    Math.max(lastProposalMicros, other.lastProposalMicros));
         }
     }
 
     void addWrite(RecentWrite write, long nowMicros) {
-        maxTimestampMicros = Math.max(maxTimestampMicros, write.timestampMicros());
+        maxTimestamps.addTimestamp(write.partitionHash(), write.timestampMicros(), nowMicros);
         lastProposalMicros = Math.max(lastProposalMicros, write.proposalMicros());
         if (write.hasConditions()) {
             lastConditionMicros = Math.max(lastConditionMicros, write.proposalMicros());
         }
-        if (write.batchStep() != null
-                && write.isFinished()
-                && write.getRank().position() <= nowMicros + ClusterClock.TOLERANCE_MICROS) {
-            nextBatchPosition = Math.max(nextBatchPosition, write.getRank().position() + 1);
+        if (write.hasPositionedListEdit()) {
+            lastListEditMicros = Math.max(lastListEditMicros, write.proposalMicros());
+        }
+        if (write.batchStep() != null && write.isFinished()) {
+            nextBatchPositions.addTimestamp(
+                    write.partitionHash(), write.getRank().position() + 1, nowMicros);
         }
         if (Math.abs(nowMicros - generationStartMicros) >= GENERATION_MICROS
                 || currentBoundsByWriter.size() >= MAX_WRITER_COUNT) {
@@ -60,9 +64,21 @@ final class EvictedWrites implements Encodable {
             boolean isFuture = micros > write.proposalMicros() + ClusterClock.TOLERANCE_MICROS;
             currentBoundsByWriter.merge(
                     isFuture ? toFutureKey(write) : write.writerId(),
-                    new Bounds(micros, write.proposalMicros() - micros),
+                    new Bounds(micros, write.proposalMicros() - micros, write.proposalMicros()),
                     Bounds::addBounds);
         }
+    }
+
+    /**
+     * Returns the proposal time before which no write overtakes {@code late}. If its timestamp agrees with its issue time, a much older
+     * write with a higher one preceded a correction of the clock. An idle range would never evict that write.
+     */
+    static long getEarliestOvertakeMicros(RecentWrite late, IssueTime issueTime) {
+        long issueMicros = issueTime.latestMicros();
+        boolean isClockCorrect = !issueTime.isDelayed()
+                && late.timestampMicros() >= issueMicros - ClusterClock.TOLERANCE_MICROS
+                && late.timestampMicros() <= issueMicros + ClusterClock.TOLERANCE_MICROS;
+        return isClockCorrect ? issueMicros - GENERATION_MICROS : Long.MIN_VALUE;
     }
 
     /** Returns null unless an evicted write may overtake {@code late}. */
@@ -72,6 +88,7 @@ final class EvictedWrites implements Encodable {
         Bounds future = findBounds(toFutureKey(late), late.timestampMicros());
         // A timestamp from the future must not overtake the new writes of its writer after the correction of its clock.
         boolean mayPrecedeFuture = future != null
+                && future.lastProposalMicros() >= getEarliestOvertakeMicros(late, issueTime)
                 && (issueTime.isDelayed()
                         || Math.abs(late.proposalMicros() - late.timestampMicros()) > MAX_CORRECT_OFFSET_MICROS
                         || issueTime.isConcurrentWith(future.maxTimestampMicros() + future.minOffsetMicros(), 0));
@@ -83,44 +100,53 @@ final class EvictedWrites implements Encodable {
         return lastConditionMicros;
     }
 
+    /** Returns the latest proposal time of an evicted write that {@link RecentWrite#hasPositionedListEdit}, or 0. */
+    long getLastListEditMicros() {
+        return lastListEditMicros;
+    }
+
     long getLastProposalMicros() {
         return lastProposalMicros;
     }
 
-    /** Returns the highest driver timestamp of any write that was ever evicted, or 0. */
-    long getMaxTimestampMicros() {
-        return maxTimestampMicros;
+    /** Returns an upper bound of the driver timestamps of the partition's evicted writes. */
+    long getMaxTimestampMicros(long partitionHash) {
+        return maxTimestamps.getMaxMicros(partitionHash);
     }
 
-    /** Returns a position above the ranks of the evicted batches, except those of a fast clock. */
-    long getNextBatchPosition() {
-        return nextBatchPosition;
+    /** Returns a position above the ranks of the partition's evicted batches. */
+    long getNextBatchPosition(long partitionHash) {
+        return nextBatchPositions.getMaxMicros(partitionHash);
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeLong(generationStartMicros)
                 .writeLong(lastConditionMicros)
-                .writeLong(lastProposalMicros)
-                .writeLong(nextBatchPosition)
-                .writeLong(maxTimestampMicros);
+                .writeLong(lastListEditMicros)
+                .writeLong(lastProposalMicros);
+        nextBatchPositions.writeTo(writer);
+        maxTimestamps.writeTo(writer);
         for (Map<Long, Bounds> boundsByWriter : List.of(currentBoundsByWriter, previousBoundsByWriter)) {
             writer.writeVarLong(boundsByWriter.size());
             boundsByWriter.forEach((writerId, bounds) -> writer.writeLong(writerId)
                     .writeLong(bounds.maxTimestampMicros())
-                    .writeLong(bounds.minOffsetMicros()));
+                    .writeLong(bounds.minOffsetMicros())
+                    .writeLong(bounds.lastProposalMicros()));
         }
     }
 
     void readBounds(ByteReader reader) {
         generationStartMicros = reader.readLong();
         lastConditionMicros = reader.readLong();
+        lastListEditMicros = reader.readLong();
         lastProposalMicros = reader.readLong();
-        nextBatchPosition = reader.readLong();
-        maxTimestampMicros = reader.readLong();
+        nextBatchPositions.readMaxima(reader);
+        maxTimestamps.readMaxima(reader);
         for (Map<Long, Bounds> boundsByWriter : List.of(currentBoundsByWriter, previousBoundsByWriter)) {
             for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
-                boundsByWriter.put(reader.readLong(), new Bounds(reader.readLong(), reader.readLong()));
+                boundsByWriter.put(
+                        reader.readLong(), new Bounds(reader.readLong(), reader.readLong(), reader.readLong()));
             }
         }
     }

@@ -3,7 +3,8 @@ package io.rangeview.table.apply;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
-import io.rangeview.table.changelog.RowAccess;
+import io.rangeview.table.row.Stamp;
+import java.util.List;
 
 /**
  * States that the log already has writes of an incoming write's writer, to the same cells, that it does not follow.
@@ -13,7 +14,8 @@ import io.rangeview.table.changelog.RowAccess;
  * @param mayBeDuplicate whether one of them may have the same timestamp, and so be another attempt of the incoming write
  * @param hasLaterCondition whether a condition may have read the incoming write's cells since {@code micros}
  * @param isEstimate whether the overtake is uncertain, as when evicted writes may concern other rows
- * @param prependedMask the {@link RowAccess} bits of the lists whose first insertion since the overtake was a prepend
+ * @param listEdits is not encoded, because only the order of a delete is stored
+ * @param earlierPartHashes from {@link #hashPart}, for the parts since {@code micros} that precede the incoming part all the same
  */
 record Overtake(
         long micros,
@@ -21,15 +23,30 @@ record Overtake(
         boolean mayBeDuplicate,
         boolean hasLaterCondition,
         boolean isEstimate,
-        long prependedMask)
+        LaterListEdits listEdits,
+        List<Long> earlierPartHashes)
         implements Encodable {
     /** Of a write that was not overtaken. */
-    static final Overtake NONE = new Overtake(Long.MAX_VALUE, false, false, false, false, 0);
+    static final Overtake NONE =
+            new Overtake(Long.MAX_VALUE, false, false, false, false, LaterListEdits.NONE, List.of());
+
+    static long hashPart(long writerBits, long timestampMicros) {
+        return Long.reverse(writerBits) ^ timestampMicros;
+    }
+
+    /** The replacement of a multi-cell column stores its deletion one microsecond below its timestamp. */
+    boolean isOfEarlierPart(Stamp stamp) {
+        long writerBits = StampOrigin.getWriterBits(stamp.origin());
+        return earlierPartHashes.contains(hashPart(writerBits, stamp.micros()))
+                || (stamp.expiresAtSeconds() != 0
+                        && earlierPartHashes.contains(hashPart(writerBits, stamp.micros() + 1)));
+    }
 
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeLong(micros).writeBoolean(hasHigherTimestamp).writeBoolean(mayBeDuplicate);
-        writer.writeBoolean(hasLaterCondition).writeBoolean(isEstimate).writeVarLong(prependedMask);
+        writer.writeBoolean(hasLaterCondition).writeBoolean(isEstimate);
+        writer.writeList(earlierPartHashes, (hash, output) -> output.writeLong(hash));
     }
 
     static Overtake readFrom(ByteReader reader) {
@@ -39,6 +56,7 @@ record Overtake(
                 reader.readBoolean(),
                 reader.readBoolean(),
                 reader.readBoolean(),
-                reader.readVarLong());
+                LaterListEdits.NONE,
+                reader.readList(ByteReader::readLong));
     }
 }

@@ -42,6 +42,7 @@ final class OvertakeCheck {
     private final PartitionWrite write;
     private final WriteKind kind;
     private final RecentWrite incoming;
+    private final long earliestOvertakeMicros;
 
     /** The partition's writes from the first that overtakes {@link #incoming}. */
     private final List<RecentWrite> laterWrites;
@@ -70,7 +71,11 @@ final class OvertakeCheck {
                 write.batchRank() == null ? null : new BatchStep(stage, write.batchRank()));
         boolean isFormat4 = state.getEntryFormat().isAtLeast(EntryFormat.FORMAT_4)
                 && !write.timestamp().isFormat1();
-        this.laterWrites = isFormat4 ? state.getRecentWrites().listWritesSinceOvertake(incoming) : List.of();
+        this.earliestOvertakeMicros = EvictedWrites.getEarliestOvertakeMicros(
+                incoming, write.timestamp().issueTime());
+        this.laterWrites = isFormat4
+                ? state.getRecentWrites().listWritesSinceOvertake(incoming, earliestOvertakeMicros)
+                : List.of();
         this.batchOrder = write.batchRank() == null ? null : new BatchOrder(incoming, state.getRecentWrites());
         this.overtake = isFormat4 ? findOvertake() : null;
     }
@@ -96,6 +101,25 @@ final class OvertakeCheck {
                         .toList();
     }
 
+    /** Returns at most one unfinished part that probably never arrives. It would pin the partition's evicted writes. */
+    List<RecentWrite> listOrphanedParts() {
+        Collection<RecentWrite> parts = state.getRecentWrites().listUnfinishedParts(incoming.partitionHash());
+        return parts.isEmpty()
+                ? List.of()
+                : parts.stream()
+                        .filter(part -> BatchOrder.isOrphaned(part, incoming.proposalMicros()))
+                        .limit(1)
+                        .toList();
+    }
+
+    /** A stored stamp refuses a lower timestamp of its writer even if {@link EvictedWrites} reports no {@link Overtake}. */
+    boolean isBelowEvictedTimestamp() {
+        return write.timestamp().source() == WriteTimestamp.Source.DRIVER
+                && write.conditions() == null
+                && incoming.timestampMicros()
+                        < state.getRecentWrites().getEvictedWrites().getMaxTimestampMicros(incoming.partitionHash());
+    }
+
     /**
      * Returns the unfinished parts that a conditional write must wait for: its client's earlier ones, and overtaken ones. They can no
      * longer be refused, and merging them later could falsify the result of the conditions.
@@ -109,6 +133,17 @@ final class OvertakeCheck {
                 incoming.proposalMicros(), false, RowAccessCollector.collectFailure(table, conditions, false));
         return parts.stream()
                 .filter(part -> incoming.mayConflictWith(part) || reads.mayBeInvalidatedBy(part))
+                .filter(part -> isEarlierOwnPart(part) || belongsBeforeStoredWrite(part))
+                .toList();
+    }
+
+    /** Returns the parts that an index write must wait for, as conditions do, because their list assignments could not be merged with it. */
+    List<RecentWrite> listPartsBeforeListEdit() {
+        if (incoming.batchStep() != null || kind.isBatchPart() || !incoming.hasPositionedListEdit()) {
+            return List.of();
+        }
+        return state.getRecentWrites().listUnfinishedParts(incoming.partitionHash()).stream()
+                .filter(incoming::hasUnorderedEditOfListIn)
                 .filter(part -> isEarlierOwnPart(part) || belongsBeforeStoredWrite(part))
                 .toList();
     }
@@ -132,7 +167,7 @@ final class OvertakeCheck {
     /** Batches that start long after the incoming write do not count, so that they cannot starve it. */
     private boolean belongsBeforeStoredWrite(RecentWrite part) {
         return mayPrecedeIssue(part.proposalMicros() - BatchOrder.ABORT_DELAY_MICROS)
-                && state.getRecentWrites().listWritesSinceOvertake(part).stream()
+                && state.getRecentWrites().listWritesSinceOvertake(part, Long.MIN_VALUE).stream()
                         .anyMatch(later -> later.overtakes(part) && !later.covers(part));
     }
 
@@ -165,7 +200,7 @@ final class OvertakeCheck {
                         && !isIssuedLater(other)
                         && (isOld || incoming.covers(other));
             } else {
-                followsOtherWriter |= getStampMicros(other) > incoming.timestampMicros()
+                followsOtherWriter |= other.getStampMicros() > incoming.timestampMicros()
                         && (isDelayed || incoming.covers(other) || other.mayBeInvalidatedBy(incoming));
             }
         }
@@ -177,17 +212,23 @@ final class OvertakeCheck {
         }
     }
 
-    private static long getStampMicros(RecentWrite write) {
-        return write.hasConditions() || write.writerId() == 0 ? write.proposalMicros() : write.timestampMicros();
-    }
-
-    /** Returns null unless {@code record} is that of a check that raises the rank of its batch. */
+    /** Returns null unless {@code record} is that of a check that raises or limits the rank of its batch. */
     @Nullable
     ReadResult findCheckResult(@Nullable RecentWrite record) {
-        BatchStep step = record == null ? null : record.batchStep();
-        return step == null || step.rank().equals(write.batchRank())
+        if (record == null || batchOrder == null || kind != WriteKind.BATCH_CHECK) {
+            return null;
+        }
+        // The coordinator's refusal would deny that another attempt was applied.
+        long maxPosition = laterWrites.isEmpty() || mayBeDuplicate()
+                ? Long.MAX_VALUE
+                : batchOrder.findMaxPosition(earliestOvertakeMicros);
+        return maxPosition == Long.MAX_VALUE && record.getRank().equals(write.batchRank())
                 ? null
-                : step.rank().toCheckResult();
+                : record.getRank().toCheckResult(maxPosition);
+    }
+
+    private boolean mayBeDuplicate() {
+        return overtake != null && overtake.mayBeDuplicate();
     }
 
     @Nullable
@@ -215,13 +256,11 @@ final class OvertakeCheck {
     @Nullable
     RecentWrite recordWithoutEdit() {
         if (batchOrder != null && kind == WriteKind.BATCH_CHECK) {
-            BatchRank rank = batchOrder.findRequiredRank(this::isIssuedLater);
+            BatchRank rank = batchOrder.findRequiredRank(this::isIssuedLater, earliestOvertakeMicros);
             if (rank == null) {
-                throw table.createRefusal(
-                        RequestException.Kind.INVALID,
-                        "its batch with timestamp " + incoming.timestampMicros()
-                                + " was overtaken by a later batch of the same"
-                                + " client and by a batch of another client. Retry to replace their values");
+                throw mayBeDuplicate()
+                        ? ResendCheck.createTimeout()
+                        : incoming.getRank().createRefusal();
             }
             return incoming.withoutEdit(BatchStep.Stage.CHECKED, rank);
         }
@@ -299,36 +338,35 @@ final class OvertakeCheck {
                 ? incoming.withEffect(micros, false, mapRows(row -> row.narrowRemoval(laterRows)))
                 : incoming;
         boolean hasLaterCondition = bounds != null && evictedWrites.getLastConditionMicros() >= micros;
-        for (RecentWrite other :
-                bounds == null ? laterWrites : state.getRecentWrites().listWrites(incoming.partitionHash())) {
+        List<RecentWrite> otherWrites =
+                bounds == null ? laterWrites : state.getRecentWrites().listWrites(incoming.partitionHash());
+        for (RecentWrite other : otherWrites) {
             hasLaterCondition |= other.proposalMicros() >= micros && other.mayBeInvalidatedBy(merged);
         }
         // A part must follow the other writers' values if a condition has not seen it, or if they rank lower.
         boolean keepsLogOrder =
                 kind.isBatchPart() && (hasLaterCondition || laterWrites.stream().allMatch(this::precedesIncomingPart));
+        List<Long> earlierPartHashes = List.of();
         if (keepsLogOrder) {
             micros = hasLaterCondition ? Long.MAX_VALUE : findConditionalOvertakeMicros();
-        }
-        return new Overtake(
-                micros, hasHigherTimestamp, mayBeDuplicate, hasLaterCondition, bounds != null, findPrependedMask());
-    }
-
-    /** Returns the lists of the incoming rows to which the first write since the overtake has prepended. */
-    private long findPrependedMask() {
-        long prependedMask = 0;
-        for (RowAccess row : incoming.rows()) {
-            long undecidedMask = row.writtenMask();
-            for (RecentWrite later : laterWrites) {
-                boolean isEarlier = later.hasWriterOf(incoming) && later.timestampMicros() < incoming.timestampMicros();
-                for (RowAccess laterRow : later.rows()) {
-                    if (laterRow.rowHash() == row.rowHash() && later.isApplied() && !isEarlier) {
-                        prependedMask |= laterRow.prependedMask() & undecidedMask;
-                        undecidedMask &= ~laterRow.writtenMask();
-                    }
-                }
+            InvertedRank inversion = hasLaterCondition || batchOrder == null
+                    ? null
+                    : InvertedRank.findInversion(batchOrder, earliestOvertakeMicros);
+            if (inversion != null) {
+                micros = Math.min(micros, inversion.micros());
+                earlierPartHashes = inversion.earlierPartHashes();
             }
         }
-        return prependedMask;
+        LaterListEdits listEdits = LaterListEdits.collectEdits(
+                incoming, otherWrites, bounds == null ? 0 : evictedWrites.getLastListEditMicros());
+        return new Overtake(
+                micros,
+                hasHigherTimestamp,
+                mayBeDuplicate,
+                hasLaterCondition,
+                bounds != null,
+                listEdits,
+                earlierPartHashes);
     }
 
     /**
@@ -365,7 +403,8 @@ final class OvertakeCheck {
                         && other.proposalMicros() >= issueMicros
                         && other.covers(incoming))
                 .findFirst()
-                .map(attempt -> new Overtake(attempt.proposalMicros(), false, true, false, true, 0))
+                .map(attempt -> new Overtake(
+                        attempt.proposalMicros(), false, true, false, true, LaterListEdits.NONE, List.of()))
                 .orElse(Overtake.NONE);
     }
 
@@ -376,7 +415,10 @@ final class OvertakeCheck {
         }
         return batchOrder != null
                 && batchOrder.hasLowerRank(other)
-                && laterWrites.stream().noneMatch(later -> later.overtakes(incoming) && later.mayConflictWith(other));
+                && laterWrites.stream()
+                        .noneMatch(later -> later.overtakes(incoming)
+                                && !batchOrder.hasLowerRank(later)
+                                && later.mayConflictWith(other));
     }
 
     /** A part is concurrent with every write that its check has not met. */

@@ -301,7 +301,7 @@ final class PartitionEditor {
         WriteOrder tombstoneOrder = order.withoutRefusal();
         rangeDeletes.add(new PendingDelete.Remainder(keys, tombstoneOrder));
         List<PartitionHeader.RangeTombstone> tombstones = listUnexpiredTombstones();
-        WriteOrder replacementOrder = order.toLaterStep();
+        WriteOrder replacementOrder = order.toTombstoneReplacement();
         tombstones.removeIf(tombstone -> tombstone.keys().intersect(keys).equals(tombstone.keys())
                 && replacementOrder.overrides(tombstone.stamp()));
         Stamp stamp = order.createTombstoneStamp();

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -74,11 +75,13 @@ final class RecentWrites implements Encodable {
         }
     }
 
-    /** Returns the writes to the partition of {@code late} from the first that overtakes it, or none. */
-    List<RecentWrite> listWritesSinceOvertake(RecentWrite late) {
-        if (late.batchStep() != null && pinnedWrites.stream().anyMatch(write -> write.overtakes(late))) {
+    /** Returns the writes to the partition of {@code late} from the first that overtakes it since {@code minProposalMicros}, or none. */
+    List<RecentWrite> listWritesSinceOvertake(RecentWrite late, long minProposalMicros) {
+        Predicate<RecentWrite> isOvertake =
+                write -> write.proposalMicros() >= minProposalMicros && write.overtakes(late);
+        if (late.batchStep() != null && pinnedWrites.stream().anyMatch(isOvertake)) {
             return listWrites(late.partitionHash()).stream()
-                    .dropWhile(write -> !write.overtakes(late))
+                    .dropWhile(isOvertake.negate())
                     .toList();
         }
         ArrayDeque<Slot> ownSlots = late.writerId() == 0 ? null : slotsByWriter.get(late.writerId());
@@ -90,7 +93,7 @@ final class RecentWrites implements Encodable {
             if (slot.maxTimestampMicros() < late.timestampMicros()) {
                 break;
             }
-            if (slot.write().overtakes(late)) {
+            if (isOvertake.test(slot.write())) {
                 slotCount = nextSequence - slot.sequence();
             }
         }

@@ -105,11 +105,15 @@ final class RowAccessCollector {
         long writtenMask = assignedMask | CREATION_BIT | (mayRemoveRow ? REMOVAL_BIT : 0);
         long elementMask = (assignedMask & OTHER_COLUMNS_BIT) == 0 ? 0 : ANY_ELEMENT;
         long prependedMask = 0;
+        long appendedMask = 0;
+        long indexedMask = 0;
         for (ElementUpdate update : upsert.elementUpdates()) {
-            writtenMask |= RowAccess.getColumnBit(update.columnId());
+            long columnBit = RowAccess.getColumnBit(update.columnId());
+            writtenMask |= columnBit;
             elementMask |= computeElementMask(update);
-            prependedMask |=
-                    update.kind() == ElementUpdate.Kind.PREPEND ? RowAccess.getColumnBit(update.columnId()) : 0;
+            prependedMask |= update.kind() == ElementUpdate.Kind.PREPEND ? columnBit : 0;
+            appendedMask |= update.kind() == ElementUpdate.Kind.ADD ? columnBit : 0;
+            indexedMask |= update.value() != null && PendingDeleteMask.namesListIndex(table, update) ? columnBit : 0;
         }
         return new RowAccess(
                 hashRow(upsert.clustering()),
@@ -118,6 +122,7 @@ final class RowAccessCollector {
                 elementMask,
                 0,
                 prependedMask,
+                indexedMask | (prependedMask & appendedMask),
                 upsert.ttlSeconds() == 0 ? storedMask & ~OTHER_COLUMNS_BIT : 0);
     }
 

@@ -2,7 +2,6 @@ package io.rangeview.table.apply;
 
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
-import io.rangeview.request.WriteTimestamp;
 
 /**
  * Tells whether other stored rows could refuse a write. It reads only the entry and the {@link RangeState}, so the result is also right on a
@@ -14,16 +13,19 @@ final class RowDependence {
 
     private static final int MAX_OPERATION_COUNT = 4;
 
+    /** An ordinary row has view keys below 1 MiB, so this many stay within the limit on their total size. */
+    private static final int MAX_VIEW_ROW_COUNT = 16;
+
     private RowDependence() {}
 
     static boolean mayRowsRefuseWrite(RangeState state, BaseTable table, Command.Write command, WriteOrder order) {
         PartitionWrite write = command.write();
         if (command.refusedViewRanges() != null
                 || order.isRefusableByAge()
-                || isBelowEvictedTimestamp(state, order.timestamp())
                 || (order.overtake() != null && !order.overtake().equals(Overtake.NONE))
                 || state.hasStoredHugeRow(write.tableId())
                 || write.operations().size() > MAX_OPERATION_COUNT
+                || write.operations().size() * table.getViews().size() > MAX_VIEW_ROW_COUNT
                 || MemoryCosts.estimateWrite(table, write) > MAX_ORDINARY_BYTES) {
             return true;
         }
@@ -33,13 +35,6 @@ final class RowDependence {
             }
         }
         return false;
-    }
-
-    /** A stored stamp refuses a lower timestamp of its writer even if {@link EvictedWrites} reports no {@link Overtake}. */
-    private static boolean isBelowEvictedTimestamp(RangeState state, WriteTimestamp timestamp) {
-        return timestamp.source() == WriteTimestamp.Source.DRIVER
-                && timestamp.micros()
-                        < state.getRecentWrites().getEvictedWrites().getMaxTimestampMicros();
     }
 
     private static boolean mayRowsRefuseOperation(BaseTable table, RowOperation operation) {

@@ -18,7 +18,7 @@ final class StampOrigin {
     private static final int TIME_BITS = 40;
     private static final int WRITER_BITS = Long.SIZE - TIME_BITS;
     private static final long TIME_MASK = (1L << TIME_BITS) - 1;
-    private static final long TICK_MICROS = 64;
+    static final long TICK_MICROS = 64;
     private static final long TICKS_PER_SECOND = 1_000_000 / TICK_MICROS;
 
     /** The writer bits of a list element that a copy stored. It has no writer. */
@@ -46,6 +46,10 @@ final class StampOrigin {
     /** Returns an origin without a writer, whose time is below {@code endMicros}. */
     static long createOriginBefore(long endMicros) {
         return createOrigin(0, endMicros - TICK_MICROS);
+    }
+
+    static long getWriterBits(long origin) {
+        return origin >>> TIME_BITS;
     }
 
     static boolean hasWriter(long origin, long writerId) {

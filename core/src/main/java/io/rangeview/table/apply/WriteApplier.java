@@ -200,7 +200,13 @@ final class WriteApplier {
         ApplyBudget budget = buffer.getBudget();
         budget.limitWrite(table, write, command.kind());
         OvertakeCheck overtakes = new OvertakeCheck(state, table, partitionPrefix, command);
+        if (cancellations.isEmpty()) {
+            cancelOverdueParts(command, overtakes.listOrphanedParts());
+        }
         PendingDeleteMask deleteMask = PendingDeleteMask.createForEntry(state, buffer, table);
+        if (deferEntry(command, overtakes.listPartsBeforeListEdit())) {
+            return null;
+        }
         if (write.conditions() != null) {
             if (deferEntry(command, overtakes.listPartsBeforeConditions(write.conditions()))) {
                 return null;
@@ -237,7 +243,9 @@ final class WriteApplier {
         deleteMask.checkListIndexes(write, partitionPrefix);
         PartitionEditor partition = new PartitionEditor(buffer, table, partitionPrefix, command.leaderTimeMicros());
         WriteOrder order = overtakes.createOrder();
-        if (isPossibleResend || RowDependence.mayRowsRefuseWrite(state, table, command, order)) {
+        if (isPossibleResend
+                || overtakes.isBelowEvictedTimestamp()
+                || RowDependence.mayRowsRefuseWrite(state, table, command, order)) {
             rowDependentIds.add(command.id());
         }
         partition.includeEarlierDeletes(deleteMask);
@@ -284,20 +292,29 @@ final class WriteApplier {
         if (awaitedParts.isEmpty()) {
             return false;
         }
-        PartitionWrite write = command.write();
-        PartitionWrite emptyPart = new PartitionWrite(
-                write.tableId(), write.schemaVersion(), write.partitionKey(), List.of(), WriteTimestamp.NONE, false);
-        for (RecentWrite part : awaitedParts) {
-            if (BatchOrder.isOverdue(part, command.leaderTimeMicros()) && cancellations.size() < MAX_CANCELLATIONS) {
-                cancellations.add(emptyPart.withBatchRank(part.getRank()));
-            }
-        }
+        cancelOverdueParts(command, awaitedParts);
         refuseEntry(
                 command.id(),
                 new RequestException(
                         RequestException.Kind.UNAVAILABLE,
                         "it waits for a concurrent logged batch that writes the same cells"));
         return true;
+    }
+
+    private void cancelOverdueParts(Command.Write command, List<RecentWrite> parts) {
+        PartitionWrite write = command.write();
+        for (RecentWrite part : parts) {
+            if (BatchOrder.isOverdue(part, command.leaderTimeMicros()) && cancellations.size() < MAX_CANCELLATIONS) {
+                PartitionWrite emptyPart = new PartitionWrite(
+                        write.tableId(),
+                        write.schemaVersion(),
+                        write.partitionKey(),
+                        List.of(),
+                        WriteTimestamp.NONE,
+                        false);
+                cancellations.add(emptyPart.withBatchRank(part.getRank()));
+            }
+        }
     }
 
     /** The refusal is not recorded, so that a later attempt of the write may apply it. */

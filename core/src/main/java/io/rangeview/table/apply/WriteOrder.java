@@ -1,14 +1,16 @@
 package io.rangeview.table.apply;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
+import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.runtime.ClusterClock;
-import io.rangeview.table.changelog.RowAccess;
 import io.rangeview.table.row.Stamp;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -137,6 +139,11 @@ record WriteOrder(
         return !isFormat3() && isRefusableByAge() ? withRefusals(Refusals.NONE_LATE) : withoutRefusal();
     }
 
+    /** Returns the order in which a range delete replaces tombstones. An old one keeps the newer ones of other writers. */
+    WriteOrder toTombstoneReplacement() {
+        return !isFormat3() && hasOldTimestamp() ? withRefusals(Refusals.NONE_LATE) : withoutRefusal();
+    }
+
     /** Returns the order of the later steps of a logged batch, which cannot report that they have kept a value. */
     WriteOrder toUncheckedStep() {
         return isFormat3() ? this : withRefusals(Refusals.NONE_UNCHECKED);
@@ -155,8 +162,17 @@ record WriteOrder(
         return overtake != null && overtake.hasHigherTimestamp() && timestamp.source() == WriteTimestamp.Source.DRIVER;
     }
 
-    boolean isOvertakenByPrepend(int columnId) {
-        return overtake != null && (overtake.prependedMask() & RowAccess.getColumnBit(columnId)) != 0;
+    /**
+     * Returns whether a stored element that survives this overtaken assignment of its list belongs before the assigned ones.
+     *
+     * @throws RequestException if it belongs on neither side, and the write can be refused
+     */
+    boolean followsListElement(int columnId, Stamp element) {
+        LaterListEdits edits = requireNonNull(overtake).listEdits();
+        if (edits.isUnordered(columnId, element, getLogMicros(element))) {
+            refuseOvertakenWrite("a list that it assigns has been changed");
+        }
+        return edits.isPrepended(columnId, element);
     }
 
     boolean isFormat3() {
@@ -175,7 +191,7 @@ record WriteOrder(
         if (isCopy() && isWrittenAfterRead(stored)) {
             return false;
         }
-        if (overtake != null && isOfOtherWriterSince(stored, overtake.micros())) {
+        if (overtake != null && isOfOtherWriterSince(stored, overtake.micros()) && !overtake.isOfEarlierPart(stored)) {
             if (overtake.isEstimate()
                     || overtake.hasLaterCondition()
                     || !timestamp.issueTime().isConcurrentWith(getLogMicros(stored), 0)) {
@@ -294,8 +310,11 @@ record WriteOrder(
     }
 
     boolean isRefusableByAge() {
-        return refusals == Refusals.ANY_WRITER
-                && timestamp.source() == WriteTimestamp.Source.DRIVER
+        return refusals == Refusals.ANY_WRITER && hasOldTimestamp();
+    }
+
+    private boolean hasOldTimestamp() {
+        return timestamp.source() == WriteTimestamp.Source.DRIVER
                 && timestamp.micros() < leaderTimeMicros - ClusterClock.TOLERANCE_MICROS;
     }
 
@@ -352,7 +371,10 @@ record WriteOrder(
                     + " client's clock went back, the hosts behind its address have different clocks, or the write"
                     + " was delayed. Retry to replace that value, or state the order with USING TIMESTAMP");
         }
-        return isFormat3() || refusals == Refusals.NONE_UNCHECKED;
+        // Without an issue time, a higher timestamp refuses the check, so this one has followed the check.
+        return isFormat3()
+                || (refusals == Refusals.NONE_UNCHECKED
+                        && !timestamp.issueTime().equals(IssueTime.UNKNOWN));
     }
 
     private boolean overridesOtherWriter(Stamp stored) {

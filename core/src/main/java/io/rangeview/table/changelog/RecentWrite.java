@@ -113,6 +113,28 @@ public record RecentWrite(
         return rows.stream().anyMatch(row -> row.readMask() != 0);
     }
 
+    /** Returns whether it may store a list element other than by appending it. */
+    public boolean hasPositionedListEdit() {
+        for (RowAccess row : rows) {
+            if ((row.prependedMask() | row.unorderedMask()) != 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public boolean hasUnorderedEditOfListIn(RecentWrite other) {
+        return hasRowPair(
+                other,
+                (row, otherRow) ->
+                        (row.unorderedMask() & otherRow.writtenMask()) != 0 && row.mayShareRowWith(otherRow));
+    }
+
+    /** Returns the timestamp of the cells that it has stored without {@code USING TIMESTAMP}. */
+    public long getStampMicros() {
+        return hasConditions() || writerId == 0 ? proposalMicros : timestampMicros;
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeVarLong(writerId)

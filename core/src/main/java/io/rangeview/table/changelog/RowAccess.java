@@ -15,6 +15,7 @@ import java.util.List;
  * @param elementMask one bit, chosen by its hash, for each element key that it names; none for a list insertion
  * @param readMask a superset of what decided the result of its conditions
  * @param prependedMask the lists to which it prepends
+ * @param unorderedMask a superset of the lists in which it sets an element by index, or to which it both appends and prepends
  * @param storedMask a subset of the cells that it leaves with a value that does not expire
  */
 public record RowAccess(
@@ -24,6 +25,7 @@ public record RowAccess(
         long elementMask,
         long readMask,
         long prependedMask,
+        long unorderedMask,
         long storedMask)
         implements Encodable {
     public static final long ANY_ROW = 0;
@@ -49,7 +51,7 @@ public record RowAccess(
     private static final int FIRST_COLUMN_BIT_INDEX = 5;
 
     public RowAccess(long rowHash, long writtenMask, long overwrittenMask, long elementMask, long readMask) {
-        this(rowHash, writtenMask, overwrittenMask, elementMask, readMask, 0, 0);
+        this(rowHash, writtenMask, overwrittenMask, elementMask, readMask, 0, 0, 0);
     }
 
     public static long getColumnBit(int columnId) {
@@ -67,11 +69,16 @@ public record RowAccess(
                 elementMask | other.elementMask,
                 readMask | other.readMask,
                 prependedMask | other.prependedMask,
+                unorderedMask
+                        | other.unorderedMask
+                        | ((prependedMask ^ other.prependedMask) & writtenMask & other.writtenMask),
                 (storedMask | other.storedMask) & ~getDeletableMask() & ~other.getDeletableMask());
     }
 
     public RowAccess toAnyRow() {
-        return rowHash == ANY_ROW ? this : new RowAccess(ANY_ROW, writtenMask, 0, ANY_ELEMENT, readMask);
+        return rowHash == ANY_ROW
+                ? this
+                : new RowAccess(ANY_ROW, writtenMask, 0, ANY_ELEMENT, readMask, prependedMask, unorderedMask, 0);
     }
 
     public RowAccess withoutExistenceChange() {
@@ -82,6 +89,7 @@ public record RowAccess(
                 elementMask,
                 readMask,
                 prependedMask,
+                unorderedMask,
                 storedMask);
     }
 
@@ -91,6 +99,7 @@ public record RowAccess(
         writer.writeVarLong(elementMask)
                 .writeVarLong(readMask)
                 .writeVarLong(prependedMask)
+                .writeVarLong(unorderedMask)
                 .writeVarLong(storedMask ^ overwrittenMask);
     }
 
@@ -102,6 +111,7 @@ public record RowAccess(
                 rowHash,
                 writtenMask,
                 overwrittenMask,
+                reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
@@ -123,6 +133,7 @@ public record RowAccess(
                         elementMask,
                         readMask,
                         prependedMask,
+                        unorderedMask,
                         storedMask);
     }
 
@@ -158,7 +169,7 @@ public record RowAccess(
         return rowHash == other.rowHash || rowHash == ANY_ROW;
     }
 
-    private boolean mayShareRowWith(RowAccess other) {
+    public boolean mayShareRowWith(RowAccess other) {
         return includesRowOf(other) || other.rowHash == ANY_ROW;
     }
 }

@@ -134,6 +134,24 @@ final class ConcurrentBatchTest {
     }
 
     @Test
+    void delayedBatchThatWouldWinOnlyOnePartitionIsRefused() {
+        List<PartitionWrite> delayedBatch = createBatch(1, INSERTION, INSERTION);
+        WriteTimestamp laterTimestamp = delayedBatch.getFirst().timestamp().withMicros(2);
+        List<PartitionWrite> laterBatch = createBatch(2, DELETION, DELETION, DELETION).stream()
+                .skip(1)
+                .map(write -> write.toBatchPart(laterTimestamp))
+                .toList();
+        cluster.callNode(0, node -> node.getDatabase().writeBatch(laterBatch));
+        cluster.callNode(1, node -> node.getDatabase().writeBatch(createBatch(3, DELETION, DELETION)));
+
+        Throwable failure = cluster.callNode(
+                2, node -> node.getDatabase().writeBatch(delayedBatch).handle((_, cause) -> cause));
+
+        assertThat(cluster.countRows(0, Shipments.TABLE)).isZero();
+        assertThat(failure).cause().extracting("kind").isEqualTo(RequestException.Kind.INVALID);
+    }
+
+    @Test
     void burstWithMoreBatchesThanDeliverySlotsFinishes() {
         runBurst(150);
     }

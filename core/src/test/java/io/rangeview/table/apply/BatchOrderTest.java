@@ -15,12 +15,14 @@ import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.Values;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,16 +82,22 @@ class BatchOrderTest {
     @ParameterizedTest
     @CsvSource({"0, 0", "1, 0", "2, 0", "2, 50000", "100, 0", "100, 50000"})
     void rangesAgreeAfterAnyInterleaving(int writerCount, int clockOffsetMicros) {
-        checkInterleavings(writerCount, clockOffsetMicros, IssueTime.EARLIEST);
+        checkInterleavings(writerCount, clockOffsetMicros, IssueTime.EARLIEST, false);
     }
 
     @ParameterizedTest
     @CsvSource({"1, 0", "2, 0", "2, 50000", "3, 50000"})
     void rangesAgreeAfterAnyInterleavingWithUnknownIssueTimes(int writerCount, int clockOffsetMicros) {
-        checkInterleavings(writerCount, clockOffsetMicros, IssueTime.UNKNOWN);
+        checkInterleavings(writerCount, clockOffsetMicros, IssueTime.UNKNOWN, false);
     }
 
-    private void checkInterleavings(int writerCount, int clockOffsetMicros, IssueTime issueTime) {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void rangesAgreeAfterAnyInterleavingIfOtherPartitionsRaiseTheRanks(int writerCount) {
+        checkInterleavings(writerCount, 0, IssueTime.EARLIEST, true);
+    }
+
+    private void checkInterleavings(int writerCount, int clockOffsetMicros, IssueTime issueTime, boolean raisesRanks) {
         for (int seed = 0; seed < 300; seed++) {
             Random random = new Random(seed);
             ranges = List.of(new ExtendedRange(), new ExtendedRange());
@@ -102,6 +110,9 @@ class BatchOrderTest {
                                 ? WriteTimestamp.NONE
                                 : WriteTimestamp.ofDriver(micros, writerId).withIssueTime(issueTime),
                         generateOperations(random, "value" + index)));
+                if (raisesRanks) {
+                    batches.getLast().rank = batches.getLast().rank.raiseTo(NOW_MICROS + random.nextInt(6));
+                }
             }
             while (!batches.isEmpty()) {
                 Batch batch = pickElement(random, batches);
@@ -212,6 +223,74 @@ class BatchOrderTest {
         second.deliverPart(1);
         assertThat(first.undeliveredRanges).isEmpty();
         assertThat(readRows(1)).containsExactly("second null").isEqualTo(readRows(0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1000})
+    void batchRanksAboveAnEvictedOneOfAFastClock(int otherPartitionCount) {
+        Batch first = createBatch(1, 30_000_000, update(1, DEPOT, "first")).checkAllParts();
+        first.deliverPart(0);
+        for (int index = 1; index <= otherPartitionCount; index++) {
+            Batch other = createBatch(1, 30_000_000 + index);
+            List<byte[]> key = List.of(Values.encodeInt(-index));
+            PartitionWrite part = new PartitionWrite(TestRange.TABLE_ID, 1, key, List.of(), WriteTimestamp.NONE, false);
+            applyWrite(0, WriteKind.BATCH_PART, part.withBatchRank(other.rank));
+        }
+        writeOtherRows(RecentWrites.MAX_ROW_COUNT);
+        Batch second = createBatch(2, 2, update(1, DEPOT, "second")).checkAllParts();
+
+        assertThat(second.deliverPart(0)).isTrue();
+        assertThat(first.deliverPart(1) && second.deliverPart(1)).isTrue();
+        assertThat(readRows(1)).containsExactly("second null").isEqualTo(readRows(0));
+    }
+
+    @Test
+    void batchOfACorrectedClockRanksAboveItsOldBatchWithAFutureTimestamp() {
+        for (int writerId = 1; writerId <= 2; writerId++) {
+            Batch batch = createBatch(writerId, Integer.MAX_VALUE, update(1, DEPOT, "future"))
+                    .checkAllParts();
+            assertThat(batch.deliverPart(0) && batch.deliverPart(1)).isTrue();
+        }
+        ranges.forEach(range -> range.advanceTime(Duration.ofMinutes(3)));
+        long nowMicros = ranges.getFirst().getNowMicros();
+        Batch batch = new Batch(
+                WriteTimestamp.ofDriver(nowMicros, 1).withIssueTime(new IssueTime(nowMicros, 500)),
+                update(1, DEPOT, "corrected"));
+
+        assertThat(batch.checkAllParts().deliverPart(0)).isTrue();
+        assertThat(readRows(0)).containsExactly("corrected null");
+    }
+
+    @Test
+    void plainWriteCancelsAnOrphanedCheckOfItsPartition() {
+        WideRange range = new WideRange(1, 0);
+        PartitionWrite write = range.createWrite(List.of(WideRange.assignBlobs(0, 1, 1)));
+        BatchRank rank = BatchRank.createInitial(WriteTimestamp.NONE, 1, 0);
+        range.applyWrite(WriteKind.BATCH_CHECK, write.withBatchRank(rank));
+        range.nowMicros += BatchOrder.ABORT_DELAY_MICROS;
+        range.applyWrite(WriteKind.PLAIN, write);
+        assertThat(range.lastBatch.cancellations()).isEmpty();
+
+        range.nowMicros += TimeUnit.MINUTES.toMicros(1);
+        assertThat(range.applyWrite(WriteKind.PLAIN, write).failure()).isNull();
+        assertThat(range.lastBatch.cancellations())
+                .extracting(PartitionWrite::batchRank)
+                .containsExactly(rank);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[rows after the three batches]")
+    void rangesAgreeIfOnlyOneHasTheLaterBatchOfARaisedBatchsClient() {
+        Batch first = createBatch(1, 1, update(1, DEPOT, "first")).checkAllParts();
+        first.rank = first.rank.raiseTo(NOW_MICROS + 4);
+        Batch second = createBatch(1, 2, update(1, DEPOT, "second"));
+        second.checkPart(0);
+        Batch other = createBatch(2, 3, update(1, DEPOT, "other")).checkAllParts();
+        assertThat(second.deliverPart(0) && other.deliverPart(0) && other.deliverPart(1))
+                .isTrue();
+        assertThat(first.deliverPart(0) && first.deliverPart(1)).isTrue();
+
+        assertThat(readRows(0)).as("rows after the three batches").isEqualTo(readRows(1));
     }
 
     @Test

@@ -285,7 +285,6 @@ class OvertakenWriteTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[list after the index write]")
     void overtakenListAssignmentAndAnIndexWriteHaveAnOrder() {
         write(createPipelined(0), assign(1, WAYPOINTS, encodeTexts("old")));
         write(
@@ -296,6 +295,66 @@ class OvertakenWriteTest {
         assertThat(range.readRows(WAYPOINTS).getFirst())
                 .as("list after the index write")
                 .isIn("[set]", "[assigned]");
+    }
+
+    @Test
+    void listAssignmentFollowsAPrependAfterARemovedAppend() {
+        write(createPipelined(2), updateList(ElementUpdate.Kind.ADD, "removed"));
+        write(createPipelined(3), updateList(ElementUpdate.Kind.PREPEND, "prepended"));
+        write(createPipelined(4), updateList(ElementUpdate.Kind.REMOVE, "removed"));
+
+        assertThat(write(createPipelined(1), assign(1, WAYPOINTS, encodeTexts("assigned"))))
+                .isNull();
+        assertThat(range.readRows(WAYPOINTS)).containsExactly("[prepended,assigned]");
+    }
+
+    @Test
+    void listAssignmentAndItsOwnAppendPrecedeALaterAppend() {
+        write(createPipelined(2), updateList(ElementUpdate.Kind.ADD, "later"));
+        write(
+                createPipelined(1),
+                assign(1, WAYPOINTS, encodeTexts("assigned")),
+                updateList(ElementUpdate.Kind.ADD, "own"));
+
+        assertThat(range.readRows(WAYPOINTS)).containsExactly("[assigned,own,later]");
+    }
+
+    @Test
+    void listAssignmentIsRefusedAfterOneWriteThatAppendsAndPrepends() {
+        write(
+                createPipelined(2),
+                updateList(ElementUpdate.Kind.ADD, "last"),
+                updateList(ElementUpdate.Kind.PREPEND, "first"));
+
+        assertThat(write(createPipelined(1), assign(1, WAYPOINTS, encodeTexts("assigned"))))
+                .isEqualTo(Kind.INVALID);
+        assertThat(range.readRows(WAYPOINTS)).containsExactly("[first,last]");
+    }
+
+    @Test
+    void listAssignmentIsRefusedAfterAnEvictedPrepend() {
+        write(createPipelined(2), updateList(ElementUpdate.Kind.PREPEND, "first"));
+        evictWrites();
+
+        assertThat(write(createPipelined(1), assign(1, WAYPOINTS, encodeTexts("assigned"))))
+                .isEqualTo(Kind.INVALID);
+    }
+
+    @Test
+    void indexWriteWaitsForACheckedAssignmentOfItsWriter() {
+        write(createPipelined(0), assign(1, WAYPOINTS, encodeTexts("old")));
+        PartitionWrite part = createWrite(createPipelined(1), assign(1, WAYPOINTS, encodeTexts("first", "second")))
+                .withBatchRank(BatchRank.createInitial(createPipelined(1), 1, 0));
+        RowOperation indexWrite =
+                updateElements(1, WAYPOINTS, ElementUpdate.Kind.SET, Values.encodeInt(0), Values.encodeText("set"));
+        apply(WriteKind.BATCH_CHECK, part);
+
+        assertThat(apply(WriteKind.PLAIN, createWrite(createPipelined(2), indexWrite))
+                        .refusedIndex())
+                .isPositive();
+        apply(WriteKind.BATCH_PART, part);
+        assertThat(write(createPipelined(2), indexWrite)).isNull();
+        assertThat(range.readRows(WAYPOINTS)).containsExactly("[set,second]");
     }
 
     @Test
@@ -351,6 +410,46 @@ class OvertakenWriteTest {
         assertThat(write(createDelayed(2).toExplicit(NOW_MICROS + 2), insert(1)))
                 .isNull();
         assertThat(range.readRows(DEPOT)).hasSize(format == EntryFormat.FORMAT_3 ? 1 : 0);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PLAIN", "BATCH_PART"})
+    void oldRangeDeleteOfSeveralPartitionsKeepsANewerTombstoneOfAnotherWriter(WriteKind kind) {
+        write(createOfOtherWriter(), deleteStops(0, 5));
+        range.advanceTime(Duration.ofSeconds(5));
+        WriteTimestamp timestamp = createDelayed(1);
+        apply(kind, createWrite(timestamp, deleteStops(0, 9)).toBatchPart(timestamp));
+
+        write(timestamp.toExplicit(NOW_MICROS + 2), insert(1));
+        assertThat(range.readRows(DEPOT)).isEmpty();
+    }
+
+    @Test
+    void loggedDeleteWithAnUnknownIssueTimeKeepsAWriteThatFollowedItsCheck() {
+        write(createPipelined(0), updateRows(LARGE_ROW_COUNT));
+        PartitionWrite part = createWrite(createDelayed(1), deleteStops(0, LARGE_ROW_COUNT));
+        assertThat(apply(WriteKind.BATCH_CHECK, part).failure()).isNull();
+        write(createPipelined(2), update(LARGE_ROW_COUNT - 1, DEPOT, "later"));
+
+        apply(WriteKind.BATCH_PART, part);
+        assertThat(range.readRows(DEPOT)).containsExactly("later");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void futureTimestampInAnIdleRangeStopsRefusingTheCorrectedClock(boolean isEvicted) {
+        write(createPipelined(Integer.MAX_VALUE), update(1, DEPOT, "future"));
+        write(createOfOtherWriter(), update(1, DEPOT, "other"));
+        if (isEvicted) {
+            evictWrites();
+        }
+        range.advanceTime(Duration.ofSeconds(181));
+
+        assertThat(write(createDelayed(180_000_000), update(1, DEPOT, "delayed")))
+                .isEqualTo(Kind.INVALID);
+        assertThat(write(createOfSlowClock(180_000_000), update(1, DEPOT, "corrected")))
+                .isNull();
+        assertThat(range.readRows(DEPOT)).containsExactly("corrected");
     }
 
     @Test
@@ -549,6 +648,10 @@ class OvertakenWriteTest {
         }
         range.advanceTime(delay);
         return write(isEvicted ? createOfSlowClock(1) : createDelayed(1), deleteStops(0, rowCount));
+    }
+
+    private static RowOperation updateList(ElementUpdate.Kind kind, String element) {
+        return updateElements(1, WAYPOINTS, kind, null, encodeTexts(element));
     }
 
     private void evictWrites() {

@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.metrics.Counters;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
+import io.rangeview.request.EncodedWrite;
+import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.Values;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.FaultInjector;
+import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.row.RowStorage;
 import io.rangeview.testing.ExpectedFailure;
 import java.util.List;
@@ -52,9 +57,45 @@ final class RowDependenceTest {
                 .isTrue();
     }
 
+    @Test
+    void evictedFutureTimestampConcernsOnlyItsPartition() {
+        range.write(WriteTimestamp.ofDriver(2 * TestRange.NOW_MICROS, 1), TestRange.deleteRow(0));
+        for (int count = 0; count < RecentWrites.MAX_ROW_COUNT; count++) {
+            range.write(WriteTimestamp.NONE, TestRange.deleteRow(1));
+        }
+        WriteTimestamp timestamp = WriteTimestamp.ofDriver(TestRange.NOW_MICROS, 2);
+        PartitionWrite otherWrite = new PartitionWrite(
+                TestRange.TABLE_ID,
+                TestRange.PLANNED_VERSION,
+                List.of(Values.encodeInt(-1)),
+                List.of(TestRange.deleteRow(0)),
+                timestamp,
+                true);
+
+        assertThat(isRowDependent(range.encodeWrite(timestamp, TestRange.deleteRow(0))))
+                .isTrue();
+        assertThat(isRowDependent(Command.encodeWrite(
+                        TestRange.NOW_MICROS, new WriteId(2, 0, 0), EncodedWrite.create(WriteKind.PLAIN, otherWrite))))
+                .isFalse();
+    }
+
+    /** With long keys, such a write is refused if its rows are stored with a value for the key of the views. */
+    @Test
+    void writeOfThreeRowsWithSixteenViewsDependsOnTheStoredViewKeys() {
+        WideRange wideRange = new WideRange(1, 16);
+        wideRange.writeRows(1, row -> WideRange.assignBlobs(row, 1, 1));
+        assertThat(wideRange.lastBatch.rowDependentIds()).isEmpty();
+
+        wideRange.writeRows(3, row -> WideRange.assignBlobs(row, 1, 1));
+        assertThat(wideRange.lastBatch.rowDependentIds()).hasSize(1);
+    }
+
     private boolean isRowDependent(RowOperation operation) {
-        Entry entry = new Entry(
-                range.getAppliedIndex() + 1, 1, EntryType.COMMAND, range.encodeWrite(WriteTimestamp.NONE, operation));
+        return isRowDependent(range.encodeWrite(WriteTimestamp.NONE, operation));
+    }
+
+    private boolean isRowDependent(byte[] command) {
+        Entry entry = new Entry(range.getAppliedIndex() + 1, 1, EntryType.COMMAND, command);
         WriteSet writes = new WriteSet();
         AppliedBatch batch = new BatchApplier(range.baseStore, range.state, new FaultInjector(), new Counters())
                 .applyEntries(List.of(entry), writes);

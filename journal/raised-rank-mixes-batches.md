@@ -1,0 +1,32 @@
+# A batch whose rank another partition raised left partitions different
+
+Found by a model developer. Random interleavings of five batches on two partitions, whose ranks a third partition raised, left them different in 1.5% of the seeds.
+
+## Cause
+
+A batch could get a higher rank than its client's next batch. Its part loses to that batch, but it counted as covering other parts if it arrived
+first. Whether it then beat another client's batch of a rank between the two depended on each partition's log order.
+
+## Fix
+
+- Such a part covers nothing. It belongs before its client's later batch, and before all that follows that one by rank and conflict (`InvertedRank`).
+- If both batches are applied before its check, the check limits its rank, and the coordinator refuses it if another partition requires more.
+
+| Version | Seeds with different partitions |
+| --- | --- |
+| Before | 87 of 6,000 |
+| It loses to all cells since the first such batch | 9 of 20,000 |
+| Except those of the batches that precede it, known by writer and timestamp | 0 of 80,000 |
+
+**Still open.** If the three batches are concurrent, and the later batch of the client writes only one of two partitions, the raised batch loses there and wins in the
+other. Two options were rejected without a trial. Letting the rank win everywhere would reverse pipelined batches that are right today. A second round of checks
+with the final rank cannot know the other two ranks, so it would refuse ordinary contended batches.
+
+## Test
+
+`BatchOrderTest.rangesAgreeAfterAnyInterleavingIfOtherPartitionsRaiseTheRanks` and `ConcurrentBatchTest.delayedBatchThatWouldWinOnlyOnePartitionIsRefused`.
+`rangesAgreeIfOnlyOneHasTheLaterBatchOfARaisedBatchsClient` is expected to fail.
+
+## Cost
+
+That part waits for all lower ranks. The new refusal is `Invalid`. A check's result has 8 more bytes.
