@@ -20,10 +20,11 @@ public final class ByteReader {
         this(array, 0, array.length);
     }
 
+    /** If the slice exceeds {@code array}, as in a truncated record, a read beyond the array throws {@link DecodingException}. */
     public ByteReader(byte[] array, int offset, int length) {
         this.array = array;
         this.position = offset;
-        this.limit = offset + length;
+        this.limit = Math.min(offset + length, array.length);
     }
 
     /** Returns the next byte as a value from 0 to 255. */

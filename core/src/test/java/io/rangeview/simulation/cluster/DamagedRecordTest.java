@@ -27,8 +27,8 @@ final class DamagedRecordTest {
     private static final int ROW_COUNT = 60;
 
     static LongStream listSeeds() {
-        // Seed 35 empties a value of the view's clustering key.
-        return LongStream.concat(LongStream.rangeClosed(1, Long.getLong("fuzz.seedCount", 4)), LongStream.of(35));
+        // Seed 9 truncates the reference to a large cell, and seed 35 empties a value of the view's clustering key.
+        return LongStream.concat(LongStream.rangeClosed(1, Long.getLong("fuzz.seedCount", 4)), LongStream.of(9, 35));
     }
 
     @ParameterizedTest
@@ -60,26 +60,11 @@ final class DamagedRecordTest {
                     .hasSize(ROW_COUNT)
                     .isEqualTo(cluster.listStoredRows(cluster.getMachine(0), table));
         }
-        // A damaged view record that still decodes may have lost its reference to a large cell, which then stays
-        // behind. Only such cells are exempt from the comparison of the stores.
-        deleteUnsharedLargeCells(
-                disk.getViewStore(), cluster.getMachine(0).getDisk().getViewStore());
         cluster.assertViewEqualsBase();
+        assertThat(StoredRows.findGarbage(cluster.getCluster())).isNull();
         assertThat(ShipmentCluster.listValues(cluster.listRows(Shipments.TABLE), Shipments.DRIVER))
                 .filteredOn(driver -> driver == 2)
                 .hasSize(seed % 2 == 1 ? ROW_COUNT / 2 : 0);
-    }
-
-    private static void deleteUnsharedLargeCells(Store store, Store intactStore) {
-        WriteSet writes = new WriteSet();
-        try (StoreIterator cells = store.openIterator(Family.LARGE_CELLS, new byte[0], new byte[] {-1}, false, true)) {
-            while (cells.next()) {
-                if (intactStore.get(Family.LARGE_CELLS, cells.getKey()) == null) {
-                    writes.delete(Family.LARGE_CELLS, cells.getKey());
-                }
-            }
-        }
-        store.write(writes);
     }
 
     private static void damageRows(Store store, SplittableRandom random) {
