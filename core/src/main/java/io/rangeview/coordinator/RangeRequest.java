@@ -93,12 +93,16 @@ sealed interface RangeRequest extends Encodable {
         }
     }
 
-    /** Returns the view row that a base row yields after every acknowledged write. */
-    record CurrentRowRead(int baseTableId, ReadRequest viewRead, byte[] baseKey) implements ReferenceRead {
+    /**
+     * Returns the view row that a base row yields after every acknowledged write. If that base row still has all of {@code cells}, it
+     * returns their values as a {@link CellRead} does, with {@link io.rangeview.request.ReadResult#hasBaseReferences} set.
+     */
+    record CurrentRowRead(int baseTableId, ReadRequest viewRead, byte[] baseKey, List<ReferencedCell> cells)
+            implements ReferenceRead {
         @Override
         public void writeTo(ByteWriter writer) {
             viewRead.writeTo(writer.writeByte(CURRENT_ROW_READ_TAG).writeVarLong(baseTableId));
-            writer.writeBytes(baseKey);
+            ReferencedCell.writeCells(cells, writer.writeBytes(baseKey));
         }
     }
 
@@ -118,7 +122,11 @@ sealed interface RangeRequest extends Encodable {
                         reader.readLong(),
                         ReferencedCell.readCells(reader));
             case CURRENT_ROW_READ_TAG ->
-                new CurrentRowRead(reader.readVarInt(), ReadRequest.readFrom(reader), reader.readBytes());
+                new CurrentRowRead(
+                        reader.readVarInt(),
+                        ReadRequest.readFrom(reader),
+                        reader.readBytes(),
+                        ReferencedCell.readCells(reader));
             default -> throw new DecodingException("unknown range request tag " + tag);
         };
     }

@@ -4,6 +4,7 @@ import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
+import io.rangeview.schema.Values;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.table.apply.RangeSchema;
 import io.rangeview.table.read.ReadThrottle;
@@ -12,6 +13,7 @@ import io.rangeview.table.read.ReferencingRow;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.row.OmittedRowException;
 import io.rangeview.table.row.ViewFunction;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -68,8 +70,7 @@ record ReferenceHandler(ReadThrottle readThrottle, ReplacedValues replacedValues
                 return Reply.createUnavailable("its replica lacks schema version " + viewRead.schemaVersion());
             }
             try {
-                ReadResult row =
-                        read.countResult(ReferencingRow.readCurrentRow(snapshot, view, request.baseKey(), viewRead));
+                ReadResult row = read.countResult(readValuesOrCurrentRow(snapshot, view, request));
                 return new Reply.Success(
                         row.rows().length <= viewRead.maxResultBytes()
                                 ? row
@@ -79,6 +80,20 @@ record ReferenceHandler(ReadThrottle readThrottle, ReplacedValues replacedValues
             }
         };
         replica.readSnapshot(read, reader, reply -> checkedCallback.accept(refuseIfClosed(reply)));
+    }
+
+    /** The replica that answered the {@link RangeRequest.CellRead} may have lagged, or not have held the row's range. */
+    private static ReadResult readValuesOrCurrentRow(
+            StoreReader snapshot, ViewFunction view, RangeRequest.CurrentRowRead request) {
+        List<byte @Nullable []> values = new ArrayList<>();
+        for (ReferencedCell cell : request.cells()) {
+            byte[] value = cell.findValue(snapshot);
+            if (value == null) {
+                return ReferencingRow.readCurrentRow(snapshot, view, request.baseKey(), request.viewRead());
+            }
+            values.add(value);
+        }
+        return new ReadResult(values.size(), Values.encodeFields(values), null, List.of(), true, List.of());
     }
 
     private static Reply refuseIfClosed(@Nullable Reply reply) {

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  *
  * <p>A request of step 1 belongs to the range of its first cell. If it is repeated on another replica of that range, the cells
- * that this node does not hold go to step 2.
+ * that this node does not hold go to step 2, as do those that a lagging replica lacks. Step 2 returns such values, and keeps their view row.
  */
 final class ReferenceResolver {
     /** Bounds the concurrent requests of step 2. */
@@ -161,11 +161,19 @@ final class ReferenceResolver {
     }
 
     private CompletableFuture<Void> readCurrentRow(ReferencingRow row, ReadRequest viewRead) {
-        return sendRequest(row, new RangeRequest.CurrentRowRead(baseTable.id(), viewRead, row.getBaseKey()), reply -> {
-            if (reply.remainingKeys() == null) {
-                row.setCurrentRow(reply);
-            }
-        });
+        return sendRequest(
+                row,
+                new RangeRequest.CurrentRowRead(baseTable.id(), viewRead, row.getBaseKey(), row.getCells()),
+                reply -> {
+                    if (reply.hasBaseReferences()) {
+                        List<byte @Nullable []> values = Values.decodeFields(reply.rows());
+                        for (int index = 0; index < values.size(); index++) {
+                            row.setValue(row.getCells().get(index), values.get(index));
+                        }
+                    } else if (reply.remainingKeys() == null) {
+                        row.setCurrentRow(reply);
+                    }
+                });
     }
 
     private CompletableFuture<Void> sendRequest(

@@ -59,6 +59,7 @@ final class RequestValidator {
     private static void validateCurrentRowRead(
             RangeRequest.CurrentRowRead read, int range, RangeLayout layout, Schema schema) {
         validateBaseKey(read, read.baseKey());
+        read.cells().forEach(cell -> validateBaseKey(read, cell.baseKey()));
         require(layout.getRange(RowKeys.getToken(read.baseKey())) == range, "its row is in another range");
         Table view = schema.findTable(read.viewRead().tableId());
         require(

@@ -192,19 +192,7 @@ final class ReferenceViewTest {
         Table view = createView(createVersionOrderedView(), 1);
         writeRows(0, 20, HOT_DRIVER, id -> id, MANIFEST_BYTES);
         cluster.runFor(Duration.ofSeconds(1));
-        ClusterMetadata metadata = cluster.getMachine(0).getMetadata();
-        int viewRange = metadata.getLayout()
-                .getRange(RowKeys.getToken(getPartitionKeys(view).start()));
-        List<Machine> viewHolders = StoredRows.findHolders(cluster.getCluster(), metadata, viewRange);
-        Machine laggingMachine = cluster.getMachines().stream()
-                .filter(machine -> !viewHolders.contains(machine))
-                .toList()
-                .getLast();
-        cluster.getCluster()
-                .getNetwork()
-                .setFilter((_, receiverId, channel, message) -> channel == Channel.RAFT
-                        && receiverId == laggingMachine.getDisk().getNodeId()
-                        && message.length > MANIFEST_BYTES);
+        Machine laggingMachine = dropLargeAppendsToOneMachine(view);
         writeRows(0, 20, HOT_DRIVER, id -> id + 20, MANIFEST_BYTES);
         ReadRequest request = ModelRow.createRequest(view, 0, getPartitionKeys(view), false, ROW_COUNT, true);
         cluster.runFor(Duration.ofSeconds(4));
@@ -215,6 +203,26 @@ final class ReferenceViewTest {
         assertThat(ModelRow.decodeRows(view, result))
                 .isEqualTo(IntStream.range(0, 20)
                         .mapToObj(id -> createRow(id, id + 20, MANIFEST_BYTES))
+                        .toList());
+    }
+
+    @Test
+    void keepsTheViewRowIfOnlyALaggingBaseReplicaLacksItsManifest() {
+        Table view = createView(createVersionOrderedView(), 1);
+        Machine laggingMachine = dropLargeAppendsToOneMachine(view);
+        writeRows(0, 20, HOT_DRIVER, id -> id, MANIFEST_BYTES);
+        cluster.runFor(Duration.ofSeconds(4));
+        cluster.getCluster().getNetwork().blockChannel(Channel.FEED_SUBSCRIBER);
+        var move = new RowOperation.Assignment(Shipments.DRIVER, Values.encodeInt(HOT_DRIVER + 1));
+        IntStream.range(0, 20).forEach(id -> cluster.waitFor(startWrite(id, List.of(move))));
+        ReadRequest request = ModelRow.createRequest(view, 0, getPartitionKeys(view), false, ROW_COUNT, false);
+
+        ReadResult result = cluster.waitFor(
+                cluster.call(laggingMachine, node -> node.getDatabase().read(request)));
+
+        assertThat(ModelRow.decodeRows(view, result))
+                .isEqualTo(IntStream.range(0, 20)
+                        .mapToObj(id -> createRow(id, id, MANIFEST_BYTES))
                         .toList());
     }
 
@@ -249,6 +257,24 @@ final class ReferenceViewTest {
                 .isEqualTo(IntStream.range(0, ROW_COUNT)
                         .mapToObj(id -> createRow(id, id, id < 32 ? grownBytes : MANIFEST_BYTES))
                         .toList());
+    }
+
+    /** Returns a machine that holds no replica of the view partition, and whose base replicas get no further manifest. */
+    private Machine dropLargeAppendsToOneMachine(Table view) {
+        ClusterMetadata metadata = cluster.getMachine(0).getMetadata();
+        int viewRange = metadata.getLayout()
+                .getRange(RowKeys.getToken(getPartitionKeys(view).start()));
+        List<Machine> viewHolders = StoredRows.findHolders(cluster.getCluster(), metadata, viewRange);
+        Machine laggingMachine = cluster.getMachines().stream()
+                .filter(machine -> !viewHolders.contains(machine))
+                .toList()
+                .getLast();
+        cluster.getCluster()
+                .getNetwork()
+                .setFilter((_, receiverId, channel, message) -> channel == Channel.RAFT
+                        && receiverId == laggingMachine.getDisk().getNodeId()
+                        && message.length > MANIFEST_BYTES);
+        return laggingMachine;
     }
 
     /** Returns a view of rows whose versions equal their ids. No later write reaches it. */
