@@ -146,6 +146,19 @@ class LeaderTest {
     }
 
     @Test
+    void campaignsWithinTwoHeartbeatsIfTransferTargetHasMissedAnEntry() {
+        proposeCommands(1, 1);
+        assertThat(node.transferLeadership(2)).isTrue();
+        replica.flushNode();
+        replica.receive(2, new Message.VoteRequest(2, 7, false, new LogPosition(1, 1)));
+        replica.completeSyncs();
+        replica.runTicks(2 * SMALL_WINDOW.heartbeatTicks());
+        assertThat(replica.takeMessages(2, Message.VoteResponse.class))
+                .containsExactly(new Message.VoteResponse(2, 7, false, true));
+        assertThat(replica.takeMessages(3, Message.VoteRequest.class)).isNotEmpty();
+    }
+
+    @Test
     void resumesProposalsWhenTransferTargetMissesTwoHeartbeats() {
         assertThat(node.transferLeadership(2)).isTrue();
         replica.runTicks(2 * SMALL_WINDOW.heartbeatTicks() + 1);

@@ -10,7 +10,10 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.node.NodeStatus;
+import io.rangeview.simulation.SimulatedProcess;
+import io.rangeview.transport.Channel;
 import io.rangeview.view.stream.FrameKind;
+import io.rangeview.view.stream.SubscriberMessage;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -103,9 +106,11 @@ final class FeedStreamTest {
         // Any node, even itself, may leave the slow node as its source (I18), which needs no catch-up either.
         BitSet ownRanges =
                 subscriber.getMetadata().findHeldRanges(subscriber.getDisk().getNodeId());
-        assertThat(traffic.listBaseRangesJoinedBy(subscriber))
-                .allMatch(ownRanges::get)
-                .doesNotHaveDuplicates();
+        assertThat(cluster.getMachines())
+                .allSatisfy(machine -> assertThat(traffic.listBaseRangesJoinedBy(machine))
+                        .as("base ranges whose feeds %s has moved", machine)
+                        .allMatch(ownRanges::get)
+                        .doesNotHaveDuplicates());
         assertThat(traffic.listFrames(FrameKind.CATCH_UP)).isEmpty();
         assertThat(cluster.sumCounter(Counter.FEED_GAPS)).isZero();
         cluster.assertConvergence(70);
@@ -184,6 +189,26 @@ final class FeedStreamTest {
             node.getFaultInjector().setChunkDivisor(1_000);
             node.getFaultInjector().setCopyChunkDelay(Duration.ofMillis(200));
         });
+    }
+
+    @Test
+    void ignoresTheResetOfAnEarlierStream() {
+        ShipmentCluster cluster = createCluster(16);
+        FeedTraffic traffic = new FeedTraffic(cluster);
+        SimulatedProcess subscriber = cluster.getMachine(0).getProcess();
+        byte[] reset = SubscriberMessage.createReset(1).toBytes();
+
+        for (Machine source : cluster.getMachines()) {
+            subscriber.schedule(
+                    0,
+                    () -> subscriber
+                            .getTransport(0)
+                            .injectMessage(source.getDisk().getNodeId(), Channel.FEED_SUBSCRIBER, reset));
+        }
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.sumCounter(Counter.FEED_GAPS)).isZero();
+        assertThat(traffic.countJoinedFeeds()).isZero();
     }
 
     private static void moveRowsRepeatedly(ShipmentCluster cluster, int number, AtomicBoolean isEnabled) {

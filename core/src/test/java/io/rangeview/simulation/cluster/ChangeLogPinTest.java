@@ -1,0 +1,42 @@
+package io.rangeview.simulation.cluster;
+
+import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.cluster.ClusterIdentity;
+import io.rangeview.metrics.Counters.Counter;
+import io.rangeview.node.NodeOptions;
+import java.time.Duration;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+final class ChangeLogPinTest {
+    private static final int ROW_COUNT = 40;
+    private static final Duration RETENTION = Duration.ofSeconds(30);
+    private static final Duration DELAY_PER_ROW = Duration.ofSeconds(5);
+
+    @Test
+    void buildThatOutlastsTheRetentionScansEachRowOncePerReplica() {
+        ShipmentCluster cluster = new ShipmentCluster(
+                1,
+                new ClusterIdentity(new UUID(0, 1), "scripted", 1, 1, 3),
+                ShipmentCluster.createOptions(RETENTION, NodeOptions.DEFAULT.queueBytes()),
+                ShipmentCluster.LARGE_LOG_OPTIONS);
+        Machine machine = cluster.getMachine(0);
+        cluster.writeRows(machine, ROW_COUNT, 1, 10);
+        cluster.getMachines()
+                .forEach(source -> source.callNode(node -> {
+                    node.getFaultInjector().setChunkDivisor(Integer.MAX_VALUE);
+                    node.getFaultInjector().setCopyChunkDelay(DELAY_PER_ROW);
+                }));
+
+        cluster.startView(DRIVER_VIEW);
+        for (int driver = 0; driver < 2 * ROW_COUNT; driver++) {
+            cluster.runFor(DELAY_PER_ROW);
+            cluster.writeRows(machine, 1, driver, 10);
+        }
+
+        assertThat(cluster.sumCounter(Counter.SCANNED_BASE_ROWS)).isEqualTo(3 * ROW_COUNT);
+        cluster.assertConvergence(ROW_COUNT);
+    }
+}
