@@ -19,6 +19,7 @@ final class ClockFaults {
     private final List<Machine> wrongMachines = new ArrayList<>();
 
     private long maxOffsetMicros;
+    private long maxStartOffsetMicros;
     private boolean wasHalfWrong;
 
     ClockFaults(SimulatedCluster cluster) {
@@ -29,8 +30,17 @@ final class ClockFaults {
     void stepClock(Machine machine, long offsetMicros) {
         machine.setWallClockOffsetMicros(offsetMicros);
         maxOffsetMicros = Math.max(maxOffsetMicros, Math.abs(offsetMicros));
+        if (machine.isAlive()
+                && !machine.getProcess().getShard(0).clusterClock().hasAgreement()) {
+            recordStart(offsetMicros);
+        }
         wrongMachines.add(machine);
         checkMinority();
+    }
+
+    /** Records that a node without a cluster time has a wall clock that is wrong by {@code offsetMicros}. */
+    void recordStart(long offsetMicros) {
+        maxStartOffsetMicros = Math.max(maxStartOffsetMicros, Math.abs(offsetMicros));
     }
 
     void correctClock(Machine machine) {
@@ -39,10 +49,13 @@ final class ClockFaults {
         cluster.getSimulator().schedule(SAMPLE_LIFETIME.toNanos(), () -> wrongMachines.remove(machine));
     }
 
-    /** Returns the most by which a node's cluster time may have been wrong. */
+    /**
+     * Returns the most by which a node's cluster time may have been wrong so far. A minority of wrong clocks must not move it. Only a node that
+     * starts with a wrong clock can take a wrong time, because it knows the other clocks only within a round trip, and not which is right.
+     */
     long getAllowedErrorMicros() {
         return ROUNDING_MICROS
-                + (wasHalfWrong ? maxOffsetMicros : Math.min(maxOffsetMicros, ClusterClock.TOLERANCE_MICROS));
+                + (wasHalfWrong ? maxOffsetMicros : Math.min(maxStartOffsetMicros, ClusterClock.TOLERANCE_MICROS));
     }
 
     private void checkMinority() {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>that no node reports drift or discards its disk unless that fault was injected, which exposes a break of I5 or
  *       I7 even if the cluster heals it;
  *   <li>in the scenarios that promise it, that no request is refused: P6;
+ *   <li>with {@link OperatorStalls}, that only the documented faults require an operator;
  *   <li>that no build, rebuild or repair fails;
  *   <li>that all jobs and moves end (I9), and that every stored replica then equals the model and its peers.
  * </ul>
@@ -41,6 +42,7 @@ final class ClusterSimulation {
     private final Simulator simulator;
     private final SimulatedCluster cluster;
     private final Clients clients;
+    private final PagingClient pagingClient;
     private final @Nullable LedgerClients ledgerClients;
 
     ClusterSimulation(Scenario scenario, long seed) {
@@ -61,6 +63,7 @@ final class ClusterSimulation {
         cluster.getMachines()
                 .forEach(machine -> machine.getDisk().getViewStore().setExceedsScanCache(seed % 2 != 0));
         this.clients = new Clients(cluster);
+        this.pagingClient = new PagingClient(cluster, clients);
         this.ledgerClients = workload == Workload.LEDGER ? new LedgerClients(cluster, clients) : null;
     }
 
@@ -100,6 +103,7 @@ final class ClusterSimulation {
         operator.createTable();
         waitForTables(1);
         clients.start();
+        pagingClient.start();
         simulator.runFor(Duration.ofSeconds(2));
         operator.createPermanentViews();
         waitForTables(Operator.PERMANENT_TABLE_IDS.size());
@@ -126,12 +130,18 @@ final class ClusterSimulation {
                 () -> faults.hasActiveFault() || !cluster.getMachines().stream().allMatch(Machine::isRunning)
                         ? "a fault is active"
                         : null);
-        new RangeRecovery(cluster).resolveDisagreement(clients);
-        waitUntilSolved("recovery", RECOVERY_TIMEOUT, this::findRecoveryProblem);
+        // A node that has just started has no polled status yet.
+        simulator.runFor(Duration.ofSeconds(1));
+        RangeRecovery recovery = new RangeRecovery(cluster);
+        waitUntilSolved("recovery", RECOVERY_TIMEOUT, () -> {
+            recovery.resolveListedWaits(clients);
+            return findRecoveryProblem();
+        });
     }
 
     private void checkConvergence() {
         clients.stop();
+        pagingClient.stop();
         if (ledgerClients != null) {
             ledgerClients.stop();
         }

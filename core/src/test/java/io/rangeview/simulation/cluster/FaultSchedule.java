@@ -32,6 +32,7 @@ final class FaultSchedule {
     private final List<Fault> faults;
     private final long meanGapNanos;
     private int activeFaultCount;
+    private long latestDurationNanos;
     private boolean isStopped;
 
     FaultSchedule(SimulatedCluster cluster, Scenario scenario) {
@@ -50,10 +51,12 @@ final class FaultSchedule {
             if (!isStopped && !faults.isEmpty()) {
                 Fault fault = cluster.drawElement(faults);
                 long logCount = cluster.getLoggedEventCount();
+                latestDurationNanos = 0;
                 cause(fault, cluster.drawMachine());
                 // A fault whose precondition does not hold logs nothing.
                 if (cluster.getLoggedEventCount() > logCount) {
                     cluster.countEvent(fault.name().toLowerCase(Locale.ROOT));
+                    cluster.getOperatorStalls().recordFault(fault, latestDurationNanos);
                 }
                 start();
             }
@@ -209,6 +212,7 @@ final class FaultSchedule {
         long durationNanos = random.nextBoolean()
                 ? random.nextLong(MAX_DURATION_NANOS)
                 : simulator.drawDelayNanos(10 * MILLISECOND, MAX_DURATION_NANOS);
+        latestDurationNanos = Math.max(latestDurationNanos, durationNanos);
         activeFaultCount++;
         simulator.schedule(durationNanos, () -> {
             cluster.logEvent("end " + description);

@@ -82,7 +82,7 @@ final class LedgerClients {
     /** Checks every answer against the accounts that the replicas finally store. */
     void checkHistories(List<LedgerRow> finalAccounts) {
         accounts.check(finalAccounts);
-        leases.check(TimeUnit.MICROSECONDS.toNanos(cluster.getClockFaults().getAllowedErrorMicros()));
+        leases.check();
     }
 
     private void sendRequest(Machine machine) {
@@ -234,7 +234,10 @@ final class LedgerClients {
         sendRead(machine, schema, table, lease, (rows, stalenessNanos, startNanos, source) -> {
             boolean isPresent =
                     (isPermit(lease) && !table.isView()) ? rows.stream().anyMatch(Ledger::isActive) : !rows.isEmpty();
-            leases.addRead(lease, isPresent, stalenessNanos, startNanos, simulator.getNowNanos(), source);
+            long clockErrorNanos =
+                    TimeUnit.MICROSECONDS.toNanos(cluster.getClockFaults().getAllowedErrorMicros());
+            leases.addRead(
+                    lease, isPresent, stalenessNanos, startNanos, simulator.getNowNanos(), clockErrorNanos, source);
         });
     }
 

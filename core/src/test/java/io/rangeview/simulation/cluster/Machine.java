@@ -68,6 +68,7 @@ final class Machine {
         process.getProcessor().setCostFactor(cluster.getCostFactor());
         process.setWorkerPressure(cluster.getWorkerPressure());
         process.getClock().setWallClockOffsetMicros(wallClockOffsetMicros);
+        cluster.getClockFaults().recordStart(wallClockOffsetMicros);
         process.setCorruptionHandler(this::handleCorruption);
         disk.getViewStore().setWriteListener(new ViewOrderChecker(cluster, this)::checkWrites);
         status = null;

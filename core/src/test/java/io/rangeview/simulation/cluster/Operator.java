@@ -16,6 +16,7 @@ import io.rangeview.simulation.model.Shipments;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
@@ -98,26 +99,47 @@ final class Operator {
         submit(new MetadataCommand.RemoveNode(nodeId));
     }
 
-    /** Runs confirm-disks whenever a status says that a group waits for one of the destroyed machines. */
-    void confirmDisksWhileAwaited(List<Machine> lostMachines) {
-        List<Long> lostIds = lostMachines.stream()
-                .map(machine -> machine.getDisk().getNodeId())
+    /** Returns the statuses that the status command merges: those of the nodes that answer. */
+    List<NodeStatus> listStatuses() {
+        return cluster.getMachines().stream()
+                .filter(Machine::isRunning)
+                .map(Machine::getStatus)
+                .filter(Objects::nonNull)
                 .toList();
+    }
+
+    /** Runs confirm-disks whenever a status says that a group waits for one of the destroyed machines. That counts as one stall. */
+    void confirmDisksWhileAwaited(List<Machine> lostMachines) {
+        confirmDisksWhileAwaited(
+                lostMachines.stream()
+                        .map(machine -> machine.getDisk().getNodeId())
+                        .toList(),
+                false);
+    }
+
+    private void confirmDisksWhileAwaited(List<Long> lostIds, boolean isStallRecorded) {
         if (lostIds.stream().allMatch(nodeId -> cluster.getLatestMetadata().findMember(nodeId) == null)) {
             return;
         }
+        List<Long> waitingIds = listStatuses().stream()
+                .filter(status -> status.quorums().stream()
+                        .anyMatch(quorum -> quorum.waitCause() == WaitCause.UNREACHABLE_VOTER
+                                && lostIds.containsAll(quorum.awaitedNodeIds())))
+                .map(NodeStatus::nodeId)
+                .toList();
+        if (!waitingIds.isEmpty() && !isStallRecorded) {
+            cluster.getOperatorStalls()
+                    .recordStall(OperatorStalls.Kind.CONFIRM_DISKS, "nodes " + waitingIds + " wait for " + lostIds);
+        }
         for (Machine machine : cluster.getMachines()) {
-            NodeStatus status = machine.getStatus();
-            if (status != null
-                    && status.quorums().stream()
-                            .anyMatch(quorum -> quorum.waitCause() == WaitCause.UNREACHABLE_VOTER
-                                    && lostIds.containsAll(quorum.awaitedNodeIds()))) {
+            if (waitingIds.contains(machine.getDisk().getNodeId())) {
                 cluster.logEvent("confirm the disks through " + machine);
-                cluster.countEvent("disks_confirmed");
                 machine.callNode(node -> node.getMetadataService().confirmDisks());
             }
         }
-        simulator.schedule(RETRY_INTERVAL_NANOS, () -> confirmDisksWhileAwaited(lostMachines));
+        simulator.schedule(
+                RETRY_INTERVAL_NANOS,
+                () -> confirmDisksWhileAwaited(lostIds, isStallRecorded || !waitingIds.isEmpty()));
     }
 
     /** Repairs everything with a job that starts after this call, and runs {@code callback} once that job is done. */

@@ -4,34 +4,27 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.node.NodeStatus;
+import io.rangeview.replication.QuorumStatus;
+import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.simulation.Simulator;
-import io.rangeview.table.changelog.ChangeLog;
-import io.rangeview.table.changelog.RangeKeyspace;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BiPredicate;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** The two cases in which an operator overrides a range: a lost majority, and two replicas that disagree. */
 final class RangeRecovery {
     private static final long SECOND = 1_000_000_000;
-    /** How long a disagreement must last, with no fault active, before the operator acts. */
-    private static final int DISAGREEMENT_TIMEOUT_SECONDS = 20;
+    /** How long a wait must last, with no fault active, before the operator acts. */
+    private static final long WAIT_TIMEOUT_NANOS = 20 * SECOND;
 
     private final SimulatedCluster cluster;
     private final Simulator simulator;
     private final Operator operator;
 
-    /** A range whose only copies are one that skipped a write, serving or awaiting a snapshot, and {@code intactNodeId}. */
-    private record Disagreement(int range, long intactNodeId) {}
-
-    private enum ChainComparison {
-        EQUAL,
-        DIFFERENT,
-        /** The change logs no longer overlap. */
-        TRIMMED
-    }
+    /** The time since which the status has listed each range as waiting for an intact copy. */
+    private final Map<Integer, Long> waitStartNanosByRange = new TreeMap<>();
 
     RangeRecovery(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -47,6 +40,7 @@ final class RangeRecovery {
         long sinceNanos = simulator.getNowNanos() - SECOND;
         if (simulator.drawBoolean(0.7)) {
             survivor.crash();
+            cluster.getOperatorStalls().recordFault(Fault.CRASH, 0);
         }
         simulator.schedule(simulator.getRandom().nextLong(SECOND * 3 / 2), () -> {
             ClusterMetadata metadata = cluster.getLatestMetadata();
@@ -58,7 +52,10 @@ final class RangeRecovery {
                     .boxed()
                     .toList();
             lostMachines.forEach(Machine::retire);
+            cluster.getOperatorStalls().recordNodeLoss();
             cluster.recordLoss(ranges, sinceNanos);
+            cluster.getOperatorStalls()
+                    .recordStall(OperatorStalls.Kind.RECOVER_RANGE, "ranges " + ranges + " have no majority");
             survivor.start();
             for (int range : ranges) {
                 RangePlacement placement = metadata.ranges().get(range);
@@ -74,6 +71,7 @@ final class RangeRecovery {
                 lostIds.forEach(this::removeNode);
                 Machine restarted = simulator.drawBoolean(0.5) ? survivor : cluster.drawMachine();
                 restarted.crash();
+                cluster.getOperatorStalls().recordFault(Fault.CRASH, 0);
                 simulator.schedule(SECOND / 2, restarted::start);
                 callback.run();
             });
@@ -81,103 +79,48 @@ final class RangeRecovery {
     }
 
     /**
-     * Overrides a range in which one replica has drifted and the third cannot get a snapshot, because the other two
-     * contradict each other. Writes pause first, so the override must lose none. Any other stall is left alone.
+     * Follows "Drift" in docs/operations.md for each range whose wait the status has listed for {@link #WAIT_TIMEOUT_NANOS}. All nodes must
+     * be running. The model allows no loss, so a wrong choice fails the run, as does a stall that the status does not list.
      */
-    void resolveDisagreement(Clients clients) {
-        // A node that has just started has no polled status yet.
-        simulator.runFor(Duration.ofSeconds(1));
-        Disagreement disagreement = findDisagreement();
-        for (int second = 0; second < DISAGREEMENT_TIMEOUT_SECONDS; second++) {
-            if (disagreement == null || !disagreement.equals(findDisagreement())) {
+    void resolveListedWaits(Clients clients) {
+        List<NodeStatus> statuses = operator.listStatuses();
+        List<Integer> ranges = statuses.stream()
+                .flatMap(status -> status.quorums().stream())
+                .filter(quorum -> quorum.waitCause() == WaitCause.UNCONFIRMED_SOURCE
+                        || quorum.waitCause() == WaitCause.DAMAGED_ROWS)
+                .map(QuorumStatus::groupId)
+                .distinct()
+                .toList();
+        waitStartNanosByRange.keySet().retainAll(ranges);
+        for (int range : ranges) {
+            long startNanos = waitStartNanosByRange.computeIfAbsent(range, _ -> simulator.getNowNanos());
+            if (simulator.getNowNanos() - startNanos >= WAIT_TIMEOUT_NANOS) {
+                keepServingReplica(range, statuses, clients);
+                waitStartNanosByRange.remove(range);
                 return;
             }
-            simulator.runFor(Duration.ofSeconds(1));
         }
-        cluster.countEvent("override_of_disagreement");
+    }
+
+    /** The status does not show which of two serving replicas is right, so the choice between them is random. */
+    private void keepServingReplica(int range, List<NodeStatus> statuses, Clients clients) {
+        List<Long> servingIds = statuses.stream()
+                .filter(status ->
+                        status.replicas().stream().anyMatch(replica -> replica.range() == range && replica.isServing()))
+                .map(NodeStatus::nodeId)
+                .toList();
+        String description = "range " + range + " waits for an intact copy, and its serving replicas are " + servingIds;
+        cluster.logEvent(description);
+        cluster.getOperatorStalls().recordStall(OperatorStalls.Kind.RECOVER_RANGE_KEEP, description);
+        if (servingIds.isEmpty()) {
+            throw new AssertionError(description);
+        }
         clients.setSuspended(true);
         simulator.runFor(Duration.ofSeconds(5));
-        int epoch =
-                cluster.getLatestMetadata().ranges().get(disagreement.range()).epoch();
-        overrideRange(disagreement.range(), epoch, disagreement.intactNodeId(), true);
+        overrideRange(
+                range, cluster.getLatestMetadata().ranges().get(range).epoch(), cluster.drawElement(servingIds), true);
         simulator.runFor(Duration.ofSeconds(5));
         clients.setSuspended(false);
-    }
-
-    private @Nullable Disagreement findDisagreement() {
-        ClusterMetadata metadata = cluster.getLatestMetadata();
-        for (int range = 0; range < metadata.ranges().size(); range++) {
-            List<Machine> copies = listServingOrDriftedReplicas(metadata, range);
-            List<Machine> intact =
-                    copies.stream().filter(machine -> !machine.isSkipInjected()).toList();
-            if (copies.size() == 2
-                    && intact.size() == 1
-                    && compareChains(metadata, range, copies) == ChainComparison.DIFFERENT) {
-                return new Disagreement(range, intact.getFirst().getDisk().getNodeId());
-            }
-            Machine lastReplica = findContradictedLastReplica(metadata, range);
-            if (lastReplica != null) {
-                return new Disagreement(range, lastReplica.getDisk().getNodeId());
-            }
-        }
-        return null;
-    }
-
-    /** Returns the range's only serving replica, if one that has reported drift awaits a snapshot and may have another chain. */
-    private @Nullable Machine findContradictedLastReplica(ClusterMetadata metadata, int range) {
-        List<Machine> serving = listReplicas(metadata, range, (_, replica) -> replica.isServing());
-        List<Machine> drifted =
-                listReplicas(metadata, range, (machine, replica) -> replica.isRestoring() && hasReportedDrift(machine));
-        List<Machine> restoring = listReplicas(metadata, range, (_, replica) -> replica.isRestoring());
-        boolean isContradicted = serving.size() == 1
-                && restoring.size() == 2
-                && serving.getFirst().hasUnresolvedMismatch(range)
-                && drifted.stream()
-                        .anyMatch(machine -> compareChains(metadata, range, List.of(serving.getFirst(), machine))
-                                != ChainComparison.EQUAL);
-        return isContradicted ? serving.getFirst() : null;
-    }
-
-    private static boolean hasReportedDrift(Machine machine) {
-        return machine.getStatus().counters().get("drifted_base_replicas") > 0;
-    }
-
-    private List<Machine> listServingOrDriftedReplicas(ClusterMetadata metadata, int range) {
-        return listReplicas(
-                metadata,
-                range,
-                (machine, replica) -> replica.isServing() || (machine.isSkipInjected() && replica.isRestoring()));
-    }
-
-    private List<Machine> listReplicas(
-            ClusterMetadata metadata, int range, BiPredicate<Machine, NodeStatus.Replica> isSelected) {
-        return cluster.getMachines().stream()
-                .filter(machine -> {
-                    NodeStatus status = machine.getStatus();
-                    return status != null
-                            && metadata.ranges().get(range).replicas().contains(status.nodeId())
-                            && status.replicas().stream()
-                                    .anyMatch(replica -> replica.range() == range && isSelected.test(machine, replica));
-                })
-                .toList();
-    }
-
-    private static ChainComparison compareChains(ClusterMetadata metadata, int range, List<Machine> machines) {
-        RangeKeyspace keyspace = new RangeKeyspace(metadata.getLayout(), range);
-        List<ChangeLog> changeLogs = machines.stream()
-                .map(machine -> new ChangeLog(machine.getDisk().getBaseStore(), keyspace))
-                .toList();
-        long index = changeLogs.stream()
-                .map(ChangeLog::findLastRecord)
-                .mapToLong(record -> record == null ? 0 : record.getLastIndex())
-                .min()
-                .orElseThrow();
-        Long firstChain = changeLogs.getFirst().findChain(index);
-        Long lastChain = changeLogs.getLast().findChain(index);
-        if (firstChain == null || lastChain == null) {
-            return ChainComparison.TRIMMED;
-        }
-        return firstChain.equals(lastChain) ? ChainComparison.EQUAL : ChainComparison.DIFFERENT;
     }
 
     private void overrideRange(int range, int epoch, long survivorId, boolean isForced) {

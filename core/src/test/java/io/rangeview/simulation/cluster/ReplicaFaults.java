@@ -51,6 +51,7 @@ final class ReplicaFaults {
     void destroyNode(Machine machine) {
         if (beginLoss("destroy " + machine)) {
             machine.retire();
+            cluster.getOperatorStalls().recordNodeLoss();
             operator.confirmDisksWhileAwaited(List.of(machine));
             cluster.addMachine().start();
             if (simulator.drawBoolean(0.5)) {
@@ -114,7 +115,6 @@ final class ReplicaFaults {
             Machine survivor = lostMachines.remove(simulator.getRandom().nextInt(lostMachines.size()));
             if (ClusterHealth.findReplicaProblem(cluster) == null) {
                 cluster.logEvent("destroy " + lostMachines + ", leaving " + survivor);
-                cluster.countEvent("override_of_lost_majority");
                 operator.confirmDisksWhileAwaited(lostMachines);
                 new RangeRecovery(cluster).loseMajority(lostMachines, survivor, this::endLossOnceHealthy);
             } else {
@@ -167,6 +167,7 @@ final class ReplicaFaults {
     private void crashFor(Machine machine, long durationNanos) {
         if (machine.isAlive()) {
             machine.crash();
+            cluster.getOperatorStalls().recordFault(Fault.CRASH, durationNanos);
             simulator.schedule(durationNanos, machine::start);
         }
     }

@@ -42,6 +42,7 @@ final class SimulatedCluster {
     private boolean isDriftExpected;
     private boolean isPollingEnabled = true;
     private final ClockFaults clockFaults = new ClockFaults(this);
+    private final OperatorStalls operatorStalls;
     private long damageEndNanos = -1;
 
     /** Learns that a machine has just stored a segment whose cursor is below its high-water mark. */
@@ -57,6 +58,7 @@ final class SimulatedCluster {
         this.simulator = simulator;
         this.backupStorage = new MemoryBackupStorage(simulator);
         this.network = new SimulatedNetwork(simulator);
+        this.operatorStalls = new OperatorStalls(simulator);
         this.shape = shape;
         this.logOptions = logOptions;
         this.proofChecker =
@@ -191,6 +193,10 @@ final class SimulatedCluster {
 
     void setCatchUpListener(CatchUpListener listener) {
         catchUpListener = listener;
+    }
+
+    OperatorStalls getOperatorStalls() {
+        return operatorStalls;
     }
 
     ClockFaults getClockFaults() {

@@ -6,6 +6,7 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.AppenderBase;
 import io.rangeview.simulation.Simulator;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -33,6 +34,7 @@ final class SimulationMain {
     private final LongAdder readCount = new LongAdder();
     private final LongAdder failedRequestCount = new LongAdder();
     private final Map<String, Long> eventCounts = new ConcurrentSkipListMap<>();
+    private final Map<OperatorStalls.Kind, Long> stallCounts = new ConcurrentSkipListMap<>();
 
     private SimulationMain() {}
 
@@ -61,7 +63,9 @@ final class SimulationMain {
                     rootLogger,
                     options.getOrDefault("--log-level", "info"),
                     simulation.getCluster().getSimulator());
-            System.out.println(simulation.run());
+            ClusterSimulation.Result result = simulation.run();
+            System.out.println(result + " "
+                    + formatStalls(simulation.getCluster().getOperatorStalls().getStallCounts()));
         } else {
             rootLogger.setLevel(Level.OFF);
             System.exit(new SimulationMain().runSeeds(scenarios, workloads, options) ? 0 : 1);
@@ -85,12 +89,13 @@ final class SimulationMain {
             }
         }
         System.out.printf(
-                "SUMMARY runs=%d failures=%d acknowledged_writes=%d checked_reads=%d refusals_and_timeouts=%d %s%n",
+                "SUMMARY runs=%d failures=%d acknowledged_writes=%d checked_reads=%d refusals_and_timeouts=%d %s %s%n",
                 runCount.sum(),
                 failedRunCount.sum(),
                 writeCount.sum(),
                 readCount.sum(),
                 failedRequestCount.sum(),
+                formatStalls(stallCounts),
                 eventCounts.entrySet().stream().map(Map.Entry::toString).collect(Collectors.joining(" ")));
         return failedRunCount.sum() == 0;
     }
@@ -108,6 +113,21 @@ final class SimulationMain {
             System.out.println("FAILED " + scenario + " " + seed + ", " + failure.getMessage());
         }
         simulation.getCluster().getEventCounts().forEach((name, count) -> eventCounts.merge(name, count, Long::sum));
+        Map<OperatorStalls.Kind, Long> runStallCounts =
+                simulation.getCluster().getOperatorStalls().getStallCounts();
+        if (!runStallCounts.isEmpty()) {
+            System.out.println(
+                    "STALLED " + scenario + " " + seed + " " + workload + " " + formatStalls(runStallCounts));
+        }
+        runStallCounts.forEach((kind, count) -> stallCounts.merge(kind, count, Long::sum));
+    }
+
+    private static String formatStalls(Map<OperatorStalls.Kind, Long> counts) {
+        return "operator_stalls="
+                + counts.values().stream().mapToLong(Long::longValue).sum()
+                + Arrays.stream(OperatorStalls.Kind.values())
+                        .map(kind -> " " + kind.name().toLowerCase(Locale.ROOT) + "=" + counts.getOrDefault(kind, 0L))
+                        .collect(Collectors.joining());
     }
 
     /** Prints the nodes' log with simulated times and addresses. */

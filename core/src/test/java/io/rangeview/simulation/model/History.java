@@ -22,6 +22,7 @@ public final class History {
             .limit(Shipments.ROW_COUNT)
             .toList();
     private final List<ModelRead> reads = new ArrayList<>();
+    private final List<PagedRead> pagedReads = new ArrayList<>();
 
     private final List<List<Loss>> lossesByRow = Stream.<List<Loss>>generate(ArrayList::new)
             .limit(Shipments.ROW_COUNT)
@@ -64,6 +65,11 @@ public final class History {
         reads.add(read);
     }
 
+    /** The caller also adds each page as a read. */
+    public void addPagedRead(PagedRead read) {
+        pagedReads.add(read);
+    }
+
     public @Nullable ModelWrite findWrite(int id) {
         return id >= 0 && id < writes.size() ? writes.get(id) : null;
     }
@@ -98,6 +104,8 @@ public final class History {
             }
             if (checkers.stream().allMatch(RowChecker::isLinearizable)) {
                 collectViolation(() -> checkStaleReads(checkers), violations);
+                checkers.forEach(
+                        checker -> collectViolation(() -> pagedReads.forEach(checker::checkPages), violations));
             }
         }
         if (!violations.isEmpty()) {
@@ -108,14 +116,13 @@ public final class History {
 
     /**
      * Requires that the rows of one base range and bucket, in each read that may be stale, show the base at one common time. A
-     * segment whose cursor is below its high-water mark fails this (I8). A view with references may instead show a row as it was
-     * during the read.
+     * segment whose cursor is below its high-water mark fails this (I8). Only a row whose referenced value has changed since
+     * that time may be newer.
      */
     private void checkStaleReads(List<RowChecker> checkers) {
         for (ModelRead read : reads) {
             if (!read.isCurrent()) {
                 Map<Integer, List<RowChecker>> checkersByBucket = checkers.stream()
-                        .filter(checker -> !read.table().view().referencesLargeCells() || !checker.matchesDuring(read))
                         .collect(Collectors.groupingBy(
                                 checker -> Shipments.computeBucket(read.table(), checker.getRowNumber()),
                                 TreeMap::new,

@@ -18,7 +18,14 @@ public final class LeaseHistory {
     private record Grant(int ttlSeconds, Request request) {}
 
     /** One read, which must show every write that was acknowledged before {@code freshNanos}. */
-    private record Read(int lease, boolean isPresent, long freshNanos, long startNanos, long endNanos, String source) {}
+    private record Read(
+            int lease,
+            boolean isPresent,
+            long freshNanos,
+            long startNanos,
+            long endNanos,
+            long clockErrorNanos,
+            String source) {}
 
     public int getLeaseCount() {
         return grantsByLease.size();
@@ -34,13 +41,21 @@ public final class LeaseHistory {
         return request;
     }
 
+    /** @param clockErrorNanos the most by which a cluster time may have been wrong until {@code endNanos} */
     public void addRead(
-            int lease, boolean isPresent, long stalenessNanos, long startNanos, long endNanos, String source) {
-        reads.add(new Read(lease, isPresent, startNanos - stalenessNanos, startNanos, endNanos, source));
+            int lease,
+            boolean isPresent,
+            long stalenessNanos,
+            long startNanos,
+            long endNanos,
+            long clockErrorNanos,
+            String source) {
+        reads.add(
+                new Read(lease, isPresent, startNanos - stalenessNanos, startNanos, endNanos, clockErrorNanos, source));
     }
 
-    /** Throws an {@link AssertionError} for a wrong read, given that no clock was wrong by more than the argument. */
-    public void check(long maxClockErrorNanos) {
+    /** Throws an {@link AssertionError} for a wrong read. */
+    public void check() {
         for (Read read : reads) {
             List<Grant> grants = grantsByLease.get(read.lease());
             boolean isPossible = !read.isPresent();
@@ -49,7 +64,7 @@ public final class LeaseHistory {
                 if (request.getOutcome() != ModelWrite.Outcome.NOT_APPLIED
                         && request.getStartNanos() <= read.endNanos()) {
                     boolean isSuperseding = request.getEndNanos() < read.freshNanos();
-                    isPossible = (isPossible && !isSuperseding) || canExplain(grant, read, maxClockErrorNanos);
+                    isPossible = (isPossible && !isSuperseding) || canExplain(grant, read);
                 }
             }
             if (!isPossible) {
@@ -58,7 +73,8 @@ public final class LeaseHistory {
         }
     }
 
-    private static boolean canExplain(Grant grant, Read read, long clockErrorNanos) {
+    private static boolean canExplain(Grant grant, Read read) {
+        long clockErrorNanos = read.clockErrorNanos();
         Request request = grant.request();
         if (grant.ttlSeconds() == 0 || (read.isPresent() && request.getOutcome() == ModelWrite.Outcome.UNKNOWN)) {
             return read.isPresent();

@@ -45,10 +45,12 @@ final class LedgerHistoryTest {
     void rejectsALeaseThatExpiresLateOrEarlyUnlessAClockWasWrong(boolean isPresent, long readSeconds) {
         LeaseHistory leases = new LeaseHistory();
         leases.addWrite(0, 5, SECOND * 3 / 2).complete(ModelWrite.Outcome.APPLIED, SECOND * 3 / 2);
-        leases.addRead(0, isPresent, 0, readSeconds * SECOND, readSeconds * SECOND, "a read");
+        leases.addRead(0, isPresent, 0, readSeconds * SECOND, readSeconds * SECOND, SECOND, "a read");
+        leases.check();
 
-        leases.check(SECOND);
-        assertThatThrownBy(() -> leases.check(0)).hasMessageContaining("contradicts");
+        leases.addRead(0, isPresent, 0, readSeconds * SECOND, readSeconds * SECOND, 0, "a read");
+
+        assertThatThrownBy(leases::check).hasMessageContaining("contradicts");
     }
 
     private static LedgerRow createRow(int account, Integer... entries) {

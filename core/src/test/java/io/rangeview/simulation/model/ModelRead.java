@@ -82,6 +82,10 @@ public record ModelRead(
                 table, keys, hasStoredKeys, rows, !table.isView() || request.isSerial(), startNanos, endNanos, source);
     }
 
+    public ModelRead withStartNanos(long newStartNanos) {
+        return new ModelRead(table, keys, hasStoredKeys, rows, isCurrent, newStartNanos, endNanos, source);
+    }
+
     String describe(int rowNumber) {
         return (isCurrent ? "current" : "bounded-staleness") + " read of " + table.name() + " by " + source + " "
                 + History.formatInterval(startNanos, endNanos) + " returned "

@@ -22,11 +22,15 @@ public final class ModelWrite {
         NOT_APPLIED
     }
 
+    /** The size from which a view can reference a value. */
+    private static final int LARGE_VALUE_BYTES = 1024;
+
     private final int id;
     private final Kind kind;
     private final List<Integer> rowNumbers;
     private final Map<Integer, @Nullable Integer> values = new TreeMap<>();
     private final boolean isOrderedById;
+    private final boolean hasLargeValue;
     private final long startNanos;
     private long endNanos = Long.MAX_VALUE;
     private Outcome outcome = Outcome.UNKNOWN;
@@ -43,6 +47,8 @@ public final class ModelWrite {
         this.kind = kind;
         this.rowNumbers = rowNumbers;
         this.isOrderedById = isOrderedById;
+        this.hasLargeValue = assignments.stream()
+                .anyMatch(assignment -> assignment.value() != null && assignment.value().length >= LARGE_VALUE_BYTES);
         this.startNanos = startNanos;
         for (Assignment assignment : assignments) {
             byte[] value = assignment.value();
@@ -75,6 +81,10 @@ public final class ModelWrite {
 
     Kind getKind() {
         return kind;
+    }
+
+    boolean hasLargeValue() {
+        return hasLargeValue;
     }
 
     long getStartNanos() {

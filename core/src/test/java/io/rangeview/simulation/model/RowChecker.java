@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,7 +172,7 @@ final class RowChecker {
         while (timeNanos >= minNanos) {
             Map.Entry<Long, Set<RowState>> interval = possibleStatesByTime.floorEntry(timeNanos);
             for (RowState state : interval.getValue()) {
-                if (matches(read, state)) {
+                if (matches(read, state) || mayReplaceWithCurrentRow(read, state, interval.getKey())) {
                     return timeNanos;
                 }
             }
@@ -188,9 +189,49 @@ final class RowChecker {
                 listStates(minNanos, maxNanos));
     }
 
-    /** Returns whether the row may have matched between the read's start and end. */
-    boolean matchesDuring(ModelRead read) {
-        return listStates(read.startNanos(), read.endNanos()).stream().anyMatch(state -> matches(read, state));
+    /** Throws {@link Violation} if the row stayed within the keys of {@code read}, and is not on exactly one of its pages. */
+    void checkPages(PagedRead read) {
+        ModelRead lastPage = read.pages().getLast();
+        long minNanos = read.pages().getFirst().startNanos() - (read.isSerial() ? 0 : MAX_STALENESS_NANOS);
+        long pageCount = read.pages().stream()
+                .filter(page -> page.rows().containsKey(rowNumber))
+                .count();
+        if (pageCount != 1
+                && streamStates(minNanos, lastPage.endNanos())
+                        .allMatch(state -> read.keys()
+                                .contains(getProjection(state, lastPage.table()).key()))) {
+            throw createViolation(
+                    "stayed in its partition from " + minNanos / 1e9 + " s, but is on " + pageCount + " pages",
+                    lastPage,
+                    listStates(minNanos, lastPage.endNanos()));
+        }
+    }
+
+    /**
+     * Returns whether a view that holds {@code state}, which is from {@code timeNanos}, may have answered with the row as it was during the
+     * read. That requires a referenced value which a later write has replaced.
+     */
+    private boolean mayReplaceWithCurrentRow(ModelRead read, RowState state, long timeNanos) {
+        Table view = read.table();
+        ModelWrite valueWrite = state.lastWrites().get(Shipments.MANIFEST);
+        return valueWrite != null
+                && valueWrite.hasLargeValue()
+                && view.view().referencesLargeCells()
+                && view.findColumn(Shipments.MANIFEST) != null
+                && mayBeReplaced(valueWrite, timeNanos, read.endNanos())
+                && streamStates(read.startNanos(), read.endNanos()).anyMatch(current -> matches(read, current));
+    }
+
+    private boolean mayBeReplaced(ModelWrite valueWrite, long minNanos, long maxNanos) {
+        return losses.stream().anyMatch(loss -> loss.mayErase(valueWrite))
+                || writes.stream()
+                        .anyMatch(write -> !Objects.equals(
+                                        write.getValue(Shipments.MANIFEST), valueWrite.getValue(Shipments.MANIFEST))
+                                && write.isWriting(Shipments.MANIFEST)
+                                && write.overrides(valueWrite)
+                                && write.getOutcome() != ModelWrite.Outcome.NOT_APPLIED
+                                && write.getStartNanos() <= maxNanos
+                                && write.getEndNanos() >= minNanos);
     }
 
     private void applyLoss(Loss loss) {
@@ -203,21 +244,27 @@ final class RowChecker {
     }
 
     private Set<RowState> listStates(long minNanos, long maxNanos) {
+        return streamStates(minNanos, maxNanos).collect(Collectors.toSet());
+    }
+
+    private Stream<RowState> streamStates(long minNanos, long maxNanos) {
         return possibleStatesByTime
                 .subMap(possibleStatesByTime.floorKey(minNanos), true, maxNanos, true)
                 .values()
                 .stream()
-                .flatMap(Set::stream)
-                .collect(Collectors.toSet());
+                .flatMap(Set::stream);
     }
 
     private boolean matches(ModelRead read, RowState state) {
-        Projection projection = projections.computeIfAbsent(
-                new ProjectionKey(state, read.table().id()), _ -> project(state, read.table()));
+        Projection projection = getProjection(state, read.table());
         ModelRow expected = read.keys().contains(read.hasStoredKeys() ? projection.storedKey() : projection.key())
                 ? projection.row()
                 : null;
         return Objects.equals(read.rows().get(rowNumber), expected);
+    }
+
+    private Projection getProjection(RowState state, Table table) {
+        return projections.computeIfAbsent(new ProjectionKey(state, table.id()), _ -> project(state, table));
     }
 
     private static Projection project(RowState state, Table table) {
