@@ -157,6 +157,7 @@ final class NodeAssembler implements ViewReplicaControl {
                     shard.getMaintenanceTransport(),
                     layout,
                     shard::getMetadata,
+                    shard.getMetadataService(),
                     shard.getMaintenanceBudget(),
                     faults,
                     counters,

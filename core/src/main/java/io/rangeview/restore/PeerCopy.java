@@ -182,11 +182,7 @@ final class PeerCopy implements PeerTransfer.Listener {
                     id.range(),
                     current.getPeerIds(),
                     result.differingSegments());
-            environment
-                    .counters()
-                    .add(
-                            Counters.Counter.DRIFTED_SEGMENTS,
-                            result.differingSegments().cardinality());
+            environment.reportDriftedSegments(result.differingSegments().cardinality());
             var request = new PeerCopyRequest(id, null, result.differingSegments());
             current.getPeerIds()
                     .forEach(peerId -> DriftNotification.notifyPeer(environment, endpoint, peerId, request));

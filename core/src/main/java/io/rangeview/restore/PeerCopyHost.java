@@ -82,6 +82,8 @@ final class PeerCopyHost {
             return false;
         }
         LOGGER.warn("View {} range {} has drifted and will be replaced: {}", id.viewId(), id.range(), cause);
+        // Only the segment of the damaged row is known to have drifted.
+        environment.reportDriftedSegments(1);
         boolean hasTwoPeers = replicaIds.size() == RangePlacement.REPLICA_COUNT;
         environment
                 .views()

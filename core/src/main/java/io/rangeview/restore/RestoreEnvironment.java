@@ -1,6 +1,8 @@
 package io.rangeview.restore;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.MetadataService;
 import io.rangeview.flow.MaintenanceBudget;
 import io.rangeview.metrics.Counters;
 import io.rangeview.repair.digest.DigestFetcher;
@@ -25,6 +27,7 @@ public record RestoreEnvironment(
         Transport transport,
         RangeLayout layout,
         Supplier<ClusterMetadata> metadataSupplier,
+        MetadataService metadataService,
         MaintenanceBudget maintenanceBudget,
         FaultInjector faults,
         Counters counters,
@@ -37,6 +40,12 @@ public record RestoreEnvironment(
 
     ClusterMetadata getMetadata() {
         return metadataSupplier.get();
+    }
+
+    /** Counts segments that are replaced outside a repair, so that the next repair's result includes them. */
+    void reportDriftedSegments(int segmentCount) {
+        counters.add(Counters.Counter.DRIFTED_SEGMENTS, segmentCount);
+        metadataService.submit(new MetadataCommand.ReportSegmentDrift(runtime.nodeId(), segmentCount, 0));
     }
 
     /** Returns whether the view exists and this node holds the range. */

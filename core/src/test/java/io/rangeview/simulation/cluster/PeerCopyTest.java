@@ -118,6 +118,17 @@ final class PeerCopyTest {
     }
 
     @Test
+    void nextRepairReportsTheSegmentsInWhichPeersDiffered() {
+        removeViewRows(cluster.getMachine(0));
+
+        emptyTargetDisk();
+        cluster.assertConvergence(ROW_COUNT);
+
+        assertThat(countSegmentsReportedByRepair()).isEqualTo(RANGE_COUNT);
+        assertThat(countSegmentsReportedByRepair()).isZero();
+    }
+
+    @Test
     void rebuildsTheRowsThatADryRunFindsMissing() {
         removeViewRows(target);
 
@@ -270,6 +281,13 @@ final class PeerCopyTest {
         cluster.runFor(Duration.ofSeconds(10));
 
         assertThat(cluster.getCounter(damaged, Counter.PEER_COPIES)).isPositive();
+        assertThat(damaged.getMetadata().unreportedDrift().driftedSegmentCount())
+                .as("segments for the next repair's result")
+                .isEqualTo(cluster.getCounter(damaged, Counter.PEER_COPIES));
+    }
+
+    private long countSegmentsReportedByRepair() {
+        return cluster.runJob(JobKind.REPAIR, DRIVER_VIEW.id()).getTotals().driftedSegmentCount();
     }
 
     private void removeTargetBaseRows() {
