@@ -40,6 +40,12 @@ public final class DriftInjector {
      */
     public static int injectDrift(
             Store baseStore, Store viewStore, ClusterMetadata metadata, Table table, DriftKind kind, int rowCount) {
+        return damageRows(baseStore, viewStore, metadata, table, kind, rowCount).size();
+    }
+
+    /** Like {@link #injectDrift}, but returns the range of each damaged row. */
+    public static List<Integer> damageRows(
+            Store baseStore, Store viewStore, ClusterMetadata metadata, Table table, DriftKind kind, int rowCount) {
         Store store = table.isView() ? viewStore : baseStore;
         WriteSet writes = new WriteSet();
         RangeLayout layout = metadata.getLayout();
@@ -58,7 +64,9 @@ public final class DriftInjector {
         }
         store.write(writes);
         store.flush();
-        return rows.size();
+        return rows.stream()
+                .map(row -> layout.getRange(RowKeys.getToken(row.key())))
+                .toList();
     }
 
     private record Row(byte[] key, byte[] record, List<Cell> cells) {}

@@ -14,9 +14,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Faults that replace, fill or damage one node's files. Each method leaves the node running. */
 final class DiskFaults {
@@ -30,7 +33,8 @@ final class DiskFaults {
     private final Path dataDirectory;
     private final Path backupDirectory;
     private OptionalLong untrustedNodeId = OptionalLong.empty();
-    private int damagedRowCount;
+    private final Set<Integer> damagedRanges = new TreeSet<>();
+    private boolean hasVictimTimedOut;
 
     DiskFaults(RoundContext context) {
         this.context = context;
@@ -47,7 +51,7 @@ final class DiskFaults {
     }
 
     boolean hasDamagedRows() {
-        return damagedRowCount > 0;
+        return !damagedRanges.isEmpty();
     }
 
     void emptyDisk() throws IOException, InterruptedException {
@@ -161,26 +165,42 @@ final class DiskFaults {
     /** Changes stored rows without their checksums or digests noticing, so that only a repair can find them. */
     void injectDrift() throws IOException, InterruptedException {
         long nodeId = readVictimId();
-        List<Integer> heldRanges = listStableRanges();
+        List<Integer> rowRanges = new ArrayList<>();
         long stopNanos = System.nanoTime();
         cluster.stopNode(victim);
         try (StoppedNode files = StoppedNode.openDirectory(dataDirectory)) {
             for (DriftKind kind : DriftKind.values()) {
-                damagedRowCount += files.injectDrift(RoundContext.KEYSPACE, Workload.BASE_TABLE_NAME, kind, 1);
+                rowRanges.addAll(files.injectDrift(RoundContext.KEYSPACE, Workload.BASE_TABLE_NAME, kind, 1));
                 for (ShipmentView view : ShipmentView.values()) {
-                    damagedRowCount += files.injectDrift(
-                            RoundContext.KEYSPACE, view.getTableName(), kind, DAMAGED_VIEW_ROWS_PER_KIND);
+                    rowRanges.addAll(files.injectDrift(
+                            RoundContext.KEYSPACE, view.getTableName(), kind, DAMAGED_VIEW_ROWS_PER_KIND));
                 }
             }
         }
-        restartVictim("damaged " + damagedRowCount + " rows");
+        damagedRanges.addAll(rowRanges);
+        restartVictim("damaged " + rowRanges.size() + " rows");
         Duration nodeDownTimeout = ConfigurationFile.readConfiguration(victim.getConfigurationFile())
                 .nodeDownTimeout();
-        boolean hasTimedOut = System.nanoTime() - stopNanos >= nodeDownTimeout.toNanos();
-        if (hasTimedOut && (readVictimId() != nodeId || !listStableRanges().containsAll(heldRanges))) {
-            damagedRowCount = 0;
+        hasVictimTimedOut = System.nanoTime() - stopNanos >= nodeDownTimeout.toNanos();
+        if (hasVictimTimedOut) {
+            retainDamagedRanges(readVictimId() == nodeId ? listStableRanges() : List.of());
+        }
+    }
+
+    /** Expects no report for the damaged replicas that the victim has lost, if it was down beyond {@code node_down_timeout}. */
+    void excludeMovedRanges() throws InterruptedException {
+        if (hasVictimTimedOut) {
+            retainDamagedRanges(listStableRanges());
+        }
+    }
+
+    private void retainDamagedRanges(List<Integer> heldRanges) {
+        if (damagedRanges.retainAll(heldRanges)) {
             timeline.recordEvent(
-                    "SKIPPED: the node was down beyond node_down_timeout, and its damaged replicas began to move away");
+                    damagedRanges.isEmpty()
+                            ? "SKIPPED: the node was down beyond node_down_timeout, and lost all its damaged replicas"
+                            : "the node was down beyond node_down_timeout, and keeps the damaged ranges "
+                                    + damagedRanges);
         }
     }
 

@@ -116,7 +116,8 @@ final class RoundRunner {
         }
         JobStatus repair = repairs.runRepair();
         timeline.recordEvent(JobReports.describeDrift(repair));
-        // During a restore or a rebuild, the damaged rows may be replaced before any scan reads them.
+        diskFaults.excludeMovedRanges();
+        // During a restore, the damaged rows may be replaced before any scan reads them.
         if (diskFaults.hasDamagedRows() && activity != Activity.RESTORE) {
             boolean isFound = isDriftReported || Repairs.hasDrift(repair);
             timeline.checkPromise(Promise.P3, isFound, "repair found the damaged rows: " + isFound);

@@ -184,7 +184,8 @@ final class DemoScenario {
 
     private void injectDrift(StoppedNode files, String tableName, int rowsPerKind) {
         for (DriftKind kind : DriftKind.values()) {
-            int damagedCount = files.injectDrift(options.keyspace(), tableName, kind, rowsPerKind);
+            int damagedCount = files.injectDrift(options.keyspace(), tableName, kind, rowsPerKind)
+                    .size();
             checkCondition(damagedCount == rowsPerKind, "damaged only " + damagedCount + " rows of " + tableName);
         }
         report.printDetail("%s: %d missing, %2$d extra, %2$d stale".formatted(tableName, rowsPerKind));

@@ -18,6 +18,7 @@ import io.rangeview.storage.log.SegmentedRaftLog;
 import io.rangeview.table.apply.StoredSchemas;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /** The files of a node that is not running. The node cannot start until {@link #close}. */
 public final class StoppedNode implements AutoCloseable {
@@ -45,8 +46,8 @@ public final class StoppedNode implements AutoCloseable {
         return metadata;
     }
 
-    /** Damages up to {@code rowCount} rows of a table or view, and returns how many it damaged. */
-    public int injectDrift(String keyspace, String tableName, DriftKind kind, int rowCount) {
+    /** Damages up to {@code rowCount} rows of a table or view, and returns the range of each. */
+    public List<Integer> injectDrift(String keyspace, String tableName, DriftKind kind, int rowCount) {
         ClusterMetadata metadata = readMetadata();
         Table table = metadata.schema().findTable(keyspace, tableName);
         if (table == null) {
@@ -54,7 +55,7 @@ public final class StoppedNode implements AutoCloseable {
                     "table or view " + keyspace + "." + tableName + " does not exist in " + directory.getPath());
         }
         try (RocksStores stores = RocksStores.open(directory.getPath(), STORE_MEMORY_BYTES)) {
-            return DriftInjector.injectDrift(
+            return DriftInjector.damageRows(
                     stores.getBaseStore(), stores.getViewStore(), metadata, table, kind, rowCount);
         }
     }

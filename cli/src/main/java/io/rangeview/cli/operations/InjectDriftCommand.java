@@ -34,7 +34,8 @@ final class InjectDriftCommand extends BaseCommand {
         checkOptionRange("--rows", rowCount, 1, Integer.MAX_VALUE);
         int damagedCount;
         try (StoppedNode node = StoppedNode.openDirectory(dataDirectory)) {
-            damagedCount = node.injectDrift(table.keyspace(), table.name(), kind, rowCount);
+            damagedCount = node.injectDrift(table.keyspace(), table.name(), kind, rowCount)
+                    .size();
         }
         if (damagedCount == 0) {
             throw new CommandException(dataDirectory + " holds no row of " + table + " that can be damaged");
