@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MetadataGroupTest {
+    private static final int METADATA_GROUP_ID = -1;
+
     @Test
     void appliesEachCommandOnceUnderLossDuplicationAndLeaderCrashes() {
         SimulatedCluster cluster = new SimulatedCluster(1, 5);
@@ -43,6 +45,29 @@ class MetadataGroupTest {
                     .isEqualTo(commandCount);
             cluster.getSimulator().runFor(Duration.ofSeconds(3));
         }
+    }
+
+    @Test
+    void logsOneEntryForACommandThatIsResentWhileItsCommitWaits() {
+        SimulatedCluster cluster = new SimulatedCluster(7, 3);
+        cluster.waitUntilStable(3);
+        int leaderIndex = waitForLeaderIndex(cluster);
+        SimulatedMember leader = cluster.getNode(leaderIndex);
+        SimulatedMember sender = cluster.getNode((leaderIndex + 1) % 3);
+        long startIndex = getLastLogIndex(leader);
+        for (int index = 0; index < 3; index++) {
+            cluster.getNode(index)
+                    .getProcess()
+                    .getDisk()
+                    .setLatencyNanos(Duration.ofSeconds(4).toNanos());
+        }
+
+        CompletableFuture<CommandResult> result =
+                sender.getService().submit(new ReportSegmentDrift(sender.getNodeId(), 1, 0));
+        cluster.getSimulator().runFor(Duration.ofSeconds(3));
+
+        assertThat(result).isNotDone();
+        assertThat(getLastLogIndex(leader)).isEqualTo(startIndex + 1);
     }
 
     @Test
@@ -136,6 +161,10 @@ class MetadataGroupTest {
             assertThat(cluster.getNode(1).getStoredStates().get(range).commandCount())
                     .isGreaterThan(commandCounts.get(range));
         }
+    }
+
+    private static long getLastLogIndex(SimulatedMember member) {
+        return member.getProcess().getRaftLog().getGroup(METADATA_GROUP_ID).lastIndex();
     }
 
     private static int waitForLeaderIndex(SimulatedCluster cluster) {

@@ -131,10 +131,15 @@ class ExactValueTest {
     }
 
     private boolean isConditionMet(String id, String condition) {
+        fixture.executeQuery("DELETE depot FROM parcels WHERE id = '" + id + "'");
         var result = (QueryResult.Rows)
                 fixture.executeQuery("UPDATE parcels SET depot = 'a' WHERE id = '" + id + "' IF " + condition);
         ByteReader appliedColumn = new ByteReader(result.chunks().getFirst());
         assertThat(appliedColumn.readInt()).isOne();
-        return appliedColumn.readBoolean();
+        boolean isApplied = appliedColumn.readBoolean();
+        assertThat(fixture.selectValues("SELECT depot FROM parcels WHERE id = '" + id + "'")
+                        .getFirst())
+                .isEqualTo(isApplied ? "a" : null);
+        return isApplied;
     }
 }

@@ -23,7 +23,7 @@ public final class NodeSupervisor {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeSupervisor.class);
 
     /** A disk that damages every new copy would otherwise fill with set-aside data. */
-    private static final int MAX_SHORT_RUN_COUNT = 5;
+    static final int MAX_SHORT_RUN_COUNT = 5;
 
     private static final Duration SHORT_RUN_DURATION = Duration.ofHours(1);
 

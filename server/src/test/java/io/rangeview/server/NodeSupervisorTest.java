@@ -67,6 +67,24 @@ class NodeSupervisorTest {
     }
 
     @Test
+    void removalsInItsAbsenceDoNotCountTowardTheExitForABadDisk() throws InterruptedException {
+        cluster = EmbeddedCluster.startCluster(root, 4, Map.of("fault_injection", true));
+        List<String> others = List.of(cluster.getAddress(1), cluster.getAddress(2), cluster.getAddress(3));
+
+        for (int removalCount = 0; removalCount <= NodeSupervisor.MAX_SHORT_RUN_COUNT; removalCount++) {
+            cluster.getClient(4).setBlockedPeers(new BlockedPeers(others, others));
+            cluster.waitUntil(() -> !listMembers().stream().allMatch(NodeSummary::live));
+            cluster.getClient(1).removeNode(cluster.getAddress(4));
+            cluster.waitUntil(() -> listMembers().size() == 3);
+            cluster.getClient(4).setBlockedPeers(BlockedPeers.NONE);
+            cluster.waitUntil(() -> listMembers().size() == 4);
+            cluster.waitUntilHealthy();
+        }
+
+        assertThat(cluster.stopNode(4)).isEqualTo(NodeSupervisor.EXIT_STOPPED);
+    }
+
+    @Test
     void statusShowsAPartitionedNodeAsDownUntilThePartitionHeals() throws Exception {
         cluster = EmbeddedCluster.startCluster(root, 3, Map.of("fault_injection", true));
         List<String> others = List.of(cluster.getAddress(1), cluster.getAddress(2));
