@@ -23,6 +23,5 @@ other replicas, which store and submit it. Each relayed report has an id, or a n
 
 **Cost.** One more kind of chain report. While the metadata is slow, all three replicas report, which can repeat the rebuild.
 
-**What remains.** A replica can be lost or moved before its drift is detected, or lost before any peer has the report. Then only a scan of the views finds the wrong rows, as the periodic repair does.
-A rebuild after every lost or moved replica was rejected: it reads each of the node's base ranges three times, and takes view replicas out of service just after a failure.
-`DriftOfRemovedReplicaTest.correctsTheViewsOfAReplicaThatLeavesWithUndetectedDrift` is expected to fail.
+A replica can also be lost or moved before its drift is detected. A rebuild after every lost or moved replica was rejected: it reads each of the node's base ranges three times, and takes
+view replicas out of service just after a failure. Instead, [each copy is checked](copy-from-drifted-replica.md).

@@ -11,6 +11,7 @@ public final class FaultInjector {
     private final AtomicIntegerArray droppedMessageCounts = new AtomicIntegerArray(Channel.values().length);
     private volatile long copyChunkDelayNanos;
     private volatile int chunkDivisor = 1;
+    private volatile boolean areCopiesChecked = true;
 
     /** Makes this node's base replicas apply the next {@code writeCount} writes as if they changed nothing. */
     public void skipWrites(int writeCount) {
@@ -38,6 +39,15 @@ public final class FaultInjector {
     /** Returns the size of a chunk whose size is normally {@code defaultSize}. */
     public int getChunkSize(int defaultSize) {
         return Math.ceilDiv(defaultSize, chunkDivisor);
+    }
+
+    /** With false, views accept the drifted rows that they copy from this node, as they did up to release 0.2.0. */
+    public void setCopiesChecked(boolean areChecked) {
+        areCopiesChecked = areChecked;
+    }
+
+    public boolean areCopiesChecked() {
+        return areCopiesChecked;
     }
 
     public long getCopyChunkDelayNanos() {

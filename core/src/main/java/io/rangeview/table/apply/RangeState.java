@@ -91,6 +91,19 @@ public final class RangeState {
         return state;
     }
 
+    /** A table's digest at the {@code index} of a checkpoint. */
+    public record StoredDigest(long index, long digest) {}
+
+    /** Reads one digest of the stored checkpoint, without its schema and sessions. Returns null if there is no checkpoint. */
+    public static @Nullable StoredDigest loadTableDigest(StoreReader store, RangeKeyspace keyspace, int tableId) {
+        byte[] checkpoint = store.get(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.CHECKPOINT));
+        if (checkpoint == null) {
+            return null;
+        }
+        RangeState state = readPositionAndDigests(keyspace, new ByteReader(checkpoint));
+        return new StoredDigest(state.checkpointIndex, state.getTableDigest(tableId));
+    }
+
     /** Decodes {@link #encodeCheckpoint} and {@link #encodeSchema}, as a state that is not stored yet. */
     public static RangeState decode(RangeKeyspace keyspace, byte[] checkpoint, byte[] encodedSchema) {
         try {
@@ -101,9 +114,7 @@ public final class RangeState {
         }
     }
 
-    private static RangeState decodeFormat(
-            RangeKeyspace keyspace, byte[] checkpoint, byte[] encodedSchema, int formatVersion) {
-        ByteReader reader = new ByteReader(checkpoint);
+    private static RangeState readPositionAndDigests(RangeKeyspace keyspace, ByteReader reader) {
         RangeState state = new RangeState(keyspace, reader.readVarInt(), readPosition(reader));
         state.checkpointIndex = state.position.index();
         state.chain = reader.readLong();
@@ -111,6 +122,13 @@ public final class RangeState {
         state.changeLogBytes = reader.readVarLong();
         state.checkpointChangeLogBytes = state.changeLogBytes;
         state.tableDigests.readDigests(reader);
+        return state;
+    }
+
+    private static RangeState decodeFormat(
+            RangeKeyspace keyspace, byte[] checkpoint, byte[] encodedSchema, int formatVersion) {
+        ByteReader reader = new ByteReader(checkpoint);
+        RangeState state = readPositionAndDigests(keyspace, reader);
         state.largeColumns.readColumns(reader);
         state.sessions = SessionTable.readFrom(reader, formatVersion);
         state.pendingWork = PendingWork.readFrom(reader);

@@ -123,6 +123,11 @@ public final class BaseReplica {
         return position.index();
     }
 
+    /** Returns an index that the checkpoint of every later store snapshot has reached. */
+    public long getCheckpointIndex() {
+        return changeLogExtent.checkpointIndex();
+    }
+
     public long getAppliedChain() {
         return chainHistory[getHistorySlot(position.index())];
     }

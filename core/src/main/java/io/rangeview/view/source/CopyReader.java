@@ -2,21 +2,28 @@ package io.rangeview.view.source;
 
 import io.rangeview.metrics.Counters;
 import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.table.apply.RangeSchema;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.row.BaseRow;
+import io.rangeview.table.row.Hashes;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.RowScanner;
 import io.rangeview.table.row.ValueLoader;
 import io.rangeview.table.row.ViewFunction;
 import io.rangeview.table.row.ViewRow;
+import io.rangeview.view.stream.FeedPosition;
+import io.rangeview.view.stream.SegmentState;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +40,9 @@ final class CopyReader {
     private static final int DESTINATIONS_PER_CHUNK_FACTOR = 8;
     private static final int MAX_CHUNK_FACTOR = 8;
 
+    /** Bounds the change log entries that one read visits for a position. */
+    static final int MAX_ENTRY_COUNT = 32_768;
+
     private final RangeKeyspace keyspace;
     private final KeyRange tableKeys;
     private final List<Destination> destinations;
@@ -44,11 +54,24 @@ final class CopyReader {
     private long byteCount;
     private long rowCount;
 
-    /** One feed's share of the chunk: the rows of {@code viewRanges} from base keys of at least {@code startKey}. */
-    record Destination(int viewId, BitSet viewRanges, byte[] startKey, List<RowMutation> mutations) {}
+    /** By each start key of a destination, the digest of the scanned records from there to the next such key. */
+    private final NavigableMap<byte[], Long> digestsByStartKey = new TreeMap<>(Arrays::compareUnsigned);
 
-    /** The snapshot's position, and the first base key after the chunk, or null at the end of the range. */
-    record ChunkEnd(long index, long chain, byte @Nullable [] nextKey) {}
+    /** One feed's share of the chunk: the rows of {@code viewRanges} from base keys of at least {@code startKey}. */
+    record Destination(
+            int viewId, BitSet viewRanges, FeedPosition position, byte[] startKey, List<RowMutation> mutations) {}
+
+    /**
+     * The snapshot's index, and the first base key after the chunk, or null at the end of the range.
+     *
+     * @param results one for each destination
+     */
+    record ChunkEnd(long index, byte @Nullable [] nextKey, List<Result> results) {}
+
+    /** A destination's new position, or null if it has not advanced, and whether its finished copy differs from the table's digest. */
+    record Result(@Nullable FeedPosition position, boolean hasWrongDigest) {
+        static final Result UNCHANGED = new Result(null, false);
+    }
 
     CopyReader(
             RangeKeyspace keyspace,
@@ -77,6 +100,18 @@ final class CopyReader {
             return Optional.empty();
         }
 
+        CopyDigests digests = new CopyDigests(snapshot, keyspace, RowKeys.getTableId(tableKeys.start()));
+        long index = lastRecord.getLastIndex();
+        long chain = lastRecord.getLastChain();
+        if (destinations.stream().anyMatch(destination -> isFarBehind(destination.position(), index))) {
+            return Optional.of(new ChunkEnd(
+                    index,
+                    getStartKey(),
+                    destinations.stream()
+                            .map(destination -> advanceDigest(destination.position(), snapshot, digests, index))
+                            .toList()));
+        }
+        destinations.forEach(destination -> digestsByStartKey.put(destination.startKey(), 0L));
         List<ViewFunction> views = destinations.stream()
                 .flatMap(destination -> Stream.ofNullable(schema.findView(destination.viewId())))
                 .distinct()
@@ -93,7 +128,53 @@ final class CopyReader {
             }
         }
         counters.add(Counters.Counter.SCANNED_BASE_ROWS, rowCount);
-        return Optional.of(new ChunkEnd(lastRecord.getLastIndex(), lastRecord.getLastChain(), nextKey));
+        List<Result> results = new ArrayList<>(destinations.size());
+        Long tableDigest = nextKey == null ? digests.computeTableDigest(index) : null;
+        for (Destination destination : destinations) {
+            if (nextKey != null && Arrays.compareUnsigned(nextKey, destination.startKey()) <= 0) {
+                results.add(Result.UNCHANGED);
+                continue;
+            }
+            long cursor = destination.position().checkpointKey() == null
+                    ? index
+                    : destination.position().cursor();
+            Long digest = computeDigest(destination, digests, index);
+            results.add(
+                    nextKey == null
+                            ? new Result(
+                                    new FeedPosition(SegmentState.COMPLETE, cursor, index, chain, null),
+                                    digest != null && tableDigest != null && !digest.equals(tableDigest))
+                            : new Result(
+                                    new FeedPosition(SegmentState.COPYING, cursor, index, chain, nextKey, digest),
+                                    false));
+        }
+        return Optional.of(new ChunkEnd(index, nextKey, results));
+    }
+
+    private @Nullable Long computeDigest(Destination destination, CopyDigests digests, long index) {
+        Long earlierDigest = digests.computeCopiedDigest(destination.position(), index);
+        return earlierDigest == null
+                ? null
+                : digestsByStartKey.tailMap(destination.startKey()).values().stream()
+                        .reduce(earlierDigest, Long::sum);
+    }
+
+    private static boolean isFarBehind(FeedPosition position, long index) {
+        return position.copiedDigest() != null && index - position.highWaterMark() > MAX_ENTRY_COUNT;
+    }
+
+    /** After a long pause, a copy's digest follows the change log in steps without rows, each of which is a checkpoint. */
+    private Result advanceDigest(FeedPosition position, StoreReader snapshot, CopyDigests digests, long lastIndex) {
+        if (!isFarBehind(position, lastIndex)) {
+            return Result.UNCHANGED;
+        }
+        long index = position.highWaterMark() + MAX_ENTRY_COUNT;
+        Long chain = new ChangeLog(snapshot, keyspace).findChain(index);
+        Long digest = digests.computeCopiedDigest(position, index);
+        return new Result(
+                new FeedPosition(
+                        SegmentState.COPYING, position.cursor(), index, chain, position.checkpointKey(), digest),
+                false);
     }
 
     long getByteCount() {
@@ -119,6 +200,7 @@ final class CopyReader {
 
     private void copyRow(List<ViewFunction> views, byte[] key, byte[] record, ValueLoader loader) {
         byteCount += key.length + record.length;
+        digestsByStartKey.merge(digestsByStartKey.floorKey(key), Hashes.hashRow(key, record), Long::sum);
         BaseRow baseRow = BaseRow.decodeLiveCells(record);
         for (ViewFunction view : views) {
             ViewRow row = view.deriveRow(key, baseRow, loader);

@@ -8,10 +8,11 @@ import io.rangeview.view.stream.FrameKind;
 import io.rangeview.view.stream.RejectionCause;
 import io.rangeview.view.stream.SegmentState;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,10 @@ final class CopyTask {
     private final int tableId;
     private final KeyRange tableKeys;
     private final List<OutgoingFeed> feeds = new ArrayList<>();
+
+    /** Those whose earlier rows may be from another replica. */
+    private final Set<OutgoingFeed> resumedFeeds = new HashSet<>();
+
     private boolean isBusy;
 
     /** Creates a task that runs {@code idleListener} whenever it could start another chunk. */
@@ -49,6 +54,9 @@ final class CopyTask {
 
     void addFeed(OutgoingFeed feed) {
         feeds.add(feed);
+        if (feed.getPosition().checkpointKey() != null) {
+            resumedFeeds.add(feed);
+        }
     }
 
     /** Forgets the feeds that have finished or closed, and returns whether the task has ended. */
@@ -57,6 +65,7 @@ final class CopyTask {
             return false; // Every acknowledgement leads here, and a task has a feed for each node of a rack.
         }
         feeds.removeIf(feed -> feed.getStage() != OutgoingFeed.Stage.COPYING);
+        resumedFeeds.retainAll(feeds);
         return feeds.isEmpty();
     }
 
@@ -89,8 +98,13 @@ final class CopyTask {
                 new CopyReader(replica.getKeyspace(), tableKeys, destinations, environment.counters(), chunkBytes);
         ToLongFunction<Optional<CopyReader.ChunkEnd>> indexExtractor =
                 end -> end.map(CopyReader.ChunkEnd::index).orElse(0L);
+        long digestIndex = destinations.stream()
+                .map(CopyReader.Destination::position)
+                .filter(position -> position.copiedDigest() != null)
+                .mapToLong(FeedPosition::highWaterMark)
+                .reduce(replica.getCheckpointIndex(), Math::min);
         replica.readVerifiedSnapshot(
-                environment.runtime().backgroundWorkers(),
+                replica.limitChangeLogReads(environment.runtime().backgroundWorkers(), digestIndex + 1),
                 snapshot -> reader.readChunk(snapshot, replica.getLatestSchema()),
                 indexExtractor,
                 chunkEnd -> {
@@ -103,13 +117,23 @@ final class CopyTask {
             List<CopyReader.Destination> destinations,
             CopyReader reader,
             CopyReader.@Nullable ChunkEnd end) {
+        boolean hasDrifted = false;
         for (int index = 0; index < activeFeeds.size(); index++) {
             OutgoingFeed feed = activeFeeds.get(index);
             if (end == null || replica.isMarkedAsDrifted(tableId) || replica.isDropped(feed.getViewId())) {
                 control.rejectFeed(feed, RejectionCause.UNAVAILABLE);
             } else if (feed.getStage() == OutgoingFeed.Stage.COPYING) {
-                sendChunk(feed, destinations.get(index), end);
+                CopyReader.Result result = end.results().get(index);
+                if (result.hasWrongDigest() && environment.faults().areCopiesChecked()) {
+                    hasDrifted |= !resumedFeeds.contains(feed);
+                    control.rejectFeed(feed, RejectionCause.CHAIN_MISMATCH);
+                } else if (result.position() != null) {
+                    sendChunk(feed, result.position(), destinations.get(index));
+                }
             }
+        }
+        if (hasDrifted) {
+            replica.reportDrift("the rows of table " + tableId + " that a view has copied do not match their digest");
         }
         long injectedDelayNanos = environment.faults().getCopyChunkDelayNanos();
         if (injectedDelayNanos > 0) {
@@ -121,6 +145,13 @@ final class CopyTask {
         }
     }
 
+    private void sendChunk(OutgoingFeed feed, FeedPosition position, CopyReader.Destination destination) {
+        feed.sendPacedFrame(FrameKind.COPY, position, destination.mutations());
+        if (position.state() == SegmentState.COMPLETE) {
+            control.advanceFeed(feed);
+        }
+    }
+
     private void resume() {
         isBusy = false;
         idleListener.run();
@@ -128,21 +159,7 @@ final class CopyTask {
 
     private CopyReader.Destination createDestination(OutgoingFeed feed) {
         byte[] startKey = Objects.requireNonNullElse(feed.getPosition().checkpointKey(), tableKeys.start());
-        return new CopyReader.Destination(feed.getViewId(), feed.getViewRanges(), startKey, new ArrayList<>());
-    }
-
-    private void sendChunk(OutgoingFeed feed, CopyReader.Destination destination, CopyReader.ChunkEnd end) {
-        byte[] nextKey = end.nextKey();
-        if (nextKey != null && Arrays.compareUnsigned(nextKey, destination.startKey()) <= 0) {
-            return;
-        }
-        FeedPosition oldPosition = feed.getPosition();
-        long cursor = oldPosition.checkpointKey() == null ? end.index() : oldPosition.cursor();
-        SegmentState state = nextKey == null ? SegmentState.COMPLETE : SegmentState.COPYING;
-        FeedPosition position = new FeedPosition(state, cursor, end.index(), end.chain(), nextKey);
-        feed.sendPacedFrame(FrameKind.COPY, position, destination.mutations());
-        if (nextKey == null) {
-            control.advanceFeed(feed);
-        }
+        return new CopyReader.Destination(
+                feed.getViewId(), feed.getViewRanges(), feed.getPosition(), startKey, new ArrayList<>());
     }
 }

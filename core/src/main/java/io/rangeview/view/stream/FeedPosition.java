@@ -12,14 +12,29 @@ import org.jspecify.annotations.Nullable;
  * @param highWaterMark no row reflects a later index
  * @param chain the source's delta chain at {@code highWaterMark}, or null if the segment holds nothing from a source
  * @param checkpointKey while {@code COPYING}, the next base key to copy, or null before the first chunk
+ * @param copiedDigest the digest, at {@code highWaterMark}, of the base records that sources have read before {@code checkpointKey}; null if
+ *     there is no such key, or if an earlier release started the copy
  */
 public record FeedPosition(
         SegmentState state,
         long cursor,
         long highWaterMark,
         @Nullable Long chain,
-        byte @Nullable [] checkpointKey) implements Encodable {
+        byte @Nullable [] checkpointKey,
+        @Nullable Long copiedDigest)
+        implements Encodable {
     private static final SegmentState[] STATES = SegmentState.values();
+    private static final int CHAIN_FLAG = 1;
+    private static final int COPIED_DIGEST_FLAG = 2;
+
+    public FeedPosition(
+            SegmentState state,
+            long cursor,
+            long highWaterMark,
+            @Nullable Long chain,
+            byte @Nullable [] checkpointKey) {
+        this(state, cursor, highWaterMark, chain, checkpointKey, null);
+    }
 
     /** Returns the position of a segment that takes nothing from the base below {@code highWaterMark} (invariant I6). */
     public static FeedPosition createUnbuilt(SegmentState state, long highWaterMark) {
@@ -40,9 +55,12 @@ public record FeedPosition(
         writer.writeEnum(state)
                 .writeVarLong(cursor)
                 .writeVarLong(highWaterMark - cursor)
-                .writeBoolean(chain != null);
+                .writeByte((chain == null ? 0 : CHAIN_FLAG) | (copiedDigest == null ? 0 : COPIED_DIGEST_FLAG));
         if (chain != null) {
             writer.writeLong(chain);
+        }
+        if (copiedDigest != null) {
+            writer.writeLong(copiedDigest);
         }
         writer.writeNullableBytes(checkpointKey);
     }
@@ -51,7 +69,9 @@ public record FeedPosition(
         SegmentState state = reader.readEnum(STATES);
         long cursor = reader.readVarLong();
         long highWaterMark = cursor + reader.readVarLong();
-        Long chain = reader.readBoolean() ? reader.readLong() : null;
-        return new FeedPosition(state, cursor, highWaterMark, chain, reader.readNullableBytes());
+        int flags = reader.readByte();
+        Long chain = (flags & CHAIN_FLAG) != 0 ? reader.readLong() : null;
+        Long copiedDigest = (flags & COPIED_DIGEST_FLAG) != 0 ? reader.readLong() : null;
+        return new FeedPosition(state, cursor, highWaterMark, chain, reader.readNullableBytes(), copiedDigest);
     }
 }

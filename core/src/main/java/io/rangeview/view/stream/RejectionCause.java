@@ -8,6 +8,6 @@ public enum RejectionCause {
     QUEUE_FULL,
     /** The source's change log starts after the cursor. */
     CHANGE_LOG_TRIMMED,
-    /** The segments hold deltas that the majority did not derive. */
+    /** The segments hold deltas that the majority did not derive, or were copied from rows that do not match their digest. */
     CHAIN_MISMATCH
 }

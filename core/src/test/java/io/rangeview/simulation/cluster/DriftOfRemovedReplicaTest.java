@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.JobKind;
+import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.repair.DriftInjector;
 import io.rangeview.repair.DriftKind;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.changelog.RangeKeyspace;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -41,7 +41,44 @@ final class DriftOfRemovedReplicaTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[rows of the view]")
+    void buildDiscardsTheRowsOfADriftedSourceThatDiesDuringItsCopy() {
+        int rowCount = 60;
+        ShipmentCluster cluster = new ShipmentCluster(1, 6, 2);
+        Machine drifted = cluster.getMachine(5);
+        for (int id = 0; id < rowCount; id++) {
+            cluster.waitFor(
+                    cluster.startWrite(drifted, id, List.of(ShipmentCluster.createUpsert(0, rowCount + id, 10))));
+        }
+        cluster.runFor(Duration.ofSeconds(10));
+        DriftInjector.injectDrift(
+                drifted.getDisk().getBaseStore(),
+                drifted.getDisk().getViewStore(),
+                drifted.getMetadata(),
+                Shipments.TABLE,
+                DriftKind.MISSING,
+                10);
+        cluster.getMachines()
+                .forEach(machine -> machine.callNode(node -> {
+                    node.getFaultInjector().setChunkDivisor(Integer.MAX_VALUE);
+                    node.getFaultInjector().setCopyChunkDelay(Duration.ofSeconds(1));
+                }));
+        cluster.startView(ShipmentCluster.DRIVER_VIEW);
+        cluster.runFor(Duration.ofSeconds(12));
+
+        assertThat(cluster.getCounter(drifted, Counter.DRIFTED_BASE_REPLICAS)).isZero();
+        drifted.getProcess().kill();
+        cluster.runFor(Duration.ofMinutes(3));
+
+        List<Integer> ids = cluster.getMachines().subList(0, 5).stream()
+                .flatMap(
+                        machine -> ShipmentCluster.listValues(
+                                cluster.listStoredRows(machine, ShipmentCluster.DRIVER_VIEW), Shipments.ID)
+                                .stream())
+                .toList();
+        assertThat(ids).hasSize(3 * rowCount);
+    }
+
+    @Test
     void correctsTheViewsOfAReplicaThatLeavesWithUndetectedDrift() {
         int rowCount = 40;
         ShipmentCluster cluster = new ShipmentCluster(1, 6, 16);

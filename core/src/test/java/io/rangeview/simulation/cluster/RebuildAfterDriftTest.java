@@ -50,7 +50,9 @@ final class RebuildAfterDriftTest {
                 DriftKind.MISSING,
                 ROW_COUNT);
         disk.getBaseStore().flush();
+        drifted.callNode(node -> node.getFaultInjector().setCopiesChecked(false));
         cluster.createView(DRIVER_VIEW);
+        drifted.callNode(node -> node.getFaultInjector().setCopiesChecked(true));
         assertThat(cluster.listStoredRows(drifted, DRIVER_VIEW)).isEmpty();
     }
 
