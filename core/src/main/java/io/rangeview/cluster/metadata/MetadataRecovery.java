@@ -86,9 +86,12 @@ public final class MetadataRecovery {
                 state.nextMemberNumber(),
                 state.lastBackgroundRepairMillis(),
                 state.statementHistory());
-        file.write(
-                new MetadataSnapshot(epoch, new AppliedPosition(old.index(), old.term(), membership), recovered, point)
-                        .toBytes());
+        file.write(new MetadataSnapshot(
+                        epoch,
+                        new AppliedPosition(old.index(), old.term(), membership),
+                        recovered,
+                        snapshot.recoveryHistory().withRecovery(snapshot.epoch(), point))
+                .toBytes());
     }
 
     /** Gives the metadata of a stopped node, which must have joined, the identity of a clone. */
@@ -102,7 +105,7 @@ public final class MetadataRecovery {
                 state.nextMemberNumber(),
                 state.lastBackgroundRepairMillis(),
                 state.statementHistory());
-        file.write(new MetadataSnapshot(snapshot.epoch(), snapshot.position(), cloned, snapshot.recoveryPoint())
+        file.write(new MetadataSnapshot(snapshot.epoch(), snapshot.position(), cloned, snapshot.recoveryHistory())
                 .toBytes());
     }
 

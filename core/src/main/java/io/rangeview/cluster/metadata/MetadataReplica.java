@@ -127,14 +127,14 @@ final class MetadataReplica implements StateMachine {
 
     /** Replaces the state with {@code snapshot} if that is newer. */
     void installSnapshot(MetadataSnapshot snapshot) {
-        RecoveryPoint recoveredPoint = snapshot.recoveryPoint();
         if (applied == null
-                || recoveredPoint == null
+                || snapshot.recoveryHistory().isEmpty()
                 || snapshot.epoch() <= applied.epoch()
                 || snapshot.getMetadata().findRemovedNode(runtime.nodeId()) != null) {
             installIfNewer(snapshot);
         } else if (!isCheckingRecovery) {
-            checkRecovery(applied.getMetadata(), snapshot, recoveredPoint);
+            checkRecovery(
+                    applied.getMetadata(), snapshot, snapshot.recoveryHistory().findBranchPoint(applied));
         }
     }
 

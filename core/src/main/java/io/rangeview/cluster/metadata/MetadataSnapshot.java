@@ -11,28 +11,23 @@ import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
 import io.rangeview.replication.Memberships;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The state at one log position: the content of the metadata file, and what a lagging or joining node receives.
  *
  * <p>Encoding: {@code [formatVersion:1][epoch:varint][index:varint][term:varint][membership bytes][state JSON bytes]},
  * without the range map, which follows as {@link RangeMapCodec} writes it. Format version 2 ends with
- * {@code [schemaVersion:varint][rangeMapVersion:varint]}, and is written only if there is a {@code recoveryPoint}.
+ * the {@link RecoveryHistory}, and is written only if that is not empty.
  *
  * @param epoch starts at 0; only {@link MetadataRecovery} raises it
- * @param recoveryPoint what this epoch started from; null in epoch 0, and after a recovery by release 0.2.0 or earlier
  */
-record MetadataSnapshot(
-        int epoch,
-        AppliedPosition position,
-        MetadataState state,
-        @Nullable RecoveryPoint recoveryPoint) implements Encodable {
+record MetadataSnapshot(int epoch, AppliedPosition position, MetadataState state, RecoveryHistory recoveryHistory)
+        implements Encodable {
     private static final int FORMAT_VERSION = 1;
     private static final int RECOVERED_FORMAT_VERSION = 2;
 
     MetadataSnapshot(int epoch, AppliedPosition position, MetadataState state) {
-        this(epoch, position, state, null);
+        this(epoch, position, state, RecoveryHistory.EMPTY);
     }
 
     static MetadataSnapshot readFrom(ByteReader reader) {
@@ -49,19 +44,19 @@ record MetadataSnapshot(
                 epoch,
                 position,
                 state.replaceRanges(RangeMapCodec.readRanges(reader)),
-                formatVersion == FORMAT_VERSION ? null : new RecoveryPoint(reader.readVarLong(), reader.readVarLong()));
+                formatVersion == FORMAT_VERSION ? RecoveryHistory.EMPTY : RecoveryHistory.readFrom(reader));
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeByte(recoveryPoint == null ? FORMAT_VERSION : RECOVERED_FORMAT_VERSION)
+        writer.writeByte(recoveryHistory.isEmpty() ? FORMAT_VERSION : RECOVERED_FORMAT_VERSION)
                 .writeVarLong(epoch)
                 .writeVarLong(position.index())
                 .writeVarLong(position.term());
         writer.writeBytes(position.membership().toBytes()).writeBytes(Json.encode(state.replaceRanges(List.of())));
         RangeMapCodec.writeRanges(getMetadata().ranges(), writer);
-        if (recoveryPoint != null) {
-            writer.writeVarLong(recoveryPoint.schemaVersion()).writeVarLong(recoveryPoint.rangeMapVersion());
+        if (!recoveryHistory.isEmpty()) {
+            recoveryHistory.writeTo(writer);
         }
     }
 
@@ -77,6 +72,6 @@ record MetadataSnapshot(
         boolean isCommand = entry.type() == EntryType.COMMAND;
         MetadataState next =
                 isCommand ? state.applyEntry(MetadataEntry.readFrom(new ByteReader(entry.payload()))) : state;
-        return new MetadataSnapshot(epoch, position.advance(entry), next, recoveryPoint);
+        return new MetadataSnapshot(epoch, position.advance(entry), next, recoveryHistory);
     }
 }

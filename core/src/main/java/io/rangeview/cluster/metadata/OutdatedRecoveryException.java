@@ -5,9 +5,10 @@ public final class OutdatedRecoveryException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     OutdatedRecoveryException(RecoveryPoint recovered, RecoveryPoint local) {
-        super("the metadata was recovered from a node with " + recovered.describeVersions() + ", but this node has "
-                + local.describeVersions()
-                + ", and would lose rows. Stop all survivors, and confirm 'rangeview debug recover-metadata' on this"
-                + " node. If recover-range has run since, or to give up this node's rows, empty its data directory");
+        super(
+                "the metadata was recovered from a node with " + recovered.describeVersions() + ", but this node has "
+                        + local.describeVersions()
+                        + ", and would lose rows. Stop all survivors, and confirm 'rangeview debug recover-metadata' on this"
+                        + " node. If the recovered cluster has changed its schema or ranges since, or to give up this node's rows, empty its data directory");
     }
 }

@@ -9,10 +9,12 @@ import static io.rangeview.simulation.cluster.ClusterFixtures.listOthers;
 import static io.rangeview.simulation.cluster.ClusterFixtures.readRange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.metadata.MetadataRecovery;
+import io.rangeview.node.Node;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
@@ -104,6 +106,55 @@ final class OutdatedMetadataRecoveryTest {
         assertThat(cluster.listStoredRows(otherSurvivor, Shipments.TABLE).size())
                 .as("stored rows of the other survivor")
                 .isEqualTo(rowCount);
+    }
+
+    @Test
+    void secondRecoveryDeletesNoRowOfASurvivorThatWasDownDuringTheFirst() {
+        Machine outdatedSurvivor = cluster.getMachine(2);
+        Machine absentSurvivor = cluster.getMachine(1);
+        outdatedSurvivor.getProcess().kill();
+        cluster.runFor(Duration.ofSeconds(5));
+        Table truncated = Shipments.TABLE.withId(2);
+        changeTable(writer, truncated);
+        writeRows(truncated, Shipments.DRIVER);
+        cluster.waitFor(cluster.call(absentSurvivor, Node::flushStores));
+        int rowCount = cluster.listStoredRows(absentSurvivor, truncated).size();
+        recoverTwiceWithout(outdatedSurvivor, absentSurvivor);
+
+        absentSurvivor.start();
+        Throwable failure = catchThrowable(() -> {
+            cluster.runFor(Duration.ofSeconds(10));
+            confirmDisks(outdatedSurvivor);
+            cluster.runFor(Duration.ofSeconds(30));
+        });
+
+        assertThat(cluster.listStoredRows(absentSurvivor, truncated).size())
+                .as("rows written after the truncation")
+                .isPositive()
+                .isEqualTo(rowCount);
+        assertThat(absentSurvivor.getMetadata().schema().tables()).as("tables").containsExactly(truncated);
+        assertThat(failure).hasStackTraceContaining("OutdatedRecoveryException");
+    }
+
+    @Test
+    void survivorWithoutFurtherChangesAdoptsTwoMissedRecoveries() {
+        Machine survivor = cluster.getMachine(2);
+        Machine absentSurvivor = cluster.getMachine(1);
+        recoverTwiceWithout(survivor, absentSurvivor);
+
+        absentSurvivor.start();
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(absentSurvivor.getMetadata().schema())
+                .isEqualTo(survivor.getMetadata().schema());
+    }
+
+    /** One schema change separates the recoveries. */
+    private void recoverTwiceWithout(Machine survivor, Machine absentSurvivor) {
+        absentSurvivor.getProcess().kill();
+        recoverMetadata(survivor, absentSurvivor);
+        changeTable(survivor, addColumn(Shipments.TABLE, "weight"));
+        recoverMetadata(survivor, absentSurvivor);
     }
 
     /** The survivors get the change only through the log of the range that {@link #writer} leads. */

@@ -1,0 +1,51 @@
+package io.rangeview.cluster.metadata;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import java.util.List;
+
+/** The recoveries that led to one epoch of the metadata, oldest first. It lacks those of release 0.2.0 and earlier. */
+record RecoveryHistory(List<Recovery> recoveries) {
+    static final RecoveryHistory EMPTY = new RecoveryHistory(List.of());
+
+    /** A recovery kept the changes of {@code previousEpoch} up to {@code point}. */
+    record Recovery(int previousEpoch, RecoveryPoint point) {}
+
+    static RecoveryHistory readFrom(ByteReader reader) {
+        return new RecoveryHistory(reader.readList(input ->
+                new Recovery(input.readVarInt(), new RecoveryPoint(input.readVarLong(), input.readVarLong()))));
+    }
+
+    void writeTo(ByteWriter writer) {
+        writer.writeList(
+                recoveries,
+                (recovery, output) -> output.writeVarLong(recovery.previousEpoch())
+                        .writeVarLong(recovery.point().schemaVersion())
+                        .writeVarLong(recovery.point().rangeMapVersion()));
+    }
+
+    boolean isEmpty() {
+        return recoveries.isEmpty();
+    }
+
+    RecoveryHistory withRecovery(int previousEpoch, RecoveryPoint point) {
+        return new RecoveryHistory(MetadataDraft.append(recoveries, new Recovery(previousEpoch, point)));
+    }
+
+    /**
+     * Returns the point at which this history, which must not be empty, left that of {@code local}. Later points count changes
+     * that {@code local} never had, so they say nothing about its own.
+     */
+    RecoveryPoint findBranchPoint(MetadataSnapshot local) {
+        return recoveries.reversed().stream()
+                .filter(recovery -> recovery.previousEpoch() == local.epoch()
+                        || local.recoveryHistory().containsEpoch(recovery.previousEpoch()))
+                .findFirst()
+                .orElseGet(recoveries::getFirst)
+                .point();
+    }
+
+    private boolean containsEpoch(int epoch) {
+        return recoveries.stream().anyMatch(recovery -> recovery.previousEpoch() == epoch);
+    }
+}
