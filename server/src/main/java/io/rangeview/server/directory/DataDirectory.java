@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -53,7 +54,7 @@ public final class DataDirectory implements AutoCloseable {
     private static final String SET_ASIDE_PREFIX = "set-aside-";
     private static final List<String> REQUIRED_SUBDIRECTORIES = List.of(LOG_DIRECTORY, "base");
     private static final List<String> NODE_ENTRIES =
-            List.of(IDENTITY_FILE, METADATA_FILE, LOG_DIRECTORY, "base", "view");
+            List.of(IDENTITY_FILE, METADATA_FILE, LOG_DIRECTORY, "base", "view", StoreRecovery.SALVAGED_DIRECTORY);
 
     private final Path path;
     private final FileChannel lockChannel;
@@ -205,7 +206,7 @@ public final class DataDirectory implements AutoCloseable {
     public Path setDataAside(String reason) {
         markUntrusted(reason);
         int number = 1;
-        while (Files.exists(path.resolve(SET_ASIDE_PREFIX + number).resolve(UNTRUSTED_FILE))) {
+        while (isPresent(path.resolve(SET_ASIDE_PREFIX + number).resolve(UNTRUSTED_FILE))) {
             number++;
         }
         Path target = path.resolve(SET_ASIDE_PREFIX + number);
@@ -282,8 +283,20 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
+    /** Unlike {@link Files#exists}, it throws after an I/O error, which says nothing about the data. */
+    static boolean isPresent(Path entry) {
+        try {
+            Files.readAttributes(entry, BasicFileAttributes.class);
+            return true;
+        } catch (NoSuchFileException _) {
+            return false;
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot access " + entry + ": " + exception, exception);
+        }
+    }
+
     private boolean hasEntry(String name) {
-        return Files.exists(path.resolve(name));
+        return isPresent(path.resolve(name));
     }
 
     private void checkEntryExists(String name) {

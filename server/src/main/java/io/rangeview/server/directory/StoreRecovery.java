@@ -38,7 +38,7 @@ public record StoreRecovery(Path dataDirectory) {
     private static final Logger LOGGER = LoggerFactory.getLogger(StoreRecovery.class);
     private static final String DAMAGED_FILE = "damaged";
     private static final String BASE_DIRECTORY = "base";
-    private static final String SALVAGED_DIRECTORY = "salvaged-base";
+    static final String SALVAGED_DIRECTORY = "salvaged-base";
     private static final String INCOMPLETE_FILE = "incomplete-salvage";
     private static final long MIN_RESERVED_BYTES = 128L << 20;
 
@@ -125,7 +125,7 @@ public record StoreRecovery(Path dataDirectory) {
 
     /** Makes a finished copy the base store, if there is one. This may be repeated after a crash. */
     void installSalvagedStore() throws IOException {
-        if (Files.exists(dataDirectory.resolve(SALVAGED_DIRECTORY))) {
+        if (DataDirectory.isPresent(dataDirectory.resolve(SALVAGED_DIRECTORY))) {
             if (Files.exists(dataDirectory.resolve(BASE_DIRECTORY))) {
                 setStoreAside(dataDirectory.resolve(BASE_DIRECTORY));
             }

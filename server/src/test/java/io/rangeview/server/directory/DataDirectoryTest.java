@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.storage.CorruptionException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -44,6 +45,32 @@ class DataDirectoryTest {
     @AfterEach
     void unlockDirectory() {
         directory.close();
+    }
+
+    @Test
+    void newIdentityDoesNotInstallTheSalvagedStoreOfItsPredecessor() throws IOException {
+        Files.createDirectories(path.resolve("salvaged-base/old-rows"));
+        Path setAsideDirectory = directory.setDataAside("the log is damaged");
+        NodeIdentity identity = directory.loadIdentity(CLUSTER_ID);
+        Files.createDirectory(path.resolve("log"));
+        Files.createDirectories(path.resolve("base/new-rows"));
+        directory.markStarted(identity, ADDRESS);
+
+        directory.loadIdentity(CLUSTER_ID);
+
+        assertThat(path.resolve("base/new-rows")).exists();
+        assertThat(setAsideDirectory.resolve("salvaged-base/old-rows")).exists();
+    }
+
+    @Test
+    void doesNotDistrustAnEntryWhoseAttributesAreUnreadable() throws IOException {
+        // The loop makes stat fail with another error than ENOENT.
+        Files.delete(path.resolve("log"));
+        Files.createSymbolicLink(path.resolve("log"), path.resolve("log"));
+
+        assertThatThrownBy(() -> directory.loadIdentity(CLUSTER_ID))
+                .isInstanceOf(UncheckedIOException.class)
+                .hasMessageContaining("log");
     }
 
     @Test
@@ -93,9 +120,10 @@ class DataDirectoryTest {
         assertThatThrownBy(() -> directory.checkAddress(ADDRESS)).isInstanceOf(ConfigurationException.class);
     }
 
-    @Test
-    void marksADirectoryOfFormatVersion1AsVersion2() throws IOException {
-        writeIdentityFile(1);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void marksADirectoryOfAnEarlierFormatVersionAsCurrent(int formatVersion) throws IOException {
+        writeIdentityFile(formatVersion);
         assertThat(directory.loadIdentity(CLUSTER_ID).nodeId()).isEqualTo(founder.nodeId());
         assertThat(Files.readAllBytes(path.resolve("identity"))).startsWith(0, 0, 0, 3);
     }
