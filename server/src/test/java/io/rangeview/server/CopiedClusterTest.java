@@ -8,6 +8,7 @@ import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.DataDirectory;
 import io.rangeview.server.directory.NodeCloner;
+import io.rangeview.server.directory.NodeMover;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -98,6 +99,18 @@ class CopiedClusterTest {
     }
 
     @Test
+    void copyOfARunningNodeCannotTakeItsId() throws Exception {
+        copyCluster(1);
+        original.startNode(1);
+        original.waitUntilHealthy();
+        byte[] copiedIdentity = readIdentityFile(copy.getDataDirectory(1));
+
+        assertThatThrownBy(() -> moveNode(1))
+                .hasMessageContainingAll("still runs at " + original.getAddress(1), "clone-node");
+        assertThat(readIdentityFile(copy.getDataDirectory(1))).isEqualTo(copiedIdentity);
+    }
+
+    @Test
     void restoredOnlyNodeWaitsForOneConfirmation() throws Exception {
         copyCluster(1);
         Files.move(original.getDataDirectory(1), root.resolve("unused"));
@@ -160,9 +173,7 @@ class CopiedClusterTest {
 
     private void moveNode(int number) {
         try (DataDirectory directory = DataDirectory.lockDirectory(copy.getDataDirectory(number))) {
-            directory.recordLocation(
-                    directory.readIdentity().clusterId(),
-                    getConfiguration(number).getInternodeAddress());
+            NodeMover.moveNode(getConfiguration(number), directory);
         }
     }
 

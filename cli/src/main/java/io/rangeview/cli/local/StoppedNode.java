@@ -11,6 +11,7 @@ import io.rangeview.schema.Table;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.DataDirectory;
 import io.rangeview.server.directory.NodeCloner;
+import io.rangeview.server.directory.NodeMover;
 import io.rangeview.storage.ChecksummedFile;
 import io.rangeview.storage.buffer.RocksStores;
 import io.rangeview.storage.log.RaftLogOptions;
@@ -74,7 +75,7 @@ public final class StoppedNode implements AutoCloseable {
 
     /** Lets the node start at the address in {@code configuration}, as the same member of the same cluster. */
     public void moveNode(NodeConfiguration configuration) {
-        directory.recordLocation(directory.readIdentity().clusterId(), configuration.getInternodeAddress());
+        NodeMover.moveNode(configuration, directory);
     }
 
     /** See {@link NodeCloner#cloneNode}. */
