@@ -50,8 +50,28 @@ public record NodeStatus(
      * @param memoryLimitBytes the limit of the container or cgroup, or the machine's memory
      * @param certificateExpiryMillis since the Unix epoch, or 0 without TLS
      */
-    public record ProcessState(String version, long memoryBytes, long memoryLimitBytes, long certificateExpiryMillis) {
+    public record ProcessState(
+            String version,
+            long memoryBytes,
+            long memoryLimitBytes,
+            long certificateExpiryMillis,
+            boolean hasIncompleteSalvage,
+            boolean isDiskReserveReached) {
         public static final ProcessState UNKNOWN = new ProcessState("", 0, 0, 0);
+
+        public ProcessState(String version, long memoryBytes, long memoryLimitBytes, long certificateExpiryMillis) {
+            this(version, memoryBytes, memoryLimitBytes, certificateExpiryMillis, false, false);
+        }
+
+        public ProcessState withDiskState(boolean isSalvageIncomplete, boolean isReserveReached) {
+            return new ProcessState(
+                    version,
+                    memoryBytes,
+                    memoryLimitBytes,
+                    certificateExpiryMillis,
+                    isSalvageIncomplete,
+                    isReserveReached);
+        }
     }
 
     /**

@@ -1,11 +1,17 @@
 package io.rangeview.server;
 
+import io.rangeview.node.NodeStatus;
+import io.rangeview.server.directory.StoreRecovery;
 import java.nio.file.Path;
 
 /** Measures the data directory's volume, and keeps the result for threads that must not block. Thread-safe. */
 final class DiskMeter {
+    /** A copy that pauses has unflushed rows, and the Raft log needs further segments. */
+    private static final long MIN_RESERVED_BYTES = 64L << 20;
+
     private final Path dataDirectory;
     private volatile long latestFreeBytes;
+    private volatile long salvageReserveBytes;
 
     /** Blocks on the file system. */
     DiskMeter(Path dataDirectory) {
@@ -18,6 +24,20 @@ final class DiskMeter {
         long freeBytes = dataDirectory.toFile().getUsableSpace();
         latestFreeBytes = freeBytes;
         return freeBytes;
+    }
+
+    /** Returns the bytes that copies of ranges may use. It blocks on the file system. */
+    long measureUnreservedBytes() {
+        salvageReserveBytes = new StoreRecovery(dataDirectory).measureReservedBytes();
+        return subtractReserve(measureFreeBytes());
+    }
+
+    NodeStatus.ProcessState addDiskState(NodeStatus.ProcessState process) {
+        return process.withDiskState(salvageReserveBytes > 0, subtractReserve(latestFreeBytes) == 0);
+    }
+
+    private long subtractReserve(long freeBytes) {
+        return Math.max(0, freeBytes - Math.max(MIN_RESERVED_BYTES, salvageReserveBytes));
     }
 
     long getLatestFreeBytes() {

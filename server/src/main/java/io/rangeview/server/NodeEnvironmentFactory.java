@@ -13,7 +13,6 @@ import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.DataDirectory;
 import io.rangeview.server.directory.FormerPeers;
 import io.rangeview.server.directory.NodeIdentity;
-import io.rangeview.server.directory.StoreRecovery;
 import io.rangeview.storage.ChecksummedFile;
 import io.rangeview.storage.buffer.RocksStores;
 import io.rangeview.transport.Transport;
@@ -101,7 +100,6 @@ final class NodeEnvironmentFactory {
     private DiskUsage measureDiskUsage(RocksStores stores) {
         long usedBytes =
                 stores.getBaseStore().getDiskBytes() + stores.getViewStore().getDiskBytes();
-        long reservedBytes = new StoreRecovery(directory.getPath()).measureReservedBytes();
-        return new DiskUsage(Math.max(0, diskMeter.measureFreeBytes() - reservedBytes), usedBytes);
+        return new DiskUsage(diskMeter.measureUnreservedBytes(), usedBytes);
     }
 }

@@ -187,7 +187,9 @@ final class NodeInstance {
                 () -> ProcessInspector.describeProcess(configuration.memory(), security), Thread::startVirtualThread);
         Supplier<CompletableFuture<NodeStatus>> localStatusSupplier = () -> node.getLocalStatus()
                 .thenCombine(
-                        processState, (status, process) -> status.withProcess(process, diskMeter.getLatestFreeBytes()))
+                        processState,
+                        (status, process) ->
+                                status.withProcess(diskMeter.addDiskState(process), diskMeter.getLatestFreeBytes()))
                 .thenApply(status -> status.withRefusalCounts(refusalCounts));
         StatusExchange statusExchange = new StatusExchange(
                 runtime.getShards().getFirst(), internodeServer.getTransports().getFirst(), localStatusSupplier);

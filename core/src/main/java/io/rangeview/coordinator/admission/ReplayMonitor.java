@@ -77,7 +77,7 @@ public final class ReplayMonitor {
         }
         BaseReplica replica = member.getReplica();
         if (replica == null) {
-            return true;
+            return !member.isAwaitingSpace();
         }
         // A follower's commit index stops at the end of its log. It is verified once that has reached the leader's.
         if (!group.isVerified()) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /**
  * Frees the space of values that were overwritten or deleted. One thread calls it. It counts the referenced bytes of each
@@ -25,6 +26,7 @@ final class BlobCollector {
     private final CollectionSchedule schedule;
     private final LongConsumer pacer;
     private final long targetFileBytes;
+    private final LongSupplier freeBytes;
     private final BlobRelocator relocator;
     private final CollectionPolicy policy = new CollectionPolicy();
 
@@ -40,13 +42,15 @@ final class BlobCollector {
             ReferenceIndex index,
             CollectionSchedule schedule,
             LongConsumer pacer,
-            long targetFileBytes) {
+            long targetFileBytes,
+            LongSupplier freeBytes) {
         this.database = database;
         this.files = files;
         this.index = index;
         this.schedule = schedule;
         this.pacer = pacer;
         this.targetFileBytes = targetFileBytes;
+        this.freeBytes = freeBytes;
         this.relocator = new BlobRelocator(files, index, pacer, targetFileBytes);
     }
 
@@ -81,7 +85,7 @@ final class BlobCollector {
         // One value in a million cells must not excuse any amount of garbage.
         long duplicateBytes = Math.min(count.getDuplicateBytes(), liveBytes);
         schedule.recordCount(count.getReferenceCount(), liveBytes, duplicateBytes, System.nanoTime());
-        policy.selectFiles(liveUsages, duplicateBytes, targetFileBytes).forEach(this::selectFile);
+        selectFilesThatFit(policy.selectFiles(liveUsages, duplicateBytes, targetFileBytes), count);
         countedFiles.stream().filter(file -> !count.hasReferences(file)).forEach(this::selectFile);
 
         // These need no second scan, and no free space for copies.
@@ -90,6 +94,20 @@ final class BlobCollector {
                 .toList();
         unreferencedFiles.forEach(file -> selectedFiles.remove(file.number()));
         retireFiles(unreferencedFiles);
+    }
+
+    /** A round frees its files only at its end, so its copies leave half of the free space to the Raft log and flushes. */
+    private void selectFilesThatFit(List<BlobFile> candidates, ReferenceCount count) {
+        long remainingBytes = freeBytes.getAsLong() / 2;
+        for (BlobFile file : candidates) {
+            if (count.getLiveBytes(file) <= remainingBytes) {
+                remainingBytes -= count.getLiveBytes(file);
+                selectFile(file);
+            }
+        }
+        if (selectedFiles.size() < candidates.size()) {
+            schedule.recordChanges(0, false);
+        }
     }
 
     private void selectFile(BlobFile file) {

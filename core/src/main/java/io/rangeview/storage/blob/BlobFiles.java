@@ -169,6 +169,11 @@ final class BlobFiles implements AutoCloseable {
         filesByNumber.values().forEach(file -> file.content().close());
     }
 
+    /** Blocks on the file system. */
+    long measureFreeBytes() {
+        return directory.toFile().getUsableSpace();
+    }
+
     private Path getPath(int number) {
         return directory.resolve("cells-" + number + ".blob");
     }

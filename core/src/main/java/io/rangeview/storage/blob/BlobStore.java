@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -173,7 +174,11 @@ public final class BlobStore implements AutoCloseable {
     }
 
     BlobCollector createCollector(LongConsumer collectionPacer) {
-        return new BlobCollector(database, files, index, schedule, collectionPacer, targetFileBytes);
+        return createCollector(collectionPacer, files::measureFreeBytes);
+    }
+
+    BlobCollector createCollector(LongConsumer collectionPacer, LongSupplier freeBytes) {
+        return new BlobCollector(database, files, index, schedule, collectionPacer, targetFileBytes, freeBytes);
     }
 
     /** Any failure but corruption, such as a full disk, only postpones the collection. */

@@ -118,6 +118,11 @@ public final class RangeMember implements StateMachine {
         return replica;
     }
 
+    /** Returns whether the member needs a snapshot for which the disk has no room. */
+    public boolean isAwaitingSpace() {
+        return receiver != null && receiver.isAwaitingSpace();
+    }
+
     public RangeKeyspace getKeyspace() {
         return keyspace;
     }
@@ -170,6 +175,10 @@ public final class RangeMember implements StateMachine {
 
     ProposalPrefetcher getProposalPrefetcher() {
         return host.getProposalPrefetcher();
+    }
+
+    long sumSnapshotBytes(long minBytes) {
+        return host.sumSnapshotBytes(minBytes);
     }
 
     int getEpoch() {

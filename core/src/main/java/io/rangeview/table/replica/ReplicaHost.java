@@ -211,6 +211,17 @@ public final class ReplicaHost {
                 .forEach(receiver -> receiver.startTransfer(snapshotTransfers));
     }
 
+    /** Returns the size of the running transfers that have at least {@code minBytes}. Smaller ones give way when space is short. */
+    long sumSnapshotBytes(long minBytes) {
+        return listMembers().stream()
+                .map(RangeMember::getReceiver)
+                .filter(Objects::nonNull)
+                .filter(SnapshotReceiver::isTransferring)
+                .mapToLong(SnapshotReceiver::getReceivedBytes)
+                .filter(byteCount -> byteCount >= minBytes)
+                .sum();
+    }
+
     SchemaCache getSchemaCache() {
         return schemaCache;
     }

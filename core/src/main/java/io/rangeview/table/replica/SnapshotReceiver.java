@@ -56,6 +56,14 @@ final class SnapshotReceiver {
     private long minIndex;
     private int nextSlot;
     private boolean hasReceivedChunk;
+    private boolean isAwaitingSpace;
+
+    /** The size of the chunks of the current transfer. */
+    private long receivedBytes;
+
+    /** The next transfer starts only above this much free space. */
+    private long requiredFreeBytes;
+
     private @Nullable IncomingTransfer transfer;
 
     private enum Stage {
@@ -64,9 +72,10 @@ final class SnapshotReceiver {
         ENDED
     }
 
-    private record HeldRows(Optional<SnapshotBase> progress, Map<Integer, Long> keptDigests, boolean hasFreeSpace) {}
+    private record HeldRows(Optional<SnapshotBase> progress, Map<Integer, Long> keptDigests, long freeBytes) {}
 
-    private record StoredChunk(CheckedRead<Long> byteCount, boolean hasFreeSpace) {}
+    /** {@code byteCount} is null if the chunk was not stored, because the staged ones could not be installed in {@code freeBytes}. */
+    private record StoredChunk(@Nullable CheckedRead<Long> byteCount, long freeBytes) {}
 
     /** Creates a receiver for a replica that had reached {@code position}, with an {@code intactBase} if its rows are right. */
     SnapshotReceiver(
@@ -109,6 +118,14 @@ final class SnapshotReceiver {
         return stage == Stage.TRANSFERRING;
     }
 
+    long getReceivedBytes() {
+        return receivedBytes;
+    }
+
+    boolean isAwaitingSpace() {
+        return isAwaitingSpace;
+    }
+
     boolean needsTransfer() {
         return stage == Stage.IDLE;
     }
@@ -128,16 +145,19 @@ final class SnapshotReceiver {
         }
         nextSlot = getReplicas().indexOf(sourceId) + 1;
         stage = Stage.TRANSFERRING;
+        receivedBytes = 0;
         SnapshotWriter writer = new SnapshotWriter(store, member.getKeyspace(), marker, isDrifted);
         if (hasRequestedViewRebuild) {
             writer.skipOldRowCheck();
         }
         runOnWorker(
-                () -> new HeldRows(writer.loadProgress(), writer.keepTables(keptTableIds), hasFreeSpace()), held -> {
-                    if (!held.hasFreeSpace()) {
+                () -> new HeldRows(writer.loadProgress(), writer.keepTables(keptTableIds), measureFreeBytes()),
+                held -> {
+                    if (held.freeBytes() <= requiredFreeBytes) {
                         postponeTransfer();
                         return;
                     }
+                    isAwaitingSpace = false;
                     SnapshotBase base = held.progress().orElse(intactBase);
                     requireIndex(base == null ? 0 : base.highWaterMark());
                     var request = new SnapshotRequest(
@@ -180,12 +200,23 @@ final class SnapshotReceiver {
     }
 
     /** Blocks on the file system. */
-    private boolean hasFreeSpace() {
-        return environment.diskUsageSupplier().get().freeBytes() > 0;
+    private long measureFreeBytes() {
+        return environment.diskUsageSupplier().get().freeBytes();
+    }
+
+    /** An installation writes the staged rows again and cannot pause, so it needs room for {@code installedBytes} before the last chunk is staged. */
+    private StoredChunk storeChunk(SnapshotWriter writer, SnapshotChunk chunk, long installedBytes) {
+        long freeBytes = measureFreeBytes();
+        if (freeBytes < installedBytes && writer.requiresStaging()) {
+            writer.abandonTransfer();
+        }
+        return new StoredChunk(
+                writer.isAbandoned() ? null : CheckedRead.run(() -> writer.storeChunk(chunk)), freeBytes);
     }
 
     /** A full disk would stop the node, whereas a member without rows still votes. */
     private void postponeTransfer() {
+        isAwaitingSpace = true;
         closeTransfer();
         recordFailure();
         stage = Stage.IDLE;
@@ -278,25 +309,35 @@ final class SnapshotReceiver {
                 closeTransfer();
             }
             IncomingTransfer chunkTransfer = transfer;
-            runOnWorker(
-                    () -> new StoredChunk(CheckedRead.run(() -> writer.storeChunk(chunk)), hasFreeSpace()), stored -> {
-                        CheckedRead<Long> result = stored.byteCount();
-                        Long byteCount = result.value();
-                        if (byteCount == null) {
-                            closeTransfer();
-                            rejectChangedRows(result.driftCause());
-                            return;
-                        }
-                        environment.counters().add(Counters.Counter.RESTORED_BYTES, byteCount);
-                        if (!stored.hasFreeSpace() && chunkTransfer != null && chunkTransfer.equals(transfer)) {
-                            postponeTransfer();
-                            return;
-                        }
-                        paceWrite(
-                                byteCount,
-                                chunk.rows().size(),
-                                state == null ? acknowledgement : () -> installSnapshot(writer, state));
-                    });
+            receivedBytes += chunk.countBytes();
+            long ownBytes = receivedBytes;
+            long installedBytes = member.sumSnapshotBytes(ownBytes);
+            runOnWorker(() -> storeChunk(writer, chunk, installedBytes), stored -> {
+                CheckedRead<Long> result = stored.byteCount();
+                boolean isTransferOpen = chunkTransfer != null && chunkTransfer.equals(transfer);
+                if (result == null) {
+                    if (isTransferOpen || state != null) {
+                        requiredFreeBytes = 2 * ownBytes;
+                        postponeTransfer();
+                    }
+                    return;
+                }
+                Long byteCount = result.value();
+                if (byteCount == null) {
+                    closeTransfer();
+                    rejectChangedRows(result.driftCause());
+                    return;
+                }
+                environment.counters().add(Counters.Counter.RESTORED_BYTES, byteCount);
+                if (stored.freeBytes() == 0 && isTransferOpen) {
+                    postponeTransfer();
+                    return;
+                }
+                paceWrite(
+                        byteCount,
+                        chunk.rows().size(),
+                        state == null ? acknowledgement : () -> installSnapshot(writer, state));
+            });
         }
 
         @Override

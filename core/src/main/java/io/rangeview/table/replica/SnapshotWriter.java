@@ -52,6 +52,7 @@ final class SnapshotWriter {
     private boolean hasStarted;
     private boolean isOldRowCheckSkipped;
     private boolean isStaging;
+    private boolean isAbandoned;
     private int stagedChunkCount;
     private int nextInstalledSequence;
 
@@ -149,6 +150,25 @@ final class SnapshotWriter {
         return new Step(staged.chunk().countBytes(), staged.chunk().rows().size(), false);
     }
 
+    /** Returns whether the store has a state of the range, so that a transfer stages its chunks. */
+    boolean requiresStaging() {
+        return hasStarted
+                ? isStaging
+                : store.get(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.CHECKPOINT)) != null;
+    }
+
+    /** Deletes the staged chunks. No further chunk may be stored. */
+    void abandonTransfer() {
+        isAbandoned = true;
+        WriteSet writes = new WriteSet();
+        deleteStagedChunks(store, keyspace, writes);
+        store.write(writes);
+    }
+
+    boolean isAbandoned() {
+        return isAbandoned;
+    }
+
     boolean hasReplacedDriftedRows() {
         return oldRowCheck.hasFoundDrift();
     }
@@ -184,8 +204,8 @@ final class SnapshotWriter {
     }
 
     private void startTransfer(SnapshotChunk chunk, WriteSet writes) {
+        isStaging = requiresStaging();
         hasStarted = true;
-        isStaging = store.get(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.CHECKPOINT)) != null;
         deleteStagedChunks(store, keyspace, writes);
         RangeState oldState = chunk.mode() == SnapshotChunk.Mode.INCREMENTAL ? RangeState.load(store, keyspace) : null;
         changedRowCheck = oldState == null ? null : new ChangedRowCheck(store, oldState);

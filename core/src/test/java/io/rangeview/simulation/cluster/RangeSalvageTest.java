@@ -9,6 +9,7 @@ import io.rangeview.node.Node;
 import io.rangeview.replication.QuorumStatus;
 import io.rangeview.request.RowOperation;
 import io.rangeview.schema.Values;
+import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.simulation.SimulatedStore;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.storage.CorruptionException;
@@ -102,6 +103,38 @@ final class RangeSalvageTest {
     }
 
     @Test
+    void aRangeWithoutSpaceDoesNotDelayTheEndOfTheReplay() {
+        Machine machine = cluster.getMachine(2);
+        restartWithoutSpace(machine);
+        cluster.runFor(Duration.ofSeconds(10));
+
+        var replay = cluster.call(machine, Node::awaitReplay);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(replay).isCompleted();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[trimmed entries]")
+    void theLogOfAnOmittedRangeIsTrimmed() {
+        var smallLogCluster = new ShipmentCluster(1, 3, 1, 64 << 20, SimulatedProcess.SMALL_LOG_OPTIONS);
+        Machine machine = smallLogCluster.getMachine(2);
+        restartWithoutSpace(machine);
+        long lastIndex = machine.getProcess().getRaftLog().getGroup(0).lastIndex();
+
+        for (int driver = 0; driver < 30; driver++) {
+            smallLogCluster.runFor(Duration.ofSeconds(5));
+            smallLogCluster.writeRows(smallLogCluster.getMachine(0), ROW_COUNT, driver, 8_000);
+        }
+
+        assertThat(smallLogCluster.getMachine(0).getProcess().getRaftLog().getBaseIndex(0))
+                .isGreaterThan(lastIndex);
+        assertThat(machine.getProcess().getRaftLog().getBaseIndex(0))
+                .as("trimmed entries")
+                .isGreaterThan(lastIndex);
+    }
+
+    @Test
     void twoReplicasWithoutSpaceVoteAndFetchTheirRowsOnceSpaceIsFree() {
         List<Machine> fullMachines = restartTwoMachinesWithoutSpace();
 
@@ -174,18 +207,20 @@ final class RangeSalvageTest {
 
     private List<Machine> restartTwoMachinesWithoutSpace() {
         List<Machine> fullMachines = cluster.getMachines().subList(1, 3);
-        for (Machine machine : fullMachines) {
-            SimulatedStore store = machine.getDisk().getBaseStore();
-            store.flush();
-            machine.getProcess().kill();
-            new RangeSalvage(store.copy(), store::write, keyspace).omitRange(store);
-            store.flush();
-            machine.setDiskUsage(new DiskUsage(0, 0));
-            machine.start();
-        }
+        fullMachines.forEach(this::restartWithoutSpace);
         cluster.runFor(Duration.ofSeconds(30));
         cluster.writeRows(cluster.getMachine(0), 1, 3, 10);
         return fullMachines;
+    }
+
+    private void restartWithoutSpace(Machine machine) {
+        SimulatedStore store = machine.getDisk().getBaseStore();
+        store.flush();
+        machine.getProcess().kill();
+        new RangeSalvage(store.copy(), store::write, keyspace).omitRange(store);
+        store.flush();
+        machine.setDiskUsage(new DiskUsage(0, 0));
+        machine.start();
     }
 
     /** Restarts a one-node cluster without one change log record; an {@code offsetFromEnd} of 1 selects the last. */

@@ -122,6 +122,20 @@ final class BlobStoreTest {
     }
 
     @Test
+    void copiesNoMoreThanHalfOfTheFreeSpaceInOneRound() throws IOException {
+        writeCellsInFourFiles();
+        deleteCells(index -> index % 3 == 0);
+        long freeBytes = LIVE_BYTES / 2;
+        collector = store.createCollector(_ -> {}, () -> freeBytes);
+
+        collector.collectGarbage();
+
+        assertThat(collector.getUsage().relocatedBytes()).isBetween(1L, freeBytes / 2);
+        assertThat(measureBlobBytes()).isLessThan(LIVE_BYTES);
+        assertCells(store, expectedCells);
+    }
+
+    @Test
     void limitsGarbageUnderOverwrites() throws IOException {
         writeCellsInFourFiles();
         for (int round = 0; round < 30; round++) {
