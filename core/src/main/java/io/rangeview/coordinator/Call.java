@@ -20,6 +20,7 @@ final class Call {
     private final int firstSlot;
     private int attemptCount;
     private long targetId = ShardRuntime.NO_NODE;
+    private long destinationId = ShardRuntime.NO_NODE;
     private @Nullable ConcurrencyLimiter window;
     private long attemptStartNanos;
     /** One bit for each attempt that may change data. The last bit stands for all later attempts, and is never cleared. */
@@ -35,11 +36,6 @@ final class Call {
     interface Operation {
         /** Returns whether the leader must serve it, and an attempt without a reply may have changed data. */
         boolean isWrite();
-
-        /** Returns whether no client would repeat it through another node, so that it has to bypass a broken link. */
-        default boolean needsRelay() {
-            return false;
-        }
 
         /** Returns whether the replica queues it behind other reads. */
         default boolean isScan() {
@@ -118,6 +114,11 @@ final class Call {
         return targetId;
     }
 
+    /** Returns the node that the latest attempt is for. The target relays it if they differ. */
+    long getDestinationId() {
+        return destinationId;
+    }
+
     /** Returns whether some replica has not had an attempt yet. */
     boolean isInFirstRound() {
         return attemptCount < RangePlacement.REPLICA_COUNT;
@@ -162,10 +163,11 @@ final class Call {
         return targetId != ShardRuntime.NO_NODE && attempt == attemptCount;
     }
 
-    void startAttempt(long nodeId, long nowNanos) {
+    void startAttempt(long nodeId, long newDestinationId, long nowNanos) {
         attemptCount++;
         openAttemptBits |= 1L << Math.min(attemptCount, Long.SIZE - 1);
         targetId = nodeId;
+        destinationId = newDestinationId;
         attemptStartNanos = nowNanos;
     }
 

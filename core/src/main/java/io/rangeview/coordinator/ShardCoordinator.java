@@ -206,9 +206,8 @@ public final class ShardCoordinator {
             startAttempt(call, snapshotNodeId);
             return;
         }
-        long unreachableLeaderId = call.getOperation().needsRelay()
-                ? leaders.findUnreachableLeader(call.getRange())
-                : ShardRuntime.NO_NODE;
+        long unreachableLeaderId =
+                call.getOperation().isWrite() ? leaders.findUnreachableLeader(call.getRange()) : ShardRuntime.NO_NODE;
         long leaderId = call.getOperation().isWrite()
                 ? leaders.findLeader(call.getRange(), call.getAttemptCount())
                 : ShardRuntime.NO_NODE;
@@ -252,7 +251,7 @@ public final class ShardCoordinator {
             handleOverload(call);
         } else {
             RangeRequest request = call.getOperation().createRequest(!isWrite && selector.requiresRecentProof(call));
-            call.startAttempt(targetId, nowNanos);
+            call.startAttempt(targetId, destinationId, nowNanos);
             channel.sendRequest(call, request, destinationId);
         }
     }
@@ -272,7 +271,7 @@ public final class ShardCoordinator {
                 if (!call.getOperation().isWrite()) {
                     selector.recordAnswer(call);
                 } else if (call.isCurrentAttempt(attempt)) {
-                    leaders.setHint(call.getRange(), call.getTargetId());
+                    leaders.setHint(call.getRange(), call.getDestinationId());
                 }
                 calls.removeSuccessfulCall(call);
                 call.getOperation().complete(success.result());

@@ -2,7 +2,6 @@ package io.rangeview.coordinator;
 
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
-import io.rangeview.request.WriteKind;
 import io.rangeview.table.changelog.WriteId;
 import java.util.ArrayDeque;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -38,13 +37,6 @@ final class WriteSequencer {
         @Override
         public boolean isWrite() {
             return true;
-        }
-
-        @Override
-        public boolean needsRelay() {
-            return request.partId() != null
-                    || request.write().kind() == WriteKind.RESTORE
-                    || request.write().kind() == WriteKind.BATCH_ABORT;
         }
 
         @Override

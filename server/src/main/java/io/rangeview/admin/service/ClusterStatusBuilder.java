@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -64,19 +65,32 @@ final class ClusterStatusBuilder {
                         placement.replicas().forEach(nodeId -> replicaCountsByNodeId.merge(nodeId, 1, Integer::sum)));
     }
 
-    /** Builds the cluster's status from {@code statuses}, which holds the live nodes by id. */
     static ClusterStatus buildStatus(ClusterMetadata metadata, Map<Long, NodeStatus> statuses, long metadataLeaderId) {
+        return buildStatus(metadata, statuses, metadataLeaderId, statuses::containsKey);
+    }
+
+    /** Builds the cluster's status from {@code statuses}, which holds the live nodes by id. {@code isReachable} tests this node's own connections. */
+    static ClusterStatus buildStatus(
+            ClusterMetadata metadata,
+            Map<Long, NodeStatus> statuses,
+            long metadataLeaderId,
+            LongPredicate isReachable) {
         // A node with a stalled disk cannot store its removal, and keeps reporting its old replicas.
         Map<Long, NodeStatus> currentStatuses = new TreeMap<>(statuses);
         currentStatuses.keySet().removeIf(nodeId -> metadata.findRemovedNode(nodeId) != null);
-        return new ClusterStatusBuilder(metadata, currentStatuses, metadataLeaderId).assembleStatus();
+        return new ClusterStatusBuilder(metadata, currentStatuses, metadataLeaderId).assembleStatus(isReachable);
     }
 
-    private ClusterStatus assembleStatus() {
+    private ClusterStatus assembleStatus(LongPredicate isReachable) {
         checkFormation();
         List<NodeSummary> nodes =
                 metadata.members().stream().map(this::summarizeNode).toList();
         checkNodes(nodes);
+        nodes.stream()
+                .filter(node -> node.live() && !isReachable.test(node.id()))
+                .forEach(node -> problems.add("node " + node.address()
+                        + " is up, but has no connection to the node that reports this; repair that link"));
+        nodes.forEach(this::checkDiskSpace);
         nodes.forEach(this::checkClock);
         List<RangeSummary> ranges = IntStream.range(0, metadata.ranges().size())
                 .mapToObj(this::summarizeRange)
@@ -247,6 +261,19 @@ final class ClusterStatusBuilder {
         }
     }
 
+    private void checkDiskSpace(NodeSummary node) {
+        NodeStatus status = statuses.get(node.id());
+        if (status != null && status.process().hasIncompleteSalvage()) {
+            problems.add(
+                    "node " + node.address()
+                            + " has an incomplete salvage, and its set-aside-base-* may hold the only intact rows; follow 'An empty, old or damaged disk' in docs/operations.md");
+        }
+        if (status != null && status.process().isDiskReserveReached()) {
+            problems.add("node " + node.address() + " copies no range, because its disk has only "
+                    + (node.freeDiskBytes() >> 20) + " MiB free");
+        }
+    }
+
     private void checkClock(NodeSummary node) {
         NodeStatus status = statuses.get(node.id());
         if (status == null || metadata.ranges().isEmpty()) {
@@ -287,7 +314,7 @@ final class ClusterStatusBuilder {
     private void checkQuorums(QuorumSummary quorums) {
         for (ClusterStatus.Wait wait : quorums.listWaits()) {
             String groups = wait.metadata() ? "metadata group" : "ranges " + formatRanges(wait.ranges());
-            problems.add(groups + ": " + QuorumSummary.describeWait(wait));
+            problems.add(groups + ": " + quorums.describeWait(wait));
         }
         List<String> uncountedNodes = quorums.listUncountedLiveNodes();
         if (!uncountedNodes.isEmpty()) {

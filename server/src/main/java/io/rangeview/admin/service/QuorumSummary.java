@@ -68,20 +68,22 @@ final class QuorumSummary {
     }
 
     /** Returns the sentence that follows the names of the groups in {@code wait}. */
-    static String describeWait(Wait wait) {
+    String describeWait(Wait wait) {
         String nodes = String.join(" and ", wait.nodes());
         if (wait.cause() == WaitCause.UNCONFIRMED_SOURCE && nodes.isEmpty()) {
             return "the replicas differ, and no other has confirmed either yet. If this persists, follow 'Drift' in docs/operations.md";
         }
         return switch (wait.cause()) {
             case NO_MAJORITY ->
-                "no majority without " + nodes + ". Start the nodes; if they are lost for good, run '" + wait.command()
-                        + "'";
+                "no majority without " + nodes + ". " + describeRemedy(wait, "Start the nodes")
+                        + "; if they are lost for good, run '" + wait.command() + "'";
             case UNREACHABLE_VOTER ->
-                "waiting for " + nodes + ", which may hold writes that the running replicas lack. Start it; or, if no"
+                "waiting for " + nodes + ", which may hold writes that the running replicas lack. "
+                        + describeRemedy(wait, "Start it") + "; or, if no"
                         + " running node was restored from a backup or snapshot, run '" + wait.command() + "'";
             case UNCONFIRMED_SOURCE ->
-                "waiting for " + nodes + " to confirm the rows that another replica must copy. Start it; or, if it"
+                "waiting for " + nodes + " to confirm the rows that another replica must copy. "
+                        + describeRemedy(wait, "Start it") + "; or, if it"
                         + " cannot return, run '" + wait.command()
                         + " --ranges N-N --keep ADDRESS --accept-data-loss' with the serving replica's address, which loses any update that its rows have missed."
                         + " If two replicas serve, they differ: follow 'Drift' in docs/operations.md";
@@ -97,6 +99,20 @@ final class QuorumSummary {
                         + " nodes joined. Start the other nodes and its seeds; or, if no other node holds later data,"
                         + " run '" + wait.command() + "'";
         };
+    }
+
+    /** Returns {@code startAdvice} unless a node of {@code wait} runs with a stalled disk. */
+    private String describeRemedy(Wait wait, String startAdvice) {
+        List<String> stalledNodes = statuses.values().stream()
+                .filter(NodeStatus::isDiskStalled)
+                .map(status -> getAddress.apply(status.nodeId()))
+                .filter(wait.nodes()::contains)
+                .toList();
+        if (stalledNodes.isEmpty()) {
+            return startAdvice;
+        }
+        return "Repair the disk of " + String.join(" and ", stalledNodes)
+                + (stalledNodes.size() < wait.nodes().size() ? ", and start the other nodes" : "");
     }
 
     private boolean isAwaitingStalledDisk(QuorumStatus quorum) {

@@ -1,6 +1,7 @@
 package io.rangeview.admin.service;
 
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.Encodable;
 import io.rangeview.codec.Json;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.runtime.ShardRuntime;
@@ -21,7 +22,10 @@ import java.util.function.Supplier;
  * Asks all reachable nodes for their {@link NodeStatus} over {@link Channel#STATUS}, and answers their requests. It runs
  * on the loop of shard 0, and leaves JSON to workers.
  *
- * <p>A request is {@code [0][request id:8]}, and a response is {@code [1][request id:8][length][JSON]}.
+ * <p>A node that only a responder reaches is asked through that one, so that a broken link does not look like a dead node.
+ *
+ * <p>A message starts with {@code [origin id:8][destination id:8]}. A request continues with {@code [0][request id:8]}, and a response
+ * with {@code [1][request id:8][reachable peer ids][length][JSON]}.
  */
 public final class StatusExchange {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -58,42 +62,67 @@ public final class StatusExchange {
         List<Long> nodeIds = new ArrayList<>(transport.getReachablePeers());
         nodeIds.add(runtime.nodeId());
         roundsByRequestId.put(requestId, new Round(new HashSet<>(nodeIds), new TreeMap<>(), result));
-        for (long nodeId : nodeIds) {
-            transport.send(
-                    nodeId, Channel.STATUS, writer -> writer.writeBoolean(false).writeLong(requestId));
-        }
+        nodeIds.forEach(nodeId -> sendRequest(nodeId, nodeId, requestId));
         runtime.loop().schedule(TIMEOUT_NANOS, () -> finishRound(requestId));
     }
 
-    private void handleMessage(long senderId, ByteReader reader) {
+    private void sendRequest(long peerId, long destinationId, long requestId) {
+        sendMessage(
+                peerId,
+                runtime.nodeId(),
+                destinationId,
+                writer -> writer.writeBoolean(false).writeLong(requestId));
+    }
+
+    private void sendMessage(long peerId, long originId, long destinationId, Encodable content) {
+        transport.send(
+                peerId,
+                Channel.STATUS,
+                writer -> content.writeTo(writer.writeLong(originId).writeLong(destinationId)));
+    }
+
+    private void handleMessage(long peerId, ByteReader reader) {
+        long originId = reader.readLong();
+        long destinationId = reader.readLong();
+        if (destinationId != runtime.nodeId()) {
+            byte[] content = reader.readRaw(reader.getRemaining());
+            sendMessage(destinationId, originId, destinationId, writer -> writer.writeRaw(content));
+            return;
+        }
         boolean isResponse = reader.readBoolean();
         long requestId = reader.readLong();
         if (isResponse) {
-            handleResponse(senderId, requestId, reader.readBytes());
+            List<Long> reachableIds = reader.readList(ByteReader::readLong);
+            handleResponse(originId, requestId, originId == peerId ? reachableIds : List.of(), reader.readBytes());
         } else {
-            localStatusSupplier.get().thenAccept(status -> sendResponse(senderId, requestId, status));
+            localStatusSupplier.get().thenAccept(status -> sendResponse(peerId, originId, requestId, status));
         }
     }
 
-    private void sendResponse(long recipientId, long requestId, NodeStatus status) {
-        runtime.foregroundWorkers()
-                .submit(
-                        () -> Json.encode(status),
-                        json -> transport.send(
-                                recipientId,
-                                Channel.STATUS,
-                                writer -> writer.writeBoolean(true)
-                                        .writeLong(requestId)
-                                        .writeBytes(json)));
+    private void sendResponse(long peerId, long recipientId, long requestId, NodeStatus status) {
+        runtime.foregroundWorkers().submit(() -> Json.encode(status), json -> {
+            List<Long> reachableIds = transport.getReachablePeers();
+            sendMessage(peerId, runtime.nodeId(), recipientId, writer -> {
+                writer.writeBoolean(true).writeLong(requestId);
+                writer.writeList(reachableIds, (nodeId, output) -> output.writeLong(nodeId));
+                writer.writeBytes(json);
+            });
+        });
     }
 
-    private void handleResponse(long senderId, long requestId, byte[] json) {
+    private void handleResponse(long senderId, long requestId, List<Long> relayableIds, byte[] json) {
         Round round = roundsByRequestId.get(requestId);
-        if (round != null && round.awaitedNodeIds().remove(senderId)) {
-            round.responses().put(senderId, json);
-            if (round.awaitedNodeIds().isEmpty()) {
-                finishRound(requestId);
+        if (round == null || !round.awaitedNodeIds().remove(senderId)) {
+            return;
+        }
+        round.responses().put(senderId, json);
+        for (long nodeId : relayableIds) {
+            if (!round.responses().containsKey(nodeId) && round.awaitedNodeIds().add(nodeId)) {
+                sendRequest(senderId, nodeId, requestId);
             }
+        }
+        if (round.awaitedNodeIds().isEmpty()) {
+            finishRound(requestId);
         }
     }
 

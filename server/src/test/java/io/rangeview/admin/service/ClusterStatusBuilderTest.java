@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.ViewState;
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.RemovedNode;
+import io.rangeview.cluster.ReplicaMove;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.replication.QuorumStatus;
 import io.rangeview.replication.QuorumStatus.WaitCause;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ClusterStatusBuilderTest {
     private final FakeNode node = new FakeNode();
@@ -123,6 +127,48 @@ class ClusterStatusBuilderTest {
         assertThat(buildStatus().waits()).extracting(ClusterStatus.Wait::nodes).containsExactly(List.of("127.0.0.3"));
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"NO_MAJORITY", "UNREACHABLE_VOTER", "UNCONFIRMED_SOURCE"})
+    void advisesARepairInsteadOfAStartForANodeWhoseDiskIsStalled(WaitCause cause) {
+        replaceStatus(3, NodeStatus.ClockState.EXACT, true);
+        node.setStatus(1, true, 0, List.of(0, 1));
+        reportQuorum(new QuorumStatus(1, true, List.of(), cause, List.of(3L)));
+
+        assertThat(buildStatus().problems())
+                .noneMatch(problem -> problem.contains("Start"))
+                .anyMatch(problem -> problem.contains("Repair the disk of 127.0.0.3;"));
+    }
+
+    @Test
+    void namesABrokenLink() {
+        ClusterStatus status =
+                ClusterStatusBuilder.buildStatus(node.getMetadata(), node.statuses, 1, nodeId -> nodeId != 2);
+
+        assertThat(status.problems()).singleElement().asString().startsWith("node 127.0.0.2 is up, but");
+    }
+
+    @Test
+    void namesAnIncompleteSalvageAndAFullDisk() {
+        node.statuses.put(
+                2L, node.statuses.get(2L).withProcess(NodeStatus.ProcessState.UNKNOWN.withDiskState(true, true), 0));
+
+        assertThat(buildStatus().problems())
+                .anyMatch(problem -> problem.startsWith("node 127.0.0.2 has an incomplete salvage"))
+                .anyMatch(problem -> problem.startsWith("node 127.0.0.2 copies no range"));
+    }
+
+    @Test
+    void isUnhealthyDuringAMoveOnlyIfAReplicaLacksItsViews() {
+        node.addMember(4, "127.0.0.4");
+        node.setStatus(4, true, 1, List.of());
+        var move = new ReplicaMove(3, 4, 2, ReplicaMove.Step.COPYING, ReplicaMove.Reason.REPLACE);
+        setPlacements(node.replicas, move);
+        assertThat(buildStatus().healthy()).isTrue();
+
+        setPlacements(move.applyTo(node.replicas), move.withStep(ReplicaMove.Step.COPYING_VIEWS));
+        assertProblem("view ks.by_driver has 4 of 6 replicas complete and fresh");
+    }
+
     @Test
     void describesAMismatchWithoutAnUnreachableVoter() {
         reportQuorum(new QuorumStatus(1, true, List.of(), WaitCause.UNCONFIRMED_SOURCE, List.of()));
@@ -161,6 +207,13 @@ class ClusterStatusBuilderTest {
         node.statuses.put(9L, FakeNode.createStatus(9, List.of(), List.of(staleQuorum), List.of()));
 
         assertThat(buildStatus().problems()).isEmpty();
+    }
+
+    private void setPlacements(List<Long> replicaIds, ReplicaMove move) {
+        ClusterMetadata old = node.getMetadata();
+        var placement = new RangePlacement(2, 1, replicaIds, List.of(), move);
+        node.metadataOverride = new ClusterMetadata(
+                2, old.identity(), old.members(), List.of(placement, placement), old.schema(), old.jobs());
     }
 
     private void reportQuorum(QuorumStatus quorum) {

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -28,16 +29,14 @@ class StatusExchangeTest {
     private static final long NODE_ID = 1;
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final SingleNode node = new SingleNode();
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> timers = new ArrayDeque<>();
+    private final SingleNode node = new SingleNode(NODE_ID);
 
     @Test
     void answersAgainAfterDamagedMessages() {
         NodeStatus status = new FakeNode().statuses.get(NODE_ID);
-        var clock = new SystemClock();
-        var runtime =
-                new ShardRuntime(NODE_ID, 1, 0, 1, clock, new ClusterClock(clock), node, node, node, random.split());
-        var exchange = new StatusExchange(runtime, node, () -> CompletableFuture.completedFuture(status));
-        exchange.start();
+        var exchange = node.startExchange(status);
 
         for (int round = 0; round < 2_000; round++) {
             CompletableFuture<Map<Long, NodeStatus>> result = exchange.collectStatuses();
@@ -52,13 +51,45 @@ class StatusExchangeTest {
         assertThat(result).isCompletedWithValue(Map.of(NODE_ID, status));
     }
 
-    /** Runs tasks on the caller's thread, timers last, and delivers messages to itself. Any other exception escapes. */
+    @Test
+    void asksANodeBehindABrokenLinkThroughAPeer() {
+        Map<Long, NodeStatus> statuses = new FakeNode().statuses;
+        var relay = new SingleNode(3);
+        var otherEnd = new SingleNode(2);
+        for (SingleNode end : List.of(node, otherEnd)) {
+            end.peers.put(relay.id, relay);
+            relay.peers.put(end.id, end);
+            end.isDamaging = false;
+        }
+        relay.isDamaging = false;
+        List.of(relay, otherEnd).forEach(peer -> peer.startExchange(statuses.get(peer.id)));
+
+        var result = node.startExchange(statuses.get(NODE_ID)).collectStatuses();
+        node.runTasks();
+
+        assertThat(result).isCompletedWithValue(statuses);
+    }
+
+    /** Runs tasks on the caller's thread, timers last, and delivers messages to itself and its peers. Any other exception escapes. */
     private final class SingleNode implements EventLoop, WorkerPool, Transport {
-        private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-        private final ArrayDeque<Runnable> timers = new ArrayDeque<>();
+        private final long id;
+        private final Map<Long, SingleNode> peers = new TreeMap<>();
         private MessageHandler handler;
         private boolean isDamaging = true;
         private int refusalCount;
+
+        SingleNode(long id) {
+            this.id = id;
+        }
+
+        StatusExchange startExchange(NodeStatus status) {
+            var clock = new SystemClock();
+            var runtime =
+                    new ShardRuntime(id, 1, 0, 1, clock, new ClusterClock(clock), this, this, this, random.split());
+            var exchange = new StatusExchange(runtime, this, () -> CompletableFuture.completedFuture(status));
+            exchange.start();
+            return exchange;
+        }
 
         void runTasks() {
             while (!tasks.isEmpty() || !timers.isEmpty()) {
@@ -71,7 +102,9 @@ class StatusExchangeTest {
             byte[] bytes = isDamaging && random.nextBoolean() ? damageBytes(message.toBytes()) : message.toBytes();
             execute(() -> {
                 try {
-                    handler.handleMessage(NODE_ID, new ByteReader(bytes));
+                    if (isReachable(nodeId)) {
+                        peers.getOrDefault(nodeId, this).handler.handleMessage(id, new ByteReader(bytes));
+                    }
                 } catch (DecodingException exception) {
                     refusalCount++;
                 }
@@ -138,12 +171,12 @@ class StatusExchangeTest {
 
         @Override
         public boolean isReachable(long nodeId) {
-            return nodeId == NODE_ID;
+            return nodeId == id || peers.containsKey(nodeId);
         }
 
         @Override
         public List<Long> getReachablePeers() {
-            return List.of();
+            return List.copyOf(peers.keySet());
         }
 
         @Override

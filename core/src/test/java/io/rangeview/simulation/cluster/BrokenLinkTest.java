@@ -1,0 +1,48 @@
+package io.rangeview.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.schema.Table;
+import io.rangeview.simulation.model.Shipments;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two nodes cannot reach each other, and both lead ranges. */
+final class BrokenLinkTest {
+    private static final int ROW_COUNT = 60;
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void bothEndsServeAllRanges(int nodeCount) {
+        ShipmentCluster cluster = new ShipmentCluster(1, nodeCount, 16);
+        cluster.createView(ShipmentCluster.DRIVER_VIEW);
+        cluster.getCluster()
+                .getNetwork()
+                .partition(
+                        List.of(cluster.getMachine(0).getAddress()),
+                        List.of(cluster.getMachine(1).getAddress()));
+        cluster.runFor(Duration.ofSeconds(20));
+
+        for (int driver = 0; driver < 6; driver++) {
+            Machine coordinator = cluster.getMachine(driver % 2);
+            cluster.writeRows(coordinator, ROW_COUNT, driver, 10);
+            assertThat(ClusterFixtures.listFailedReads(cluster, coordinator, Shipments.TABLE))
+                    .isEmpty();
+            assertThat(ClusterFixtures.listFailedReads(cluster, coordinator, ShipmentCluster.DRIVER_VIEW))
+                    .isEmpty();
+        }
+        for (int index = 0; index < 2; index++) {
+            Table table = Shipments.createTable(9 + index);
+            cluster.waitFor(cluster.call(
+                    cluster.getMachine(index),
+                    node -> node.getDatabase().changeSchema(schema -> schema.withTable(table))));
+        }
+
+        cluster.getCluster().getNetwork().healPartitions();
+        cluster.assertConvergence(ROW_COUNT);
+        assertThat(ShipmentCluster.listValues(cluster.listRows(Shipments.TABLE), Shipments.DRIVER))
+                .containsOnly(5);
+    }
+}
