@@ -27,6 +27,8 @@ import io.rangeview.simulation.model.Shipments;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.WriteSet;
+import io.rangeview.table.apply.RangeState;
+import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.row.RowStorage;
 import io.rangeview.testing.ExpectedFailure;
@@ -34,6 +36,7 @@ import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -361,6 +364,31 @@ final class UnreplaceableReplicaTest {
         assertThat(tables).allMatch(table -> cluster.countRows(0, table) == 2);
         cluster.runFor(Duration.ofSeconds(1));
         StoredRows.checkReplicasAreEqual(cluster.getCluster());
+    }
+
+    @Test
+    void mutualCopyKeepsBothTablesThroughACrashAfterTheOldStateIsDiscarded() {
+        List<Table> tables = damageOneTablePerReplica();
+        cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
+        var keyspace = new RangeKeyspace(cluster.getMachine(0).getMetadata().getLayout(), 0);
+        Predicate<Machine> hasNoState =
+                machine -> RangeState.load(machine.getDisk().getBaseStore(), keyspace) == null;
+        List<Machine> machines = cluster.getCluster().getMachines();
+        cluster.waitUntil(
+                "a replica discards its state",
+                Duration.ofMinutes(2),
+                () -> machines.stream().anyMatch(hasNoState));
+        Machine receiver = machines.stream().filter(hasNoState).findFirst().orElseThrow();
+
+        receiver.getDisk().getBaseStore().flush();
+        receiver.getProcess().kill();
+        assertThat(receiver).matches(hasNoState);
+        cluster.startMachine(receiver);
+        cluster.runFor(Duration.ofMinutes(3));
+
+        StoredRows.checkReplicasAreEqual(cluster.getCluster());
+        tables.forEach(table -> writeRow(table, 1));
+        assertThat(tables).allMatch(table -> cluster.countRows(0, table) == 2);
     }
 
     private void writeContinuously(Duration duration) {
