@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The addition of one replica to a range, usually in exchange for another, or the removal of its second replica.
+ * The addition of one replica to a range, usually in exchange for another, or the removal of one.
  *
  * <pre>
  * COPYING       -> PROMOTING      the target reports that it is ready for promotion
@@ -39,7 +39,7 @@ public record ReplicaMove(long sourceId, long targetId, int slot, Step step, Rea
         REBALANCE,
         /** The source is leaving and down. Waiting for the target's views would only leave the range a voter short. */
         REPLACE,
-        /** The source is leaving, and the target is the only active member and already the range's other replica. */
+        /** The source is leaving, and every active member is a replica already. The target is one of them. */
         SHRINK
     }
 
@@ -65,7 +65,7 @@ public record ReplicaMove(long sourceId, long targetId, int slot, Step step, Rea
     /** Returns {@code replicas} with the target in its slot. */
     public List<Long> applyTo(List<Long> replicas) {
         if (reason == Reason.SHRINK) {
-            return List.of(targetId);
+            return replicas.stream().filter(nodeId -> nodeId != sourceId).toList();
         }
         List<Long> result = new ArrayList<>(replicas);
         if (slot == result.size()) {

@@ -159,7 +159,7 @@ public final class ReplicaReconciler {
         Membership expected = Membership.ofVoters(placement.version(), placement.getReplicasAfterMove());
         if (current.version() == expected.version() && hasSameNodes(current, expected)) {
             reportStep(range, held);
-        } else if (move.step() == ReplicaMove.Step.ABORTING || group.isCaughtUp(move.targetId())) {
+        } else if (move.step() == ReplicaMove.Step.ABORTING || areRequiredVotersCaughtUp(placement, move, group)) {
             group.changeMembership(expected);
         } else if (!current.isMember(move.targetId())) {
             group.changeMembership(createLearnerMembership(placement.version() - 1, placement, move));
@@ -179,6 +179,12 @@ public final class ReplicaReconciler {
                 runtime.loop().execute(() -> held.reportedVersion = 0);
             }
         });
+    }
+
+    private static boolean areRequiredVotersCaughtUp(RangePlacement placement, ReplicaMove move, RaftGroup group) {
+        return move.reason() == ReplicaMove.Reason.SHRINK
+                ? placement.getReplicasAfterMove().stream().allMatch(group::isCaughtUp)
+                : group.isCaughtUp(move.targetId());
     }
 
     private static Membership createLearnerMembership(long version, RangePlacement placement, ReplicaMove move) {

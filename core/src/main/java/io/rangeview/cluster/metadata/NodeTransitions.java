@@ -2,13 +2,16 @@ package io.rangeview.cluster.metadata;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandResult;
+import io.rangeview.cluster.JoinRevocation;
 import io.rangeview.cluster.LeaveCause;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.MemberState;
+import io.rangeview.cluster.MetadataCommand.OverrideRange;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.RemovedNode;
 import io.rangeview.cluster.ReplicaMove;
+import java.util.SortedMap;
 
 /** The commands that change the member list. */
 record NodeTransitions(MetadataDraft draft) {
@@ -81,13 +84,19 @@ record NodeTransitions(MetadataDraft draft) {
             return CommandResult.createRefusal(prefix + remainingCount + " nodes would remain for "
                     + metadata.getRequiredNodeCount() + " replicas of each range; add a node first");
         }
+        SortedMap<Integer, Long> survivorIds = new JoinRevocation(metadata, member).findSurvivorIdsByRange();
+        survivorIds.values().removeIf(survivorId -> draft.isReachable(nodeId) || !draft.isReachable(survivorId));
         for (int range = 0; range < draft.ranges.size(); range++) {
             RangePlacement placement = draft.ranges.get(range);
-            if (placement.replicas().contains(nodeId) && !placement.hasLiveMajority(draft::isReachable)) {
+            if (placement.replicas().contains(nodeId)
+                    && !survivorIds.containsKey(range)
+                    && !placement.hasLiveMajority(draft::isReachable)) {
                 return CommandResult.createRefusal(prefix + "range " + range
                         + " has no reachable majority; restart its replicas or override the range first");
             }
         }
+        survivorIds.forEach((range, survivorId) -> new RangeTransitions(draft)
+                .overrideRange(new OverrideRange(range, draft.ranges.get(range).epoch(), survivorId)));
         replaceMember(member, member.withRemoval(!draft.isReachable(nodeId)));
         return CommandResult.ACCEPTED;
     }
@@ -119,9 +128,9 @@ record NodeTransitions(MetadataDraft draft) {
         return CommandResult.ACCEPTED;
     }
 
-    /** Returns whether {@code remainingCount} nodes suffice once the unfinished copies to a joining member are cancelled. A second node also gives up its finished copies. */
+    /** Returns whether {@code remainingCount} nodes suffice once a joining member gives up its copies, or only the unfinished ones. */
     private boolean isJoinRevocable(Member member, int remainingCount) {
-        if (member.isJoining() && remainingCount == 1 && (draft.members.size() == 2 || canShrinkToOneNode(member))) {
+        if (new JoinRevocation(draft.getMetadata(), member).mayShrinkRanges()) {
             return true;
         }
         return member.isJoining()
@@ -133,22 +142,6 @@ record NodeTransitions(MetadataDraft draft) {
                     return (isCancelled ? placement.replicas() : placement.getReplicasAfterMove()).size()
                             <= remainingCount;
                 });
-    }
-
-    /** Returns whether all members are reachable, and one move for each range leaves it on the only active member besides {@code member}. */
-    private boolean canShrinkToOneNode(Member member) {
-        return draft.members.stream()
-                        .allMatch(other -> draft.isReachable(other.getId())
-                                && (other.isActive() || other.leaveCause() == LeaveCause.OPERATOR))
-                && draft.members.stream()
-                        .filter(other -> other.isActive() && other.getId() != member.getId())
-                        .allMatch(remaining -> draft.ranges.stream()
-                                .allMatch(placement ->
-                                        placement.getReplicasAfterMove().size() <= 2
-                                                && placement
-                                                        .getReplicasAfterMove()
-                                                        .contains(remaining.getId())
-                                                && placement.replicas().contains(remaining.getId())));
     }
 
     private int getMinReplicaCount() {

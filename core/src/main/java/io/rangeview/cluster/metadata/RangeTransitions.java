@@ -11,6 +11,7 @@ import io.rangeview.cluster.MetadataCommand.OverrideRange;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaMove;
 import io.rangeview.cluster.job.JobKind;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,10 @@ record RangeTransitions(MetadataDraft draft) {
         };
         CommandResult result = setPlacement(command.range(), next);
         new NodeTransitions(draft).completeJoins();
+        if (move.reason() == ReplicaMove.Reason.SHRINK
+                && next.replicas().stream().anyMatch(nodeId -> next.getSlot(nodeId) != placement.getSlot(nodeId))) {
+            repeatUnfinishedRebuilds();
+        }
         return result;
     }
 
@@ -143,6 +148,17 @@ record RangeTransitions(MetadataDraft draft) {
         List<Long> replicas = List.of(survivorId);
         return setPlacement(
                 range, new RangePlacement(placement.version() + 1, placement.epoch() + 1, replicas, replicas, null));
+    }
+
+    /** A rebuild visits each slot once, so it can skip a replica whose slot has changed. */
+    private void repeatUnfinishedRebuilds() {
+        BitSet ranges = new BitSet();
+        draft.jobs.stream()
+                .filter(job -> job.getKind() == JobKind.REBUILD && !job.state().isTerminal())
+                .forEach(job -> ranges.or(job.specification().getRanges()));
+        if (!ranges.isEmpty()) {
+            new JobScheduler(draft).startAutomaticRebuild(ranges);
+        }
     }
 
     private boolean isActiveMember(long nodeId) {

@@ -35,6 +35,10 @@ final class DiskBudget {
         return usage != null && usage.freeBytes() - replicaCount * replicaBytes >= getReserveBytes(usage);
     }
 
+    boolean hasReport(long nodeId) {
+        return diskUsages.containsKey(nodeId);
+    }
+
     /** Returns whether the node has used half of its reserve, so that copies to it must stop. */
     boolean isNearlyFull(long nodeId) {
         DiskUsage usage = diskUsages.get(nodeId);

@@ -128,7 +128,10 @@ final class MovePlanner {
         if (!isActive(targetId) || health.isDownFor(targetId, targetTimeout)) {
             return true;
         }
-        if (move.step() != ReplicaMove.Step.COPYING || move.reason() == ReplicaMove.Reason.SHRINK) {
+        if (move.reason() == ReplicaMove.Reason.SHRINK) {
+            return !placement.getReplicasAfterMove().stream().allMatch(health::isLive);
+        }
+        if (move.step() != ReplicaMove.Step.COPYING) {
             return false;
         }
         boolean isRestore = move.reason() == ReplicaMove.Reason.RESTORE || move.reason() == ReplicaMove.Reason.REPLACE;
@@ -148,7 +151,9 @@ final class MovePlanner {
         if (isComplete || !placement.hasLiveMajority(health::isLive)) {
             return;
         }
-        if (source != null && source.member.leaveCause() == LeaveCause.OPERATOR && activeMemberCount == 1) {
+        if (source != null
+                && source.member.leaveCause() == LeaveCause.OPERATOR
+                && activeMemberCount < placement.replicas().size()) {
             planShrink(range, placement, source.getId());
         }
         PlacementModel.Node target =
@@ -162,9 +167,16 @@ final class MovePlanner {
         List<Long> remainingIds = placement.replicas().stream()
                 .filter(nodeId -> nodeId != sourceId)
                 .toList();
-        if (remainingIds.size() == 1 && isActive(remainingIds.getFirst())) {
+        List<Long> activeIds = remainingIds.stream().filter(this::isActive).toList();
+        // A majority of one or two voters needs all of them.
+        if (!activeIds.isEmpty() && remainingIds.stream().allMatch(health::isLive)) {
+            long targetId = activeIds.getFirst();
             var move = new ReplicaMove(
-                    sourceId, remainingIds.getFirst(), 0, ReplicaMove.Step.COPYING, ReplicaMove.Reason.SHRINK);
+                    sourceId,
+                    targetId,
+                    remainingIds.indexOf(targetId),
+                    ReplicaMove.Step.COPYING,
+                    ReplicaMove.Reason.SHRINK);
             sourceIds.add(sourceId);
             commands.add(new StartMove(range, placement.version(), move));
         }
@@ -175,6 +187,14 @@ final class MovePlanner {
             RangePlacement placement, PlacementModel.@Nullable Node source, PlacementModel.Node target) {
         if (placement.replicas().size() == 1) {
             return !isReceiver(target);
+        }
+        // A third replica in any rack is safer than two.
+        boolean isSourceDead = source != null && !health.isLive(source.getId());
+        if (isSourceDead
+                && health.isLive(target.getId())
+                && diskBudget.hasReport(target.getId())
+                && !isReceiver(target)) {
+            return true;
         }
         boolean isRequested = source == null || source.member.leaveCause() == LeaveCause.OPERATOR;
         return isRequested && health.isDownFor(target.getId(), targetTimeout);

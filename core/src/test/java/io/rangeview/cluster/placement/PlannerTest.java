@@ -112,6 +112,26 @@ class PlannerTest {
         assertSettledInThreeRacks(cluster);
     }
 
+    @ParameterizedTest
+    @CsvSource({"aaaa, 4", "abca, 4", "abca, 2", "abcd, 4", "aabbc, 5"})
+    void restoresOneDeadNodeOfFourOrTheOnlyNodeOfARack(String racks, long deadId) {
+        MetadataFixture cluster = new MetadataFixture(racks, 16);
+        stopUntilTimeout(cluster, deadId);
+        assertShareIsRestored(cluster, deadId);
+    }
+
+    @Test
+    void restoresADeadNodeInOtherRacksWhileItsOwnHasNoDiskSpace() {
+        MetadataFixture cluster = new MetadataFixture("abcabc", 16);
+        cluster.setDiskUsage(6, new DiskUsage(0, 0));
+        stopUntilTimeout(cluster, 3);
+        assertShareIsRestored(cluster, 3);
+
+        cluster.setDiskUsage(6, DiskUsage.UNLIMITED);
+        cluster.runUntilStable();
+        assertSettledInThreeRacks(cluster);
+    }
+
     @Test
     void waitsForAnUnreachableNodeOfTheSameRack() {
         MetadataFixture cluster = new MetadataFixture("abcabc", 16);
@@ -218,6 +238,12 @@ class PlannerTest {
         assertThat(cluster.getPlacement(0).founders()).containsExactly(replicas.get(0));
         cluster.runUntilStable();
         assertThat(cluster.getPlacement(0).replicas()).hasSize(3).doesNotContain(replicas.get(1), replicas.get(2));
+    }
+
+    private static void assertShareIsRestored(MetadataFixture cluster, long deadId) {
+        assertThat(cluster.getMetadata().ranges())
+                .allSatisfy(
+                        placement -> assertThat(placement.replicas()).hasSize(3).doesNotContain(deadId));
     }
 
     private static void stopUntilTimeout(MetadataFixture cluster, long... nodeIds) {

@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Ranges with one replica, in a cluster of several nodes. */
 final class SingleReplicaTest {
@@ -188,7 +190,6 @@ final class SingleReplicaTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[members after both removals]")
     void founderAcceptsWritesOnceTwoNodesWithSomeRangesAreRemoved() {
         ScriptedCluster cluster = addNodesBesideDamagedTable(20, 2);
 
@@ -242,6 +243,77 @@ final class SingleReplicaTest {
                         .map(range -> countRows(cluster, ShipmentCluster.DRIVER_VIEW, range))
                         .sum())
                 .isEqualTo(2 * rowCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2, 1", "1, 1, 2", "2, 2, 1", "2, 1, 2"})
+    void founderKeepsAllRowsIfOneOfTwoRemovedNodesIsDead(int deadIndex, int firstRemovedIndex, int secondRemovedIndex) {
+        int rowCount = 40;
+        ScriptedCluster cluster =
+                new ScriptedCluster(1, 16, Duration.ofDays(1), List.of(Shipments.TABLE, ShipmentCluster.DRIVER_VIEW));
+        IntStream.range(0, rowCount).forEach(id -> writeRow(cluster, id));
+        cluster.getMachine(0).setDiskUsage(new DiskUsage(16L << 30, 16L << 30));
+        cluster.runFor(Duration.ofSeconds(30));
+        addNodeWithSmallDisk(cluster);
+        addNodeWithSmallDisk(cluster);
+        cluster.getMachine(deadIndex).getProcess().kill();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        removeNode(cluster, firstRemovedIndex);
+        removeNode(cluster, secondRemovedIndex);
+
+        assertFounderServesAlone(cluster, rowCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 1", "1, 2"})
+    void rangesWithThreeReplicasShrinkBesideADeadNode(int firstRemovedIndex, int secondRemovedIndex) {
+        ScriptedCluster cluster = addNodesBesideDamagedTable(20, 2);
+        cluster.getMachine(1).getProcess().kill();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        removeNode(cluster, firstRemovedIndex);
+        assertThat(countAllRows(cluster, Shipments.TABLE)).isEqualTo(20);
+        removeNode(cluster, secondRemovedIndex);
+
+        assertFounderServesAlone(cluster, 20);
+    }
+
+    @Test
+    void removalOfADeadSecondNodeThatHasJoinedIsRefused() {
+        ScriptedCluster cluster = new ScriptedCluster(1, Duration.ofDays(1), List.of(Shipments.TABLE));
+        Machine added = cluster.addMachine();
+        cluster.runFor(Duration.ofSeconds(30));
+        added.getProcess().kill();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        var removal = new MetadataCommand.RemoveNode(getNodeId(added));
+
+        assertThat(cluster.callNode(0, node -> node.getMetadataService().submit(removal))
+                        .isAccepted())
+                .isFalse();
+        assertThat(cluster.getMachine(0).getMetadata().ranges().getFirst().epoch())
+                .isZero();
+    }
+
+    private static void removeNode(ScriptedCluster cluster, int machineIndex) {
+        var removal = new MetadataCommand.RemoveNode(getNodeId(cluster.getMachine(machineIndex)));
+        var result = cluster.callNode(0, node -> node.getMetadataService().submit(removal));
+        assertThat(result.isAccepted()).as("%s", result).isTrue();
+        cluster.runFor(Duration.ofSeconds(60));
+    }
+
+    private static void assertFounderServesAlone(ScriptedCluster cluster, int rowCount) {
+        assertThat(cluster.getMachine(0).getMetadata().members()).hasSize(1);
+        IntStream.range(rowCount, 2 * rowCount).forEach(id -> writeRow(cluster, id));
+        assertThat(countAllRows(cluster, Shipments.TABLE)).isEqualTo(2 * rowCount);
+        assertThat(countAllRows(cluster, ShipmentCluster.DRIVER_VIEW)).isEqualTo(2 * rowCount);
+    }
+
+    private static int countAllRows(ScriptedCluster cluster, Table table) {
+        return IntStream.range(0, cluster.getMachine(0).getMetadata().ranges().size())
+                .map(range -> countRows(cluster, table, range))
+                .sum();
     }
 
     /** The disk has no room for further ranges once the first copy has started. */

@@ -1,6 +1,7 @@
 package io.rangeview.admin.service;
 
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 
 import io.rangeview.admin.AdminException;
@@ -8,11 +9,13 @@ import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.MessageResponse;
 import io.rangeview.admin.RemovalResponse;
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.JoinRevocation;
 import io.rangeview.cluster.LeaveCause;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.node.NodeStatus;
+import io.rangeview.replication.QuorumStatus.WaitCause;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
@@ -35,16 +38,18 @@ final class ClusterOperations {
 
     ClusterStatus getStatus() {
         ClusterMetadata metadata = metadataAccess.readLatestOrLocal();
-        Map<Long, NodeStatus> statuses = MetadataAccess.awaitResult(node.collectStatuses(), "the node is stalled");
+        Map<Long, NodeStatus> statuses = collectStatuses();
         return ClusterStatusBuilder.buildStatus(
-                metadata, statuses, node.getMetadataService().getLeaderId());
+                metadata, statuses, node.getMetadataService().getLeaderId(), node::isReachable);
     }
 
     /** If a live node has moved to a dead member's address, the address means the dead one. */
     RemovalResponse removeNode(String address) {
+        ClusterMetadata metadata = metadataAccess.readLatest();
         Member member = selectMember(
-                listMembersAt(metadataAccess.readLatest(), address),
+                listMembersAt(metadata, address),
                 candidate -> candidate.leaveCause() != LeaveCause.REPLACED && !node.isReachable(candidate.getId()));
+        checkSurvivorsAreIntact(new JoinRevocation(metadata, member).findSurvivorIdsByRange(), address);
         metadataAccess.submitCommand(new MetadataCommand.RemoveNode(member.getId()));
         return new RemovalResponse("node " + address + " (id " + member.getId() + ") is leaving", member.getId());
     }
@@ -77,6 +82,33 @@ final class ClusterOperations {
         } catch (IllegalArgumentException _) {
             throw new AdminException(HTTP_BAD_REQUEST, "expected an IP address, got '" + text + "'");
         }
+    }
+
+    /** The metadata does not know whether the node at {@code address} has a range's only intact rows. */
+    private void checkSurvivorsAreIntact(Map<Integer, Long> survivorIdsByRange, String address) {
+        if (survivorIdsByRange.isEmpty()) {
+            return;
+        }
+        Map<Long, NodeStatus> statuses = collectStatuses();
+        survivorIdsByRange.forEach((range, survivorId) -> {
+            NodeStatus status = statuses.get(survivorId);
+            if (status == null || !hasIntactReplica(status, range)) {
+                throw new AdminException(
+                        HTTP_CONFLICT,
+                        "cannot remove node " + address + ": the other replica of range " + range
+                                + " is down, damaged or being restored. Start both nodes and wait; only if that is impossible, run recover-range first");
+            }
+        });
+    }
+
+    private static boolean hasIntactReplica(NodeStatus status, int range) {
+        return status.replicas().stream().anyMatch(replica -> replica.range() == range && !replica.isRestoring())
+                && status.quorums().stream()
+                        .noneMatch(quorum -> quorum.groupId() == range && quorum.waitCause() == WaitCause.DAMAGED_ROWS);
+    }
+
+    private Map<Long, NodeStatus> collectStatuses() {
+        return MetadataAccess.awaitResult(node.collectStatuses(), "the node is stalled");
     }
 
     /** Returns the newest of {@code members} that is preferred, or else the newest. */
