@@ -3,12 +3,14 @@ package io.rangeview.table.replica;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
+import java.util.List;
 
 /**
  * A message on the CHAIN channel: the sender's delta chain of {@code range} at {@code index}.
  *
  * @param damagedTables those of the sender
  * @param auditResult that of the sender
+ * @param candidateIndexes the {@link MissedUpdates} candidates that the sender's audit has found
  */
 record ChainReport(
         Kind kind,
@@ -17,7 +19,8 @@ record ChainReport(
         long index,
         long chain,
         DamagedTables damagedTables,
-        ReplicaAudit.Result auditResult)
+        ReplicaAudit.Result auditResult,
+        List<Long> candidateIndexes)
         implements Encodable {
     private static final Kind[] KINDS = Kind.values();
     private static final ReplicaAudit.Result[] AUDIT_RESULTS = ReplicaAudit.Result.values();
@@ -38,6 +41,17 @@ record ChainReport(
         DRIFT
     }
 
+    ChainReport(
+            Kind kind,
+            int range,
+            int epoch,
+            long index,
+            long chain,
+            DamagedTables damagedTables,
+            ReplicaAudit.Result auditResult) {
+        this(kind, range, epoch, index, chain, damagedTables, auditResult, List.of());
+    }
+
     boolean isSenderDamaged() {
         return !damagedTables.isEmpty();
     }
@@ -50,7 +64,8 @@ record ChainReport(
                 .writeVarLong(index)
                 .writeLong(chain);
         damagedTables.writeTo(writer);
-        writer.writeEnum(auditResult);
+        writer.writeEnum(auditResult)
+                .writeList(candidateIndexes, (candidate, output) -> output.writeVarLong(candidate));
     }
 
     static ChainReport readFrom(ByteReader reader) {
@@ -61,6 +76,7 @@ record ChainReport(
                 reader.readVarLong(),
                 reader.readLong(),
                 DamagedTables.readFrom(reader),
-                reader.readEnum(AUDIT_RESULTS));
+                reader.readEnum(AUDIT_RESULTS),
+                reader.readList(ByteReader::readVarLong));
     }
 }

@@ -1,15 +1,19 @@
 package io.rangeview.table.replica;
 
 import io.rangeview.raft.Membership;
+import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.runtime.ShardRuntime;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +54,14 @@ public final class ChainVerifier {
     /** The voters, this one included, whose chain differs from one on which two others agree, and has not matched since. */
     private final Set<Long> outvotedIds = new HashSet<>();
 
+    /** The {@link MissedUpdates} candidates of this replica's audit. Empty without an unresolved mismatch. */
+    private List<Long> candidateIndexes = List.of();
+
+    /** Those that a contradicting voter has last reported. */
+    private List<Long> peerCandidateIndexes = List.of();
+
+    private boolean isThirdChainLost;
+    private long reportedMissedIndex;
     private final long openingIndex;
     private long verifiedIndex;
     private long verifiedChain;
@@ -94,6 +106,29 @@ public final class ChainVerifier {
     /** Returns whether this replica is contradicted by a voter that has not failed its audit. */
     boolean hasCredibleContradiction() {
         return contradictions.values().stream().anyMatch(result -> result != ReplicaAudit.Result.FAILED);
+    }
+
+    void setCandidateIndexes(List<Long> indexes) {
+        candidateIndexes = indexes;
+    }
+
+    /** Takes the other voters that may still state a chain, when a replica has requested a snapshot. */
+    void recordAnsweringVoters(List<Long> voterIds) {
+        isThirdChainLost |= !contradictions.isEmpty() && contradictions.keySet().containsAll(voterIds);
+    }
+
+    /**
+     * Returns whether the writes at {@code indexes} have changed no row of a contradicting voter either. After an update that it has missed,
+     * that may be its mistake, so it counts only if no third voter can decide.
+     */
+    boolean areCandidatesShared(List<Long> indexes) {
+        return isThirdChainLost
+                ? peerCandidateIndexes.containsAll(indexes)
+                : peerCandidateIndexes.stream()
+                        .filter(index -> index > verifiedIndex)
+                        .limit(indexes.size())
+                        .toList()
+                        .equals(indexes);
     }
 
     /** Returns the damaged tables in the latest report of each peer. */
@@ -163,6 +198,9 @@ public final class ChainVerifier {
         waiters.failExpired(nowNanos);
         if (hasUnresolvedMismatch() && areAuditsInconclusive()) {
             replica.getRaftGroup().reportMismatch();
+            if (isThirdChainLost) {
+                reportFirstMissedUpdate();
+            }
         }
         // The reply to a damaged replica shows whether another one can replace it.
         if ((replica.getAppliedIndex() > verifiedIndex || replica.isDamaged())
@@ -292,6 +330,9 @@ public final class ChainVerifier {
 
     private void compareAudits(long senderId, ChainReport report) {
         contradictions.put(senderId, report.auditResult());
+        if (!report.candidateIndexes().isEmpty()) {
+            peerCandidateIndexes = report.candidateIndexes();
+        }
         if (report.auditResult() == ReplicaAudit.Result.PASSED
                 && replica.getAuditResult() == ReplicaAudit.Result.FAILED) {
             replica.reportDrift("its delta chain at index " + report.index() + " differs from that of node " + senderId
@@ -302,6 +343,27 @@ public final class ChainVerifier {
     private boolean areAuditsInconclusive() {
         ReplicaAudit.Result ownResult = replica.getAuditResult();
         return ownResult != ReplicaAudit.Result.UNKNOWN && contradictions.containsValue(ownResult);
+    }
+
+    /** Names this replica in the status if it missed an update before its peer can have, so that an operator keeps the other. */
+    private void reportFirstMissedUpdate() {
+        Optional<Long> firstIndex = Stream.concat(candidateIndexes.stream(), peerCandidateIndexes.stream())
+                .filter(index -> index > verifiedIndex
+                        && candidateIndexes.contains(index) != peerCandidateIndexes.contains(index))
+                .min(Comparator.naturalOrder())
+                .filter(candidateIndexes::contains);
+        // A failed audit without candidates could not list them.
+        if (firstIndex.isEmpty() || peerCandidateIndexes.isEmpty()) {
+            return;
+        }
+        if (reportedMissedIndex != firstIndex.get()) {
+            reportedMissedIndex = firstIndex.get();
+            LOGGER.warn(
+                    "Range {}: this replica has missed the update at index {}; the other may have missed a later one",
+                    replica.getRange(),
+                    reportedMissedIndex);
+        }
+        replica.getRaftGroup().reportWait(WaitCause.DAMAGED_ROWS, List.of(runtime.nodeId()));
     }
 
     private void recordMismatch(long senderId, long index) {
@@ -332,6 +394,9 @@ public final class ChainVerifier {
             verifiedChain = chain;
             if (!contradictions.isEmpty() && !hasUnresolvedMismatch()) {
                 contradictions.clear();
+                candidateIndexes = List.of();
+                peerCandidateIndexes = List.of();
+                isThirdChainLost = false;
             }
             followerLag.recordConfirmation(index, runtime.getNowNanos());
             observer.handleVerified(replica, index, chain);
@@ -354,6 +419,7 @@ public final class ChainVerifier {
                 index,
                 chain,
                 replica.getDamagedTables(),
-                replica.getAuditResult());
+                replica.getAuditResult(),
+                candidateIndexes);
     }
 }

@@ -5,19 +5,26 @@ import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.EntryChanges;
 import io.rangeview.table.changelog.WriteOutcome;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import org.agrona.collections.MutableBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the entries at which a replica may have missed an update: successful writes that changed none of its rows. Only another
- * voter's delta chain shows whether such a write should have changed any.
+ * voter, by its delta chain or its own candidates, shows whether such a write should have changed any.
  */
 final class MissedUpdates {
+    /** Bounds a {@link ChainReport}. */
+    private static final int MAX_LISTED_CANDIDATES = 256;
+
     /** Those of the latest batch, and the last one before it. */
     private final NavigableSet<Long> candidateIndexes = new TreeSet<>();
+
+    private record CandidateList(List<Long> indexes, boolean isComplete) {}
 
     /** Nothing is known of the entries up to {@code openingIndex}, so that is the first candidate. */
     MissedUpdates(long openingIndex) {
@@ -43,22 +50,37 @@ final class MissedUpdates {
     /** Tells {@code callback} whether {@code changeLog} shows that {@code replica} has missed no update since its chain was last verified. */
     static void checkUnverifiedEntries(
             BaseReplica replica, ChangeLog changeLog, WorkerPool workers, Consumer<Boolean> callback) {
-        long verifiedIndex = replica.getVerifier().getVerifiedIndex();
-        workers.submit(
-                () -> CheckedRead.run(() -> !hasCandidateAfter(
-                        changeLog,
-                        Math.max(verifiedIndex, VerifiedIndexes.loadIndex(replica.getStore(), replica.getKeyspace())))),
-                read -> callback.accept(Boolean.TRUE.equals(read.value())));
+        listUnverifiedCandidates(
+                replica,
+                changeLog,
+                workers,
+                indexes ->
+                        callback.accept(indexes != null && replica.getVerifier().areCandidatesShared(indexes)));
     }
 
-    /** Also returns true if the entry after {@code index} was trimmed. */
-    private static boolean hasCandidateAfter(ChangeLog changeLog, long index) {
-        MutableBoolean hasCandidate = new MutableBoolean();
-        boolean isComplete = changeLog.visitEntries(index, (_, changes) -> {
-            hasCandidate.set(isCandidate(changes));
-            return !hasCandidate.get();
+    /** Passes null to {@code callback} if those entries are trimmed or damaged, or have over {@link #MAX_LISTED_CANDIDATES} candidates. */
+    static void listUnverifiedCandidates(
+            BaseReplica replica, ChangeLog changeLog, WorkerPool workers, Consumer<@Nullable List<Long>> callback) {
+        long verifiedIndex = replica.getVerifier().getVerifiedIndex();
+        workers.submit(
+                () -> CheckedRead.run(() -> listCandidatesAfter(
+                        changeLog,
+                        Math.max(verifiedIndex, VerifiedIndexes.loadIndex(replica.getStore(), replica.getKeyspace())))),
+                read -> {
+                    CandidateList candidates = read.value();
+                    callback.accept(candidates != null && candidates.isComplete() ? candidates.indexes() : null);
+                });
+    }
+
+    private static CandidateList listCandidatesAfter(ChangeLog changeLog, long index) {
+        List<Long> indexes = new ArrayList<>();
+        boolean isUntrimmed = changeLog.visitEntries(index, (entryIndex, changes) -> {
+            if (isCandidate(changes)) {
+                indexes.add(entryIndex);
+            }
+            return indexes.size() <= MAX_LISTED_CANDIDATES;
         });
-        return !isComplete || hasCandidate.get();
+        return new CandidateList(indexes, isUntrimmed && indexes.size() <= MAX_LISTED_CANDIDATES);
     }
 
     private static boolean isCandidate(EntryChanges changes) {

@@ -1,6 +1,7 @@
 package io.rangeview.table.replica;
 
 import io.rangeview.table.changelog.ChangeLog;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * missed update is a successful write without a row change. A row that changed in the store keeps its table from matching the digest,
  * also after it is overwritten.
  *
- * <p>A failure alone proves nothing, because a write can rightly have no effect. A replica is replaced only by one that has passed.
+ * <p>A failure alone proves nothing, because a write can rightly have no effect. So one that had none on either side does not count, and a replica is replaced only by one that has passed.
  */
 final class ReplicaAudit {
     /** A third voter that is running decides sooner, and without a scan. */
@@ -29,7 +30,11 @@ final class ReplicaAudit {
 
     private static final class Attempt {
         final long verifiedIndex;
-        Result result = Result.UNKNOWN;
+        boolean isFinished;
+
+        /** Null if they cannot be listed. */
+        @Nullable
+        List<Long> candidateIndexes;
 
         Attempt(long verifiedIndex) {
             this.verifiedIndex = verifiedIndex;
@@ -45,7 +50,11 @@ final class ReplicaAudit {
         if (replica.getMember().isSuspect()) {
             return Result.FAILED;
         }
-        return attempt != null && isCurrent(attempt) ? attempt.result : Result.UNKNOWN;
+        if (attempt == null || !isCurrent(attempt) || !attempt.isFinished) {
+            return Result.UNKNOWN;
+        }
+        List<Long> indexes = attempt.candidateIndexes;
+        return indexes != null && replica.getVerifier().areCandidatesShared(indexes) ? Result.PASSED : Result.FAILED;
     }
 
     void handleTick() {
@@ -80,10 +89,16 @@ final class ReplicaAudit {
     }
 
     private void checkChangeLog(Attempt current) {
-        MissedUpdates.checkUnverifiedEntries(
+        MissedUpdates.listUnverifiedCandidates(
                 replica,
                 new ChangeLog(replica.getStore(), replica.getKeyspace()),
                 environment.runtime().backgroundWorkers(),
-                isComplete -> current.result = isComplete ? Result.PASSED : Result.FAILED);
+                indexes -> {
+                    current.isFinished = true;
+                    current.candidateIndexes = indexes;
+                    if (indexes != null && isCurrent(current)) {
+                        replica.getVerifier().setCandidateIndexes(indexes);
+                    }
+                });
     }
 }

@@ -145,6 +145,7 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
         private void checkUnconfirmedSource(RangeScan openedScan, Consumer<Boolean> decision) {
             ChainVerifier verifier = replica.getVerifier();
             List<Long> thirdVoterIds = listThirdVoters();
+            verifier.recordAnsweringVoters(thirdVoterIds);
             if (verifier.areOtherVotersDamaged()) {
                 decision.accept(true);
             } else if (replica.getMember().isSuspect()

@@ -102,14 +102,17 @@ final class RangeRecovery {
         }
     }
 
-    /** The status does not show which of two serving replicas is right, so the choice between them is random. */
+    /** Keeps a serving replica that the status does not call damaged. The choice between two is random. */
     private void keepServingReplica(int range, List<NodeStatus> statuses, Clients clients) {
         List<Long> servingIds = statuses.stream()
                 .filter(status ->
                         status.replicas().stream().anyMatch(replica -> replica.range() == range && replica.isServing()))
+                .filter(status -> status.quorums().stream()
+                        .noneMatch(quorum -> quorum.groupId() == range && quorum.waitCause() == WaitCause.DAMAGED_ROWS))
                 .map(NodeStatus::nodeId)
                 .toList();
-        String description = "range " + range + " waits for an intact copy, and its serving replicas are " + servingIds;
+        String description =
+                "range " + range + " waits for an intact copy, and its undamaged serving replicas are " + servingIds;
         cluster.logEvent(description);
         cluster.getOperatorStalls().recordStall(OperatorStalls.Kind.RECOVER_RANGE_KEEP, description);
         if (servingIds.isEmpty()) {

@@ -21,6 +21,7 @@ import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +33,7 @@ final class ReplicaAuditTest {
     private static final int OLD_DRIVER = 1;
     private static final int NEW_DRIVER = 2;
     private static final RowOperation UPDATE = ShipmentCluster.createUpsert(0, NEW_DRIVER, 10);
+    private static final RowOperation OUTDATED_UPDATE = new RowOperation.Timestamped(1, UPDATE);
 
     private final ShipmentCluster cluster = new ShipmentCluster(1, 3, 1);
     private final List<Machine> runningMachines = cluster.getMachines().subList(0, 2);
@@ -84,6 +86,31 @@ final class ReplicaAuditTest {
     }
 
     @Test
+    void replacesTheDriftedReplicaDespiteAnEarlierWriteWithoutEffect() {
+        cluster.getCluster().getNetwork().setFilter((_, _, channel, _) -> channel == Channel.CHAIN);
+        var _ = cluster.startWrite(cluster.getMachine(0), 1, List.of(OUTDATED_UPDATE));
+        cluster.runFor(Duration.ofMillis(300));
+        cluster.getMachine(1).skipWrite();
+        updateRow(0);
+        cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
+
+        assertSecondReplicaIsReplaced();
+    }
+
+    @Test
+    void acceptsALaterWriteWithoutEffectOnlyOnceTheThirdReplicaNeedsASnapshot() {
+        skipUpdateBeforeWrite(1, OUTDATED_UPDATE);
+        cluster.runFor(Duration.ofSeconds(30));
+        assertThat(listWaits()).hasSize(2);
+
+        third.replaceDisk(new SimulatedDisk(cluster.getSimulator()));
+        third.start();
+
+        assertSecondReplicaIsReplaced();
+        cluster.assertConvergence(ROW_COUNT);
+    }
+
+    @Test
     @ExpectedFailure(message = "[drivers of the drifted replica]")
     void replacesTheDriftedReplicaIfBothFailTheirAudits() {
         injectDriftThatFailsBothAudits();
@@ -122,7 +149,28 @@ final class ReplicaAuditTest {
 
         assertThat(listWaits())
                 .extracting(QuorumStatus::waitCause)
-                .containsExactly(WaitCause.UNCONFIRMED_SOURCE, WaitCause.UNCONFIRMED_SOURCE);
+                .containsExactly(WaitCause.UNCONFIRMED_SOURCE, WaitCause.DAMAGED_ROWS);
+    }
+
+    @Test
+    void operatorWhoFollowsTheStatusKeepsTheIntactReplica() {
+        injectDriftThatFailsBothAudits();
+        third.replaceDisk(new SimulatedDisk(cluster.getSimulator()));
+        third.start();
+        OperatorStalls stalls = cluster.getCluster().getOperatorStalls();
+        stalls.recordFault(Fault.SKIPPED_WRITE, 0);
+        stalls.recordFault(Fault.CRASH, 0);
+        RangeRecovery recovery = new RangeRecovery(cluster.getCluster());
+        Clients clients = new Clients(cluster.getCluster());
+        clients.stop();
+
+        for (int second = 0; second < 60; second++) {
+            cluster.runFor(Duration.ofSeconds(1));
+            recovery.resolveListedWaits(clients);
+        }
+
+        assertThat(stalls.getStallCounts()).isEqualTo(Map.of(OperatorStalls.Kind.RECOVER_RANGE_KEEP, 1L));
+        assertSecondReplicaIsReplaced();
     }
 
     private void assertWaitUntilThirdReplicaReturns() {
@@ -146,12 +194,18 @@ final class ReplicaAuditTest {
                 .toList();
     }
 
-    /** The intact replica fails its audit because of a write that lost to a higher timestamp. */
+    /** The intact replica fails its audit because of a write that lost to the update, and so has an effect only on the other. */
     private void injectDriftThatFailsBothAudits() {
+        long earlierMicros = cluster.getMachine(0).getProcess().getClock().getWallClockMicros() - 1_000_000;
+        skipUpdateBeforeWrite(
+                0, new RowOperation.Timestamped(earlierMicros, ShipmentCluster.createUpsert(0, OLD_DRIVER, 10)));
+    }
+
+    private void skipUpdateBeforeWrite(int id, RowOperation operation) {
         cluster.getCluster().getNetwork().setFilter((_, _, channel, _) -> channel == Channel.CHAIN);
         cluster.getMachine(1).skipWrite();
         var _ = cluster.startWrite(cluster.getMachine(0), 0, List.of(UPDATE));
-        var _ = cluster.startWrite(cluster.getMachine(0), 1, List.of(new RowOperation.Timestamped(1, UPDATE)));
+        var _ = cluster.startWrite(cluster.getMachine(0), id, List.of(operation));
         cluster.runFor(Duration.ofMillis(100));
         cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
     }
