@@ -242,6 +242,23 @@ final class PageBoundaryTest {
         assertExpired(SnapshotRetention.PAGE_START);
     }
 
+    @Test
+    void continuesInAStaleSnapshotWithAWarningIfMaxStalenessIsRaised() {
+        maxStalenessMillis = Duration.ofSeconds(45).toMillis();
+        readFirstPage(1, false, SnapshotRetention.PAGE_END);
+        writeRow(0, 0, 100);
+        assertThat(startSecondPage(SnapshotRetention.PAGE_START).warnings()).isEmpty();
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(readSecondPage(SnapshotRetention.PAGE_START)).containsExactly(3, 4, 5);
+        assertThat(startSecondPage(SnapshotRetention.PAGE_START).warnings())
+                .singleElement()
+                .asString()
+                .contains("may be stale");
+        cluster.runFor(Duration.ofSeconds(16));
+        assertExpired(SnapshotRetention.PAGE_START);
+    }
+
     private void readFirstPage(int bucketCount, boolean isReversed, SnapshotRetention endRetention) {
         view = Shipments.withBuckets(ReferenceViewTest.createVersionOrderedView(), bucketCount);
         view = view.withView(view.view().withMaxStalenessMillis(maxStalenessMillis));

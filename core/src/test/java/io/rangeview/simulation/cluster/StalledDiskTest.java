@@ -6,12 +6,14 @@ import static io.rangeview.simulation.cluster.ClusterFixtures.getNodeId;
 import static io.rangeview.simulation.cluster.ClusterFixtures.listOthers;
 import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.rangeview.node.NodeStatus;
 import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.simulation.model.Shipments;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -174,6 +176,12 @@ final class StalledDiskTest {
         writeFor(cluster, Duration.ofSeconds(30));
 
         assertThat(findMetadataLeader(cluster)).isSameAs(metadataLeader);
+        assertThat(cluster.getMachines())
+                .extracting(machine -> cluster.waitFor(cluster.call(
+                        machine,
+                        node -> CompletableFuture.completedFuture(
+                                node.getMetadataService().getLeaderId()))))
+                .containsOnly(getNodeId(metadataLeader));
         assertThat(cluster.getStatus(metadataLeader).replicas()).allMatch(replica -> replica.leaderId() != 0);
 
         cluster.getMachines()
@@ -182,6 +190,23 @@ final class StalledDiskTest {
         cluster.runFor(Duration.ofSeconds(45));
         cluster.writeRows(metadataLeader, ROW_COUNT, 1, 10);
         assertNoVoterIsSuspended();
+    }
+
+    @Test
+    void stalledMetadataLeaderStaysIfNoOtherVoterCanWinAnElection() {
+        cluster.runFor(Duration.ofSeconds(20));
+        Machine leader = findMetadataLeader(cluster);
+        Machine intact = listOthers(cluster, leader).getFirst();
+        listOthers(cluster, leader).getLast().crash();
+        cluster.runFor(Duration.ofSeconds(10));
+        leader.getDisk().setLatencyNanos(STALL_NANOS);
+        intact.callNode(node -> node.getDatabase().changeSchema(schema -> schema.withTable(Shipments.createTable(2))));
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThatCode(() -> cluster.waitFor(
+                        cluster.call(intact, node -> node.getMetadataService().readLatest())))
+                .as("a linearizable read of the metadata")
+                .doesNotThrowAnyException();
     }
 
     private void assertNoVoterIsSuspended() {

@@ -173,6 +173,26 @@ class BatchOrderTest {
         assertThat(readRows(0)).containsExactly("second first").isEqualTo(readRows(1));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2048})
+    void rangesAgreeIfABatchIsCheckedAfterAPartWasDelayed(int interveningWriteCount) {
+        Batch first = createBatch(1, 1, update(1, DEPOT, "first"), update(1, NOTE, "first"))
+                .checkAllParts();
+        first.deliverPart(0);
+        ranges.forEach(range -> range.advanceTime(Duration.ofSeconds(60)));
+        writeOtherRows(interveningWriteCount);
+
+        assertThat(createBatch(2, 2, update(1, DEPOT, "second")).checkAllParts().undeliveredRanges)
+                .as("parts of the batch whose check was deferred")
+                .isEmpty();
+        assertThat(first.deliverPart(1)).isTrue();
+        assertThat(readRows(0)).containsExactly("first first").isEqualTo(readRows(1));
+
+        Batch retry = createBatch(2, 60_000_000, update(1, DEPOT, "second")).checkAllParts();
+        assertThat(retry.deliverPart(0) && retry.deliverPart(1)).isTrue();
+        assertThat(readRows(0)).containsExactly("second first").isEqualTo(readRows(1));
+    }
+
     @Test
     void checkWaitsForAStalledPartSoThatItsBatchIsNotLeftHalfApplied() {
         Batch first = createBatch(1, 1, update(1, DEPOT, "first"), update(1, NOTE, "first"))
