@@ -46,6 +46,9 @@ write's stamp has no writer. The late write then looked like another client's, a
   model tester broke that within minutes: two `INSERT IF NOT EXISTS` behind one `DELETE` were both applied, in 404 of 1,800 rows, and after a client's clock fell
   by 50 ms, 29 of 30 applied writes were lost. That is worse than the bug, so it was undone. Refusing instead would fail threads that update one row with `IF EXISTS`.
 
+Refusing every overtaken write that is not covered was built and measured, with 8 threads of one Python session on 4 rows. Of 1,500 statements each, it refused 132
+appends, 71 conditional updates and 36 updates of one or two columns, against 0, 0 and 5 without it. Those threads get right answers today, so it was not kept.
+
 ## Tests
 
 `OvertakenWriteTest`, which reloads the state after every entry. Two of its tests are expected to fail, for the open cases.

@@ -9,6 +9,7 @@ package io.rangeview.cluster;
  * @param connectionMicros a cluster time that is not after the opening of its connection
  * @param startMicros a cluster time that is not before its arrival
  * @param isDestructive whether it removes the rows of a table
+ * @param additionHash the hash of the columns, fields or grants that it adds to its object, or 0 if it makes another change
  */
 public record StatementAttempt(
         long id,
@@ -18,4 +19,5 @@ public record StatementAttempt(
         boolean isResendable,
         long connectionMicros,
         long startMicros,
-        boolean isDestructive) {}
+        boolean isDestructive,
+        long additionHash) {}

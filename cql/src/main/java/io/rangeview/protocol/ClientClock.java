@@ -31,6 +31,9 @@ final class ClientClock {
     /** Covers the error of the cluster time, and is less than a commit and the two hops to and from a client. */
     private static final int MIN_UNCERTAINTY_MICROS = 500;
 
+    /** A range may have forgotten the resend of a request that was delayed for longer. */
+    private static final long MAX_KNOWN_DELAY_MICROS = TimeUnit.MINUTES.toMicros(1);
+
     private Window currentWindow = new Window();
     private Window previousWindow = new Window();
     private long nextSampleMicros = Long.MIN_VALUE;
@@ -69,6 +72,9 @@ final class ClientClock {
     IssueTime estimateIssueTime(long timestampMicros, long monotonicMicros, long clusterMicros) {
         long offsetMicros = Math.min(currentWindow.minOffsetMicros, previousWindow.minOffsetMicros);
         long delayMicros = monotonicMicros - timestampMicros - offsetMicros;
+        if (delayMicros > MAX_KNOWN_DELAY_MICROS && timestampMicros < clusterMicros - MAX_KNOWN_DELAY_MICROS) {
+            return IssueTime.UNKNOWN;
+        }
         boolean hasFallen = timestampMicros
                 < Math.max(currentWindow.maxAnsweredTimestampMicros, previousWindow.maxAnsweredTimestampMicros);
         boolean hasPipelined = currentWindow.hasPipelined || previousWindow.hasPipelined;

@@ -13,6 +13,7 @@ import io.rangeview.query.parse.RoleStatement;
 import io.rangeview.query.parse.SchemaStatement;
 import io.rangeview.query.parse.Statement;
 import io.rangeview.query.plan.Failures;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,8 @@ record StatementRecorder(Database database, RandomGenerator random) {
                 client.origin().requestHash() != 0,
                 client.origin().connectionMicros(),
                 database.findClusterTimeMicros().orElse(Long.MAX_VALUE),
-                isDestructive(statement.statement()));
+                isDestructive(statement.statement()),
+                hashAddition(statement.statement()));
     }
 
     /**
@@ -79,6 +81,24 @@ record StatementRecorder(Database database, RandomGenerator random) {
             default ->
                 throw new IllegalArgumentException("statement changes no schema or role: " + statement.getClass());
         };
+    }
+
+    private static long hashAddition(Statement statement) {
+        List<?> additions = switch (statement) {
+            case SchemaStatement.AlterTable alter -> listAddedNames(alter.alteration());
+            case SchemaStatement.AlterType alter -> listAddedNames(alter.alteration());
+            case RoleStatement.ChangeGrants change when !change.isRevocation() -> change.grants();
+            default -> List.of();
+        };
+        return additions.isEmpty() ? 0 : Hashing.komihash5_0().hashCharsToLong(additions.toString());
+    }
+
+    private static List<String> listAddedNames(SchemaStatement.Alteration alteration) {
+        return alteration instanceof SchemaStatement.Alteration.Add addition
+                ? addition.columns().stream()
+                        .map(SchemaStatement.ColumnDefinition::name)
+                        .toList()
+                : List.of();
     }
 
     private static boolean isDestructive(Statement statement) {

@@ -59,6 +59,16 @@ class ClientClockTest {
         assertThat(sendRequest(0).latestMicros()).isEqualTo(nowMicros);
     }
 
+    @Test
+    void reportsADelayOfMinutesButNotACorrectionOfTheClock() {
+        clientOffsetMicros = 300 * SECOND;
+        exchangeRequests(8);
+        clientOffsetMicros = 0;
+        assertThat(sendRequest(0)).isEqualTo(new IssueTime(nowMicros, 0));
+        exchangeRequests(30);
+        assertThat(sendRequest(300 * SECOND)).isEqualTo(IssueTime.UNKNOWN);
+    }
+
     /** Sends requests one after another, a second apart. */
     private void exchangeRequests(int count) {
         for (int index = 0; index < count; index++) {

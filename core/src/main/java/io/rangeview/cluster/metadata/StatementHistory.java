@@ -29,6 +29,7 @@ record StatementHistory(List<StatementAttempt> attempts, List<StatementAttempt> 
         for (StatementAttempt other : attempts) {
             if (other.id() != attempt.id()
                     && other.objectHash() == attempt.objectHash()
+                    && !areIndependent(other, attempt)
                     && (mayResend(other, attempt) || mayRepeat(other, attempt, isLate))) {
                 return true;
             }
@@ -52,6 +53,12 @@ record StatementHistory(List<StatementAttempt> attempts, List<StatementAttempt> 
             newEvictedAttempts.removeFirst();
         }
         return new StatementHistory(List.copyOf(newAttempts), List.copyOf(newEvictedAttempts));
+    }
+
+    private static boolean areIndependent(StatementAttempt other, StatementAttempt attempt) {
+        return other.additionHash() != 0
+                && attempt.additionHash() != 0
+                && other.additionHash() != attempt.additionHash();
     }
 
     private static boolean mayResend(StatementAttempt other, StatementAttempt attempt) {

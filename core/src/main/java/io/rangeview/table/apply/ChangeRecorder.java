@@ -80,7 +80,7 @@ final class ChangeRecorder {
     private List<PreparedChange> prepareChanges(PartitionEditor partition) {
         List<PreparedChange> changes = new ArrayList<>(1);
         byte[] oldHeaderRecord = partition.getOldHeaderRecord();
-        byte[] headerRecord = partition.getHeader().encode();
+        byte[] headerRecord = partition.encodeHeader();
         if (!Arrays.equals(oldHeaderRecord, headerRecord)) {
             RowMutation mutation = new RowMutation(partition.getHeaderKey(), headerRecord, List.of(), List.of());
             changes.add(prepareChange(mutation, createRowChange(mutation, oldHeaderRecord, List.of(), Map.of()), 0, 0));

@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 final class ElementEditor {
     static final byte[] SET_MEMBER_VALUE = new byte[0];
 
+    /** Sorting a list costs about as much as this many scans. */
+    private static final int MAX_UNINDEXED_REMOVAL_COUNT = 16;
+
     private final Column column;
     private final boolean isList;
     private final Comparator<byte[]> keyOrder;
@@ -56,6 +59,8 @@ final class ElementEditor {
     private List<byte[]> oldListValues = new ArrayList<>(0);
     private @Nullable Stamp deletion;
     private @Nullable CopiedElements copiedElements;
+    private @Nullable ListValueIndex valueIndex;
+    private int removalCount;
     private int appendedCount;
     private int prependedCount;
 
@@ -188,6 +193,15 @@ final class ElementEditor {
 
     /** Returns one statement's {@code updates} of this column as {@link #applyUpdate} takes them. */
     List<ElementUpdate> resolveUpdates(List<ElementUpdate> updates, Consumer<String> errorHandler) {
+        if (isList
+                && updates.size() == 1
+                && updates.getFirst().kind() == ElementUpdate.Kind.REMOVE
+                && ++removalCount > MAX_UNINDEXED_REMOVAL_COUNT) {
+            if (valueIndex == null) {
+                valueIndex = new ListValueIndex((CollectionType) column.type(), oldListValues);
+            }
+            return valueIndex.resolveRemoval(updates.getFirst());
+        }
         return needsResolution(updates)
                 ? ListUpdateResolver.resolveUpdates(column, oldListValues, updates, errorHandler)
                 : updates;

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  */
 final class EvictedHashes implements Encodable {
     /** Above the time in which a driver notices a silent connection and resends. */
-    private static final long GENERATION_MILLIS = TimeUnit.MINUTES.toMillis(2);
+    static final long GENERATION_MILLIS = TimeUnit.MINUTES.toMillis(2);
 
     private Map<Integer, Long> currentHashesByHost = new TreeMap<>();
     private Map<Integer, Long> previousHashesByHost = new TreeMap<>();
@@ -71,7 +71,7 @@ final class EvictedHashes implements Encodable {
         return evictedHash != null && isNotLater(hash, evictedHash);
     }
 
-    private static boolean isNotLater(long hash, long evictedHash) {
+    static boolean isNotLater(long hash, long evictedHash) {
         return ResendHash.computeAgeMillis(hash, evictedHash) <= GENERATION_MILLIS;
     }
 }

@@ -30,7 +30,7 @@ record LaterListEdits(Map<Long, RowAccess> accessesByTimestamp, long evictedMicr
 
     boolean isPrepended(int columnId, Stamp element) {
         RowAccess access = accessesByTimestamp.get(element.micros());
-        return access != null && (access.prependedMask() & RowAccess.getColumnBit(columnId)) != 0;
+        return access != null && (access.lists().prependedMask() & RowAccess.getColumnBit(columnId)) != 0;
     }
 
     /** Returns whether the element is not known to belong either before or after all assigned ones. */
@@ -38,6 +38,6 @@ record LaterListEdits(Map<Long, RowAccess> accessesByTimestamp, long evictedMicr
         RowAccess access = accessesByTimestamp.get(element.micros());
         return access == null
                 ? logMicros < evictedMicros + StampOrigin.TICK_MICROS
-                : (access.unorderedMask() & RowAccess.getColumnBit(columnId)) != 0;
+                : (access.lists().unorderedMask() & RowAccess.getColumnBit(columnId)) != 0;
     }
 }

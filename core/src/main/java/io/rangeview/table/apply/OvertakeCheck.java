@@ -137,13 +137,29 @@ final class OvertakeCheck {
                 .toList();
     }
 
-    /** Returns the parts that an index write must wait for, as conditions do, because their list assignments could not be merged with it. */
+    /** @throws RequestException if an index or a removal, of the write or of one that has overtaken it, depends on their order */
+    void checkListEdits() {
+        if (kind.isBatchPart() || write.conditions() != null) {
+            return;
+        }
+        for (RecentWrite later : laterWrites) {
+            if (later.isApplied() && later.overtakes(incoming) && later.mayDependOnListEditOf(incoming)) {
+                throw createOrder()
+                        .createRefusal(
+                                " is below that of a write of the same client that reached one of its lists first, and a removal or"
+                                        + " an index depends on their order. Retry, or await each such write");
+            }
+        }
+    }
+
+    /** Returns the parts that a list removal or index write must wait for, as conditions do, because they cannot be refused after it. */
     List<RecentWrite> listPartsBeforeListEdit() {
-        if (incoming.batchStep() != null || kind.isBatchPart() || !incoming.hasPositionedListEdit()) {
+        Collection<RecentWrite> parts = state.getRecentWrites().listUnfinishedParts(incoming.partitionHash());
+        if (parts.isEmpty() || incoming.batchStep() != null || kind.isBatchPart()) {
             return List.of();
         }
-        return state.getRecentWrites().listUnfinishedParts(incoming.partitionHash()).stream()
-                .filter(incoming::hasUnorderedEditOfListIn)
+        return parts.stream()
+                .filter(incoming::hasOrderDependentEditOfListIn)
                 .filter(part -> isEarlierOwnPart(part) || belongsBeforeStoredWrite(part))
                 .toList();
     }
@@ -305,7 +321,7 @@ final class OvertakeCheck {
                     hash = 31 * hash + Arrays.hashCode(assignment.value());
                 }
                 for (ElementUpdate update : upsert.elementUpdates()) {
-                    hash = 31 * hash + Arrays.hashCode(update.value());
+                    hash = 31 * (31 * hash + Arrays.hashCode(update.key())) + Arrays.hashCode(update.value());
                 }
             }
         }

@@ -47,7 +47,13 @@ final class PartitionEditor {
     private final List<PendingDelete.Remainder> rangeDeletes = new ArrayList<>(0);
     private final List<UpsertedRow> upsertedRows = new ArrayList<>(1);
     private final byte @Nullable [] oldHeaderRecord;
-    private PartitionHeader header;
+
+    /** Null until an operation needs it. A step that only rewrites rows has an editor for each. */
+    private @Nullable PartitionHeader header;
+
+    /** Replaces {@link #header} from the first range delete on. */
+    private @Nullable RangeTombstoneSet tombstones;
+
     private WriteKind kind = WriteKind.PLAIN;
     private WriteOrder.Refusals refusals = WriteOrder.Refusals.NONE;
     private @Nullable PendingDeleteMask earlierDeletes;
@@ -68,7 +74,6 @@ final class PartitionEditor {
         this.leaderTimeMicros = leaderTimeMicros;
         this.oldHeaderRecord = table.getTable().clusteringKey().isEmpty() ? null : buffer.getRecord(getHeaderKey());
         buffer.getBudget().chargeBytes(MemoryCosts.estimateRecord(partitionPrefix, oldHeaderRecord));
-        this.header = PartitionHeader.decode(oldHeaderRecord);
     }
 
     /**
@@ -247,7 +252,17 @@ final class PartitionEditor {
         return oldHeaderRecord;
     }
 
-    PartitionHeader getHeader() {
+    byte @Nullable [] encodeHeader() {
+        if (tombstones != null) {
+            return tombstones.buildHeader().encode();
+        }
+        return header == null ? oldHeaderRecord : header.encode();
+    }
+
+    private PartitionHeader loadHeader() {
+        if (header == null) {
+            header = PartitionHeader.decode(oldHeaderRecord);
+        }
         return header;
     }
 
@@ -290,7 +305,13 @@ final class PartitionEditor {
         if (!kind.isBatchPart()) {
             row.checkListIndexes(upsert.elementUpdates());
         }
-        row.applyUpsert(partitionKey, upsert, order, header.listCoveringStamps(row.getKey()));
+        row.applyUpsert(
+                partitionKey,
+                upsert,
+                order,
+                tombstones == null
+                        ? loadHeader().listCoveringStamps(row.getKey())
+                        : tombstones.listCoveringStamps(row.getKey()));
     }
 
     private void applyRangeDelete(KeyRange keys, WriteOrder order) {
@@ -298,40 +319,25 @@ final class PartitionEditor {
             return;
         }
         deleteRows(keys, order);
-        WriteOrder tombstoneOrder = order.withoutRefusal();
-        rangeDeletes.add(new PendingDelete.Remainder(keys, tombstoneOrder));
-        List<PartitionHeader.RangeTombstone> tombstones = listUnexpiredTombstones();
-        WriteOrder replacementOrder = order.toTombstoneReplacement();
-        tombstones.removeIf(tombstone -> tombstone.keys().intersect(keys).equals(tombstone.keys())
-                && replacementOrder.overrides(tombstone.stamp()));
-        Stamp stamp = order.createTombstoneStamp();
-        boolean isCovered = !order.isFormat3()
-                && tombstones.stream()
-                        .anyMatch(tombstone -> tombstone.stamp().micros() >= stamp.micros()
-                                && tombstone.keys().intersect(keys).equals(keys)
-                                && !tombstoneOrder.overrides(tombstone.stamp()));
-        if (!isCovered) {
-            tombstones.add(new PartitionHeader.RangeTombstone(keys, stamp));
+        rangeDeletes.add(new PendingDelete.Remainder(keys, order.withoutRefusal()));
+        if (tombstones == null) {
+            tombstones = new RangeTombstoneSet(listUnexpiredTombstones());
         }
+        tombstones.deleteRange(keys, order);
         checkLimit(
                 "the number of distinct range deletes of one partition in 10 days",
-                tombstones.size(),
+                tombstones.getCount(),
                 MAX_RANGE_TOMBSTONES);
-        long boundBytes = 0;
-        for (PartitionHeader.RangeTombstone tombstone : tombstones) {
-            boundBytes += tombstone.keys().start().length + tombstone.keys().end().length;
-        }
         checkLimit(
                 "the size in bytes of the bounds of the range deletes of one partition in 10 days",
-                boundBytes,
+                tombstones.getBoundBytes(),
                 MAX_RANGE_TOMBSTONE_KEY_BYTES);
-        header = new PartitionHeader(tombstones);
     }
 
     private List<PartitionHeader.RangeTombstone> listUnexpiredTombstones() {
-        List<PartitionHeader.RangeTombstone> tombstones = new ArrayList<>(header.tombstones());
-        tombstones.removeIf(tombstone -> tombstone.stamp().isExpired(leaderTimeMicros));
-        return tombstones;
+        return loadHeader().tombstones().stream()
+                .filter(tombstone -> !tombstone.stamp().isExpired(leaderTimeMicros))
+                .toList();
     }
 
     private byte[] encodeRowKey(List<byte[]> clustering) {

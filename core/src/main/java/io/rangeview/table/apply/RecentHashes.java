@@ -41,9 +41,14 @@ final class RecentHashes implements Encodable {
     boolean mayContainHash(long hash, boolean isDelayed) {
         return hashes.contains(ResendHash.removeHost(hash))
                 || (evictedHashes != null
-                        && (isDelayed
-                                ? evictedHashes.mayContainHashOfAnyHost(hash)
-                                : evictedHashes.mayContainHash(hash)));
+                        && (evictedHashes.mayContainHash(hash)
+                                || (isDelayed
+                                        && evictedHashes.mayContainHashOfAnyHost(hash)
+                                        && !hasEarlierHashOfHost(hash))));
+    }
+
+    boolean isFull() {
+        return queue.size() == MAX_HASH_COUNT;
     }
 
     void addHash(long hash) {
@@ -87,6 +92,13 @@ final class RecentHashes implements Encodable {
             }
             addHash(hash);
         }
+    }
+
+    /** Returns whether the host's own clock shows that the evictions have not reached {@code hash}. Other hosts' clocks may be faster. */
+    private boolean hasEarlierHashOfHost(long hash) {
+        return queue.stream()
+                .anyMatch(other ->
+                        ResendHash.getHost(other) == ResendHash.getHost(hash) && EvictedHashes.isNotLater(other, hash));
     }
 
     private void evictOldestHash() {

@@ -1,5 +1,6 @@
 package io.rangeview.table.apply;
 
+import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.WriteTimestamp;
@@ -7,6 +8,7 @@ import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.row.BaseRow;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +25,9 @@ record ResendCheck(RangeState state) {
             state.advanceResendTime();
         }
         boolean isDelayed = isFormat4() && timestamp.issueTime().isDelayed();
-        return isBeingApplied(id) || state.getSessions().getAppliedHashes().mayContainHash(id.resendHash(), isDelayed);
+        return isBeingApplied(id)
+                || (isFormat4() && mayBeForgotten(timestamp))
+                || state.getSessions().getAppliedHashes().mayContainHash(id.resendHash(), isDelayed);
     }
 
     /**
@@ -63,6 +67,17 @@ record ResendCheck(RangeState state) {
         if (isChanged) {
             throw createTimeout();
         }
+    }
+
+    /** An old timestamp alone does not count, because its clock may only be slow. */
+    private boolean mayBeForgotten(WriteTimestamp timestamp) {
+        long oldestMicros =
+                state.getLeaderTimeMicros() - TimeUnit.MILLISECONDS.toMicros(EvictedHashes.GENERATION_MILLIS);
+        IssueTime issueTime = timestamp.issueTime();
+        long issueMicros = issueTime.equals(IssueTime.UNKNOWN) ? timestamp.micros() : issueTime.latestMicros();
+        return !issueTime.equals(IssueTime.EARLIEST)
+                && issueMicros < oldestMicros
+                && state.getSessions().getAppliedHashes().isFull();
     }
 
     private boolean isFormat4() {

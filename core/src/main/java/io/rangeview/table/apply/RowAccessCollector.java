@@ -17,10 +17,12 @@ import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.RowKeys;
+import io.rangeview.table.changelog.ListAccess;
 import io.rangeview.table.changelog.RowAccess;
 import io.rangeview.table.row.Hashes;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the {@link RowAccess}es of one write from its operations and conditions. */
 final class RowAccessCollector {
@@ -94,8 +96,13 @@ final class RowAccessCollector {
         boolean mayDeleteValue = upsert.elementUpdates().stream()
                 .anyMatch(update -> update.kind() == ElementUpdate.Kind.REMOVE || update.value() == null);
         long storedMask = 0;
+        ListAccess lists = ListAccess.NONE;
         for (RowOperation.Assignment assignment : upsert.assignments()) {
             assignedMask |= RowAccess.getColumnBit(assignment.columnId());
+            CollectionType listType = findListType(assignment.columnId());
+            if (listType != null && assignment.value() != null) {
+                lists = lists.addAccess(new ListAccess(0, 0, 0, 0, createFilter(listType, assignment.value()), 0), 0);
+            }
             boolean storesValue = storesValue(assignment);
             mayDeleteValue |= !storesValue;
             storedMask |= storesValue ? RowAccess.getColumnBit(assignment.columnId()) : 0;
@@ -104,16 +111,16 @@ final class RowAccessCollector {
         boolean mayRemoveRow = mayDeleteValue && !setsLiveness;
         long writtenMask = assignedMask | CREATION_BIT | (mayRemoveRow ? REMOVAL_BIT : 0);
         long elementMask = (assignedMask & OTHER_COLUMNS_BIT) == 0 ? 0 : ANY_ELEMENT;
-        long prependedMask = 0;
-        long appendedMask = 0;
-        long indexedMask = 0;
+        long updatedMask = 0;
         for (ElementUpdate update : upsert.elementUpdates()) {
             long columnBit = RowAccess.getColumnBit(update.columnId());
             writtenMask |= columnBit;
             elementMask |= computeElementMask(update);
-            prependedMask |= update.kind() == ElementUpdate.Kind.PREPEND ? columnBit : 0;
-            appendedMask |= update.kind() == ElementUpdate.Kind.ADD ? columnBit : 0;
-            indexedMask |= update.value() != null && PendingDeleteMask.namesListIndex(table, update) ? columnBit : 0;
+            CollectionType listType = findListType(update.columnId());
+            if (listType != null) {
+                lists = lists.addAccess(createListAccess(listType, update), updatedMask & columnBit);
+            }
+            updatedMask |= columnBit;
         }
         return new RowAccess(
                 hashRow(upsert.clustering()),
@@ -121,9 +128,40 @@ final class RowAccessCollector {
                 assignedMask & ~OTHER_COLUMNS_BIT,
                 elementMask,
                 0,
-                prependedMask,
-                indexedMask | (prependedMask & appendedMask),
+                lists,
                 upsert.ttlSeconds() == 0 ? storedMask & ~OTHER_COLUMNS_BIT : 0);
+    }
+
+    private @Nullable CollectionType findListType(int columnId) {
+        Column column = table.findColumn(columnId);
+        return column != null
+                        && column.type() instanceof CollectionType type
+                        && type.isMultiCell()
+                        && type.kind() == CollectionType.Kind.LIST
+                ? type
+                : null;
+    }
+
+    private static ListAccess createListAccess(CollectionType type, ElementUpdate update) {
+        long columnBit = RowAccess.getColumnBit(update.columnId());
+        byte[] value = update.value();
+        if (value == null) {
+            return new ListAccess(0, 0, columnBit, columnBit, 0, 0);
+        }
+        return switch (update.kind()) {
+            case ADD -> new ListAccess(0, 0, 0, 0, createFilter(type, value), 0);
+            case PREPEND -> new ListAccess(columnBit, 0, 0, 0, createFilter(type, value), 0);
+            case REMOVE -> new ListAccess(0, 0, 0, columnBit, 0, createFilter(type, value));
+            case SET -> new ListAccess(0, columnBit, columnBit, 0, ListAccess.createFilter(Hashes.hashBytes(value)), 0);
+        };
+    }
+
+    private static long createFilter(CollectionType type, byte[] list) {
+        long filter = 0;
+        for (byte[] element : type.decodeElements(list)) {
+            filter |= ListAccess.createFilter(Hashes.hashBytes(element));
+        }
+        return filter;
     }
 
     private boolean storesValue(RowOperation.Assignment assignment) {

@@ -240,6 +240,7 @@ final class WriteApplier {
             recentWrite = overtakes.recordDeferral();
             return null;
         }
+        overtakes.checkListEdits();
         deleteMask.checkListIndexes(write, partitionPrefix);
         PartitionEditor partition = new PartitionEditor(buffer, table, partitionPrefix, command.leaderTimeMicros());
         WriteOrder order = overtakes.createOrder();

@@ -116,18 +116,29 @@ public record RecentWrite(
     /** Returns whether it may store a list element other than by appending it. */
     public boolean hasPositionedListEdit() {
         for (RowAccess row : rows) {
-            if ((row.prependedMask() | row.unorderedMask()) != 0) {
+            if ((row.lists().prependedMask() | row.lists().unorderedMask()) != 0) {
                 return true;
             }
         }
         return false;
     }
 
-    public boolean hasUnorderedEditOfListIn(RecentWrite other) {
+    public boolean hasOrderDependentEditOfListIn(RecentWrite other) {
         return hasRowPair(
                 other,
-                (row, otherRow) ->
-                        (row.unorderedMask() & otherRow.writtenMask()) != 0 && row.mayShareRowWith(otherRow));
+                (row, otherRow) -> (row.lists().getOrderDependentMask() & otherRow.writtenMask()) != 0
+                        && row.mayShareRowWith(otherRow));
+    }
+
+    /** Returns whether applying {@code earlier} after this write may change which list elements one of them names. */
+    public boolean mayDependOnListEditOf(RecentWrite earlier) {
+        boolean isEqualEdit =
+                valueHash == earlier.valueHash && getListAccesses().equals(earlier.getListAccesses());
+        return !isEqualEdit
+                && hasRowPair(
+                        earlier,
+                        (row, earlierRow) -> row.mayShareRowWith(earlierRow)
+                                && row.lists().mayDependOn(earlierRow.lists(), earlierRow.overwrittenMask()));
     }
 
     /** Returns the timestamp of the cells that it has stored without {@code USING TIMESTAMP}. */
@@ -158,6 +169,10 @@ public record RecentWrite(
                 reader.readBoolean(),
                 List.copyOf(reader.readList(RowAccess::readFrom)),
                 reader.readBoolean() ? BatchStep.readFrom(reader) : null);
+    }
+
+    private List<ListAccess> getListAccesses() {
+        return rows.stream().map(RowAccess::lists).toList();
     }
 
     private boolean hasRowPair(RecentWrite other, BiPredicate<RowAccess, RowAccess> predicate) {

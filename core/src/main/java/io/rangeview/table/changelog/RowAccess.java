@@ -14,8 +14,6 @@ import java.util.List;
  * @param overwrittenMask a subset of the cells that it replaces whole; with {@link #ANY_ROW}, in every row
  * @param elementMask one bit, chosen by its hash, for each element key that it names; none for a list insertion
  * @param readMask a superset of what decided the result of its conditions
- * @param prependedMask the lists to which it prepends
- * @param unorderedMask a superset of the lists in which it sets an element by index, or to which it both appends and prepends
  * @param storedMask a subset of the cells that it leaves with a value that does not expire
  */
 public record RowAccess(
@@ -24,8 +22,7 @@ public record RowAccess(
         long overwrittenMask,
         long elementMask,
         long readMask,
-        long prependedMask,
-        long unorderedMask,
+        ListAccess lists,
         long storedMask)
         implements Encodable {
     public static final long ANY_ROW = 0;
@@ -51,7 +48,7 @@ public record RowAccess(
     private static final int FIRST_COLUMN_BIT_INDEX = 5;
 
     public RowAccess(long rowHash, long writtenMask, long overwrittenMask, long elementMask, long readMask) {
-        this(rowHash, writtenMask, overwrittenMask, elementMask, readMask, 0, 0, 0);
+        this(rowHash, writtenMask, overwrittenMask, elementMask, readMask, ListAccess.NONE, 0);
     }
 
     public static long getColumnBit(int columnId) {
@@ -68,39 +65,25 @@ public record RowAccess(
                 overwrittenMask | other.overwrittenMask,
                 elementMask | other.elementMask,
                 readMask | other.readMask,
-                prependedMask | other.prependedMask,
-                unorderedMask
-                        | other.unorderedMask
-                        | ((prependedMask ^ other.prependedMask) & writtenMask & other.writtenMask),
+                lists.addAccess(other.lists, writtenMask & other.writtenMask),
                 (storedMask | other.storedMask) & ~getDeletableMask() & ~other.getDeletableMask());
     }
 
     public RowAccess toAnyRow() {
-        return rowHash == ANY_ROW
-                ? this
-                : new RowAccess(ANY_ROW, writtenMask, 0, ANY_ELEMENT, readMask, prependedMask, unorderedMask, 0);
+        return rowHash == ANY_ROW ? this : new RowAccess(ANY_ROW, writtenMask, 0, ANY_ELEMENT, readMask, lists, 0);
     }
 
     public RowAccess withoutExistenceChange() {
         return new RowAccess(
-                rowHash,
-                writtenMask & ~EXISTENCE_BITS,
-                overwrittenMask,
-                elementMask,
-                readMask,
-                prependedMask,
-                unorderedMask,
-                storedMask);
+                rowHash, writtenMask & ~EXISTENCE_BITS, overwrittenMask, elementMask, readMask, lists, storedMask);
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeVarLong(rowHash).writeVarLong(writtenMask).writeVarLong(writtenMask ^ overwrittenMask);
-        writer.writeVarLong(elementMask)
-                .writeVarLong(readMask)
-                .writeVarLong(prependedMask)
-                .writeVarLong(unorderedMask)
-                .writeVarLong(storedMask ^ overwrittenMask);
+        writer.writeVarLong(elementMask).writeVarLong(readMask);
+        lists.writeTo(writer);
+        writer.writeVarLong(storedMask ^ overwrittenMask);
     }
 
     static RowAccess readFrom(ByteReader reader) {
@@ -113,8 +96,7 @@ public record RowAccess(
                 overwrittenMask,
                 reader.readVarLong(),
                 reader.readVarLong(),
-                reader.readVarLong(),
-                reader.readVarLong(),
+                ListAccess.readFrom(reader),
                 overwrittenMask ^ reader.readVarLong());
     }
 
@@ -127,14 +109,7 @@ public record RowAccess(
         return liveMask == 0
                 ? this
                 : new RowAccess(
-                        rowHash,
-                        writtenMask & ~REMOVAL_BIT,
-                        overwrittenMask,
-                        elementMask,
-                        readMask,
-                        prependedMask,
-                        unorderedMask,
-                        storedMask);
+                        rowHash, writtenMask & ~REMOVAL_BIT, overwrittenMask, elementMask, readMask, lists, storedMask);
     }
 
     private long getDeletableMask() {

@@ -40,8 +40,10 @@ final class BatchDelivery {
     /** A round starts only below this, unless it is the only one. */
     private static final long MAX_LOADED_BYTES = 1 << 20;
 
-    /** Those batches may take this fraction of each limit, and raise the total to this multiple of it. */
+    /** Those batches may take this fraction of the bytes, and raise each total to this multiple of its limit. */
     private static final int LOW_RANK_LIMIT_FACTOR = 4;
+
+    private static final int MAX_LOW_RANK_ROUNDS = 32;
 
     /** Bounds the batches whose size is not known yet. */
     private static final int MAX_LOADING_ROUNDS = 4;
@@ -163,7 +165,7 @@ final class BatchDelivery {
             }
         }
         return otherRoundCount < LOW_RANK_LIMIT_FACTOR * MAX_RUNNING_ROUNDS
-                && lowerRoundCount < MAX_RUNNING_ROUNDS / LOW_RANK_LIMIT_FACTOR
+                && lowerRoundCount < MAX_LOW_RANK_ROUNDS
                 && lowerBytes < MAX_LOADED_BYTES / LOW_RANK_LIMIT_FACTOR;
     }
 

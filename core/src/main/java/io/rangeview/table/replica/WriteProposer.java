@@ -71,8 +71,7 @@ public final class WriteProposer {
         this.missedUpdates = new MissedUpdates(replica.getAppliedIndex());
         this.stepProposer = new StepProposer(environment.deleteSteps(), environment.cleanupSteps(), replica);
         this.batchDelivery = new BatchDelivery(environment.runtime(), environment.partSender(), replica);
-        this.deferredParts =
-                new DeferredParts(this::proposeAttempt, environment.runtime().nodeId());
+        this.deferredParts = new DeferredParts(this::proposeAttempt, environment.runtime());
     }
 
     /** Proposes a write. A retry of a pending write shares its entry and its answer. */

@@ -23,6 +23,22 @@ final class StatementHistoryTest {
     private long connectionMicros;
     private long arrivalDelayMicros;
     private boolean isDestructive;
+    private long additionHash;
+
+    @Test
+    void appliesALateAdditionUnlessItWasRepeatedOrItsObjectWasOtherwiseChanged() {
+        additionHash = 1;
+        recordAttempt(WRITER_ID, OBJECT_HASH, 3_000_000);
+        cluster.advanceTime(Duration.ofSeconds(5));
+        assertThat(changeSchema(WRITER_ID, OBJECT_HASH, 1)).isFalse();
+        additionHash = 2;
+        assertThat(changeSchema(WRITER_ID, OBJECT_HASH, 2)).isTrue();
+
+        additionHash = 0;
+        recordAttempt(WRITER_ID, OBJECT_HASH, 4_000_000);
+        additionHash = 3;
+        assertThat(changeSchema(WRITER_ID, OBJECT_HASH, 3)).isFalse();
+    }
 
     @Test
     void refusesADestructiveAttemptThatArrivedBeforeItsQuickRepetition() {
@@ -134,7 +150,8 @@ final class StatementHistoryTest {
                 isResendable,
                 connectionMicros,
                 connectionMicros + arrivalDelayMicros,
-                isDestructive);
+                isDestructive,
+                additionHash);
         assertThat(cluster.submit(new RunStatement(attempt, null))).isEqualTo(CommandResult.ACCEPTED);
     }
 
@@ -150,7 +167,8 @@ final class StatementHistoryTest {
                         isResendable,
                         connectionMicros,
                         connectionMicros + arrivalDelayMicros,
-                        isDestructive),
+                        isDestructive,
+                        additionHash),
                 new UpdateSchema(oldSchema.version(), MetadataFixture.addView(oldSchema))));
         return cluster.getMetadata().schema().version() != oldSchema.version();
     }

@@ -157,9 +157,15 @@ final class ConcurrentBatchTest {
     }
 
     @Test
-    @ExpectedFailure(message = "may or may not have applied the write")
     void burstOfHundredsOfConflictingBatchesFinishesInTime() {
         runBurst(900);
+    }
+
+    @Test
+    @ExpectedFailure(message = "may or may not have applied the write")
+    void burstOfHundredsOfConflictingBatchesFinishesInTimeOnSlowNodes() {
+        cluster.getCluster().setCostFactor(60);
+        runBurst(300);
     }
 
     private void runBurst(int batchCount) {

@@ -340,6 +340,37 @@ class OvertakenWriteTest {
                 .isEqualTo(Kind.INVALID);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "ADD d; REMOVE d; INVALID; [a,b,c]",
+                "SET d; REMOVE d; INVALID; [a,b,c]",
+                "SET d; SET; INVALID; [b,c]",
+                "REMOVE a; SET d; INVALID; [d,b,c]",
+                "SET d; PREPEND e; INVALID; [e,a,b,c]",
+                "ADD d; REMOVE a; ; [b,c,d]",
+                "ADD d; SET e; ; [e,b,c,d]",
+                "REMOVE a; ADD a; ; [b,c,a]",
+                "SET; SET; ; [c]"
+            })
+    void overtakenListEditIsRefusedOnlyIfARemovalOrIndexDependsOnTheOrder(
+            String first, String second, Kind expectedFailure, String expectedList) {
+        write(createPipelined(0), assign(1, WAYPOINTS, encodeTexts("a", "b", "c")));
+        write(createPipelined(2), parseListEdit(second));
+
+        assertThat(write(createPipelined(1), parseListEdit(first))).isEqualTo(expectedFailure);
+        assertThat(range.readRows(WAYPOINTS)).containsExactly(expectedList);
+    }
+
+    @Test
+    void listAssignmentIsRefusedAfterTheRemovalOfOneOfItsElements() {
+        write(createPipelined(2), parseListEdit("REMOVE a"));
+
+        assertThat(write(createPipelined(1), assign(1, WAYPOINTS, encodeTexts("a", "b"))))
+                .isEqualTo(Kind.INVALID);
+    }
+
     @Test
     void indexWriteWaitsForACheckedAssignmentOfItsWriter() {
         write(createPipelined(0), assign(1, WAYPOINTS, encodeTexts("old")));
@@ -648,6 +679,16 @@ class OvertakenWriteTest {
         }
         range.advanceTime(delay);
         return write(isEvicted ? createOfSlowClock(1) : createDelayed(1), deleteStops(0, rowCount));
+    }
+
+    /** Takes a kind and an element. {@code SET} names index 0, and deletes it without an element. */
+    private static RowOperation parseListEdit(String text) {
+        String[] words = text.split(" ", 2);
+        ElementUpdate.Kind kind = ElementUpdate.Kind.valueOf(words[0]);
+        return kind == ElementUpdate.Kind.SET
+                ? updateElements(
+                        1, WAYPOINTS, kind, Values.encodeInt(0), words.length == 1 ? null : Values.encodeText(words[1]))
+                : updateList(kind, words[1]);
     }
 
     private static RowOperation updateList(ElementUpdate.Kind kind, String element) {

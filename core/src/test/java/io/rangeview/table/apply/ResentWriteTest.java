@@ -17,6 +17,7 @@ import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.Values;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
+import io.rangeview.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,71 @@ class ResentWriteTest {
         assertThat(findFailureKind(laterHash, update(3, DEPOT, "third"))).isNull();
         long otherHostHash = ResendHash.createHash(HOST + 2, TestRange.NOW_MICROS - 1_000, 1);
         assertThat(findFailureKind(otherHostHash, update(4, DEPOT, "fourth"))).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void doesNotApplyADelayedAttemptAfterItsEvictionIsForgotten(boolean isDelayedInCoordinator) {
+        sendAndForgetWrite();
+
+        issueTime = isDelayedInCoordinator ? new IssueTime(TestRange.NOW_MICROS, 500) : IssueTime.UNKNOWN;
+        assertThat(findFailureKind(HASH, update(3, DEPOT, "first"))).isEqualTo(RequestException.Kind.TIMEOUT);
+        issueTime = new IssueTime(nowMicros, 0);
+        assertThat(findFailureKind(HASH - 1, update(3, DEPOT, "slow clock"))).isNull();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[row of the second attempt]")
+    void doesNotApplyAForgottenAttemptThatIsTheFirstRequestOfItsConnection() {
+        sendAndForgetWrite();
+
+        issueTime = new IssueTime(nowMicros, 500);
+        sendWrite(HASH, update(3, DEPOT, "first"));
+        assertThat(range.readValue(3, DEPOT)).as("row of the second attempt").isNull();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[failure of the slower clock's write]")
+    void appliesANewWriteOfASlowerClockAtTheSameAddress() {
+        for (int content = 1; content <= RecentHashes.MAX_HASH_COUNT + 1; content++) {
+            sendWrite(ResendHash.createHash(HOST, nowMicros + 30_000_000, content), update(2, DEPOT, "other"));
+        }
+
+        issueTime = new IssueTime(nowMicros, 500);
+        assertThat(findFailureKind(HASH, update(1, DEPOT, "new")))
+                .as("failure of the slower clock's write")
+                .isNull();
+    }
+
+    @Test
+    void appliesAReorderedWriteOfASlowHostBesideABusyOne() {
+        for (int content = 1; content <= RecentHashes.MAX_HASH_COUNT; content++) {
+            sendWrite(ResendHash.createHash(HOST + 1, nowMicros + 1_500_000, content), update(2, DEPOT, "other"));
+        }
+        sendWrite(ResendHash.createHash(HOST, nowMicros - 10_000, 1), update(3, DEPOT, "earlier"));
+
+        issueTime = new IssueTime(nowMicros, 0);
+        assertThat(findFailureKind(HASH, update(1, DEPOT, "new"))).isNull();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[failure of the second client's write]")
+    void appliesEqualWritesOfTwoClientsWithOneTimestamp() {
+        sendWrite(ResendHash.createHash(HOST + 1, nowMicros, -1), update(1, DEPOT, "event"));
+
+        assertThat(findFailureKind(HASH, update(2, DEPOT, "event")))
+                .as("failure of the second client's write")
+                .isNull();
+    }
+
+    /** Such a request has no resend hash. */
+    @Test
+    @ExpectedFailure(message = "[row of the second attempt]")
+    void doesNotApplyAResendWithoutADriverTimestamp() {
+        sendWrite(0, update(1, DEPOT, "first"));
+        sendWrite(0, update(3, DEPOT, "first"));
+
+        assertThat(range.readValue(3, DEPOT)).as("row of the second attempt").isNull();
     }
 
     @Test
@@ -135,6 +201,15 @@ class ResentWriteTest {
         }
         sendWrite(HASH, update(1, DEPOT, "first"));
         assertThat(range.readValue(1, DEPOT)).isEqualTo("first");
+    }
+
+    /** As with a clustering key from now(), a later attempt writes another row. */
+    private void sendAndForgetWrite() {
+        sendWrite(HASH, update(1, DEPOT, "first"));
+        for (int content = 1; content <= RecentHashes.MAX_HASH_COUNT; content++) {
+            sendWrite(ResendHash.createHash(HOST + 1, nowMicros, content), update(2, DEPOT, "other"));
+        }
+        nowMicros += TimeUnit.MINUTES.toMicros(5);
     }
 
     private void restartReplica() {
