@@ -127,8 +127,12 @@ public final class BatchApplier {
         if (outcome != null) {
             outcomes.add(outcome);
         }
-        EntryChanges changes =
-                writeApplier.finishEntry(EntryChanges.create(entry.index(), state.getChain(), outcome, rowChanges));
+        EntryChanges changes = writeApplier.finishEntry(EntryChanges.create(
+                entry.index(),
+                state.getChain(),
+                outcome,
+                rowChanges,
+                state.getEntryFormat().isAtLeast(EntryFormat.FORMAT_4)));
         state.addEntry(entry, changes);
         if (nextExpirySeconds != 0) {
             state.setNextExpirySeconds(nextExpirySeconds);

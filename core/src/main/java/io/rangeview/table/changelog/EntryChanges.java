@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one log entry changed.
  *
- * @param chain the delta chain after the entry: a running hash of every digest delta of the range, and of the rows
- *     that failed conditions have returned
+ * @param chain the delta chain after the entry: a running hash of every digest delta of the range, of the rows
+ *     that failed conditions have returned, and of the indexes of successful writes that changed no row
  * @param outcome the write that the entry finished, if any
  * @param recentWrite what the range retains of the entry's write, if anything
  * @param blocksResends whether no other attempt of the write may be applied, although this one was not
@@ -33,8 +33,13 @@ public record EntryChanges(
     private static final int BATCH_DECISION_FLAG = 8;
     private static final int OMITS_EDIT_FLAG = 16;
 
+    /** @param hashesSuccess false up to entry format 3, whose chain is the same after a refusal and after a write without effect */
     public static EntryChanges create(
-            long index, long previousChain, @Nullable WriteOutcome outcome, List<RowChange> rowChanges) {
+            long index,
+            long previousChain,
+            @Nullable WriteOutcome outcome,
+            List<RowChange> rowChanges,
+            boolean hashesSuccess) {
         long chain = previousChain;
         for (RowChange rowChange : rowChanges) {
             chain = Hashes.combine(chain + index, rowChange.digestDelta());
@@ -45,6 +50,8 @@ public record EntryChanges(
         if (outcome != null && outcome.currentRows() != null) {
             chain = Hashes.combine(
                     chain + index, Hashes.hashBytes(outcome.currentRows().rows()));
+        } else if (hashesSuccess && outcome != null && outcome.failure() == null && rowChanges.isEmpty()) {
+            chain = Hashes.combine(chain + index, index);
         }
         return new EntryChanges(
                 chain, outcome == null ? null : outcome.toRetained(), rowChanges, null, false, null, false);
