@@ -250,7 +250,14 @@ final class WriteApplier {
             rowDependentIds.add(command.id());
         }
         partition.includeEarlierDeletes(deleteMask);
-        partition.applyWrite(write, command.kind(), order);
+        try {
+            partition.applyWrite(write, command.kind(), order);
+        } catch (RequestException refusal) {
+            if (faults.consumeSkippedWrite()) {
+                return skipWrite(command.id());
+            }
+            throw refusal;
+        }
         if (!isLoggedPart) {
             ViewKeyCheck.checkWrite(table, write);
             checkOwnDeletes(table, partition, command.kind());
@@ -276,10 +283,14 @@ final class WriteApplier {
         }
         recentWrite = overtakes.recordEdit(partition);
         if (faults.consumeSkippedWrite()) {
-            counters.increment(Counters.Counter.SKIPPED_WRITES);
-            return new WriteOutcome(command.id(), null);
+            return skipWrite(command.id());
         }
         return finishStep(command.id(), partition);
+    }
+
+    private WriteOutcome skipWrite(WriteId id) {
+        counters.increment(Counters.Counter.SKIPPED_WRITES);
+        return new WriteOutcome(id, null);
     }
 
     private WriteOutcome finishWithoutEdit(WriteId id, OvertakeCheck overtakes) {
