@@ -6,11 +6,11 @@
 
 **Cause.** `ReplayMonitor` waited for snapshots that had no space.
 
-**Fix.** Such a range does not count as replaying. `status` names an incomplete salvage and a disk at its reserve.
+**Fix.** Such a range does not count as replaying. `status` names an incomplete salvage and a disk at its reserve. It first did so even after all ranges had been fetched, so the runbook's `--wait-healthy` never ended.
 
 **Tests.** `RangeSalvageTest.aRangeWithoutSpaceDoesNotDelayTheEndOfTheReplay`, `ClusterStatusBuilderTest.namesAnIncompleteSalvageAndAFullDisk`.
 
-**Cost.** `status` stays unhealthy until the salvage is resumed or its directory is deleted.
+**Cost.** None.
 
 **Still open.** An omitted range appends entries and applies none, so the node's shared Raft log is not trimmed (`RangeSalvageTest.theLogOfAnOmittedRangeIsTrimmed`, expected to fail).
 Releasing the entries that both other replicas have applied was considered and not built. The rows in `set-aside-base-N` are usable only with that log, and are the

@@ -263,7 +263,9 @@ final class ClusterStatusBuilder {
 
     private void checkDiskSpace(NodeSummary node) {
         NodeStatus status = statuses.get(node.id());
-        if (status != null && status.process().hasIncompleteSalvage()) {
+        if (status != null
+                && status.process().hasIncompleteSalvage()
+                && status.replicas().stream().anyMatch(NodeStatus.Replica::isRestoring)) {
             problems.add(
                     "node " + node.address()
                             + " has an incomplete salvage, and its set-aside-base-* may hold the only intact rows; follow 'An empty, old or damaged disk' in docs/operations.md");

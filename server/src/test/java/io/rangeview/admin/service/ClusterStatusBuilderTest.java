@@ -148,7 +148,16 @@ class ClusterStatusBuilderTest {
     }
 
     @Test
+    void isHealthyOnceTheRangesThatASalvageOmittedAreRestored() {
+        node.statuses.put(
+                2L, node.statuses.get(2L).withProcess(NodeStatus.ProcessState.UNKNOWN.withDiskState(true, false), 0));
+
+        assertThat(buildStatus().problems()).isEmpty();
+    }
+
+    @Test
     void namesAnIncompleteSalvageAndAFullDisk() {
+        node.setStatus(2, false, 1, List.of(0, 1));
         node.statuses.put(
                 2L, node.statuses.get(2L).withProcess(NodeStatus.ProcessState.UNKNOWN.withDiskState(true, true), 0));
 
