@@ -78,10 +78,16 @@ public final class RecoverRangeCommand extends BaseCommand {
         getOutput()
                 .println("Every acknowledged write that a surviving copy never received is lost, and the view rows"
                         + " of these ranges are rebuilt. If a lost node can be started again, do that instead.");
+        boolean isMetadataWaiting = client.getStatus().waits().stream().anyMatch(ClusterStatus.Wait::metadata);
+        if (isMetadataWaiting) {
+            getOutput()
+                    .println(
+                            "The metadata group waits, so this also runs confirm-disks for all ranges. No running node may have been restored from a copy of its disk.");
+        }
         if (!isDataLossAccepted) {
             throw new CommandException("nothing was changed; add --accept-data-loss to proceed");
         }
-        if (client.getStatus().waits().stream().anyMatch(ClusterStatus.Wait::metadata)) {
+        if (isMetadataWaiting) {
             client.connectToLiveNode().confirmDisks(); // An override needs a metadata leader.
         }
         for (Recovery recovery : recoveries) {
