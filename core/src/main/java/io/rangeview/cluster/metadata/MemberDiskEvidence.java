@@ -119,6 +119,11 @@ final class MemberDiskEvidence implements DiskEvidence {
         }
         RangePlacement placement = metadataService.getMetadata().ranges().get(range);
         ReplicaMove move = placement.move();
+        if (move != null && move.reason() == ReplicaMove.Reason.SHRINK && move.step() != ReplicaMove.Step.COPYING) {
+            // The log drops the source first, and only a leader can report that to the metadata.
+            return move.applyTo(placement.replicas()).equals(List.of(runtime.nodeId()))
+                    && hasCheckedDisk(move.sourceId());
+        }
         return placement.replicas().equals(List.of(runtime.nodeId()))
                 && (move == null || move.step() == ReplicaMove.Step.COPYING || hasCheckedDisk(move.targetId()));
     }
