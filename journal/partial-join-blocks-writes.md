@@ -11,7 +11,7 @@ joint consensus, so no write is lost. `status` names the ranges that refuse writ
 
 **Rejected.** Accepting writes once a copy seems stuck brings back the loss of acknowledged writes with one disk.
 
-**What remains.** The refusal lasts until an operator acts. A new replica cannot hold a range without its damaged table, so `SingleReplicaTest.aDamagedTableDoesNotBlockWritesDuringGrowth` is expected to fail.
+**What remains.** The refusal lasts until an operator acts. A damaged table [no longer causes it](damaged-table-blocks-growth.md).
 
 **Tests.** `SingleReplicaTest.founderAcceptsWritesOnceASecondNodeWithSomeRangesIsRemoved`, `ClusterStatusBuilderTest.namesTheRangesThatRefuseWritesWithOneReplica`.
 

@@ -275,17 +275,20 @@ public final class RangeMember implements StateMachine {
             announceApplyFailure(fallbackPosition);
             if (receiver.hasFailedFor(selectSourceTimeoutNanos())) {
                 receiver.close();
-                AppliedPosition position = fallbackPosition;
-                new SelfCheck(environment, host.getStore(), this, result -> handleSelfCheck(position, result))
-                        .startCheck(isSuspect);
+                startSelfCheck(fallbackPosition);
             }
         } else if (receiver != null && isStateLost && receiver.hasFailedFor(selectSourceTimeoutNanos())) {
             group.reportWait(WaitCause.DAMAGED_ROWS, List.of(getNodeId()));
         }
     }
 
-    void handleSnapshotStored(RangeState state) {
+    void handleSnapshotStored(RangeState state, boolean isDamaged) {
         host.startSnapshotTransfers();
+        if (isDamaged) {
+            isSuspect = true;
+            startSelfCheck(state.getPosition());
+            return;
+        }
         serveAfterFlush(state, _ -> {
             LOGGER.info(
                     "Range {}: restored from a snapshot at index {}",
@@ -397,6 +400,11 @@ public final class RangeMember implements StateMachine {
                     .filter(nodeId -> nodeId != getNodeId())
                     .forEach(nodeId -> environment.transport().send(nodeId, Channel.CHAIN, report));
         }
+    }
+
+    private void startSelfCheck(AppliedPosition position) {
+        new SelfCheck(environment, host.getStore(), this, result -> handleSelfCheck(position, result))
+                .startCheck(isSuspect);
     }
 
     private void handleSelfCheck(AppliedPosition position, SelfCheck.@Nullable Result result) {

@@ -72,7 +72,8 @@ final class SnapshotReceiver {
         ENDED
     }
 
-    private record HeldRows(Optional<SnapshotBase> progress, Map<Integer, Long> keptDigests, long freeBytes) {}
+    private record HeldRows(
+            Optional<SnapshotBase> progress, Map<Integer, Long> keptDigests, boolean hasState, long freeBytes) {}
 
     /** {@code byteCount} is null if the chunk was not stored, because the staged ones could not be installed in {@code freeBytes}. */
     private record StoredChunk(@Nullable CheckedRead<Long> byteCount, long freeBytes) {}
@@ -151,7 +152,11 @@ final class SnapshotReceiver {
             writer.skipOldRowCheck();
         }
         runOnWorker(
-                () -> new HeldRows(writer.loadProgress(), writer.keepTables(keptTableIds), measureFreeBytes()),
+                () -> new HeldRows(
+                        writer.loadProgress(),
+                        writer.keepTables(keptTableIds),
+                        writer.requiresStaging(),
+                        measureFreeBytes()),
                 held -> {
                     if (held.freeBytes() <= requiredFreeBytes) {
                         postponeTransfer();
@@ -166,7 +171,8 @@ final class SnapshotReceiver {
                             minIndex,
                             isSourceCheckRequired,
                             base,
-                            held.keptDigests());
+                            held.keptDigests(),
+                            marker.position().index() == 0 && !held.hasState());
                     transfer = endpoint.startTransfer(sourceId, request, new Sink(writer));
                     long alternativeId = findNextSource();
                     if (mayChangeSource() && alternativeId != ShardRuntime.NO_NODE) {
@@ -253,7 +259,7 @@ final class SnapshotReceiver {
         }
     }
 
-    private void installSnapshot(SnapshotWriter writer, RangeState state) {
+    private void installSnapshot(SnapshotWriter writer, RangeState state, SnapshotChunk.Mode mode) {
         runOnWorker(() -> CheckedRead.run(writer::installNextPart), result -> {
             SnapshotWriter.Step step = result.value();
             if (step == null) {
@@ -271,9 +277,9 @@ final class SnapshotReceiver {
                     environment.counters().increment(Counters.Counter.DRIFTED_BASE_REPLICAS);
                     member.requestViewRebuild();
                 }
-                member.handleSnapshotStored(state);
+                member.handleSnapshotStored(state, mode == SnapshotChunk.Mode.DAMAGED);
             } else {
-                paceWrite(step.byteCount(), step.rowCount(), () -> installSnapshot(writer, state));
+                paceWrite(step.byteCount(), step.rowCount(), () -> installSnapshot(writer, state, mode));
             }
         });
     }
@@ -336,7 +342,7 @@ final class SnapshotReceiver {
                 paceWrite(
                         byteCount,
                         chunk.rows().size(),
-                        state == null ? acknowledgement : () -> installSnapshot(writer, state));
+                        state == null ? acknowledgement : () -> installSnapshot(writer, state, chunk.mode()));
             });
         }
 

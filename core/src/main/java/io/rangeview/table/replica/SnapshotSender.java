@@ -1,6 +1,8 @@
 package io.rangeview.table.replica;
 
 import io.rangeview.cluster.Member;
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.ReplicaMove;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.raft.Membership;
@@ -14,6 +16,7 @@ import io.rangeview.transport.transfer.TransferEndpoint;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -47,14 +50,33 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
                 environment.runtime().getNowNanos());
         BaseReplica replica = replicaFinder.apply(request.range());
         if (replica == null
-                || !request.keptDigests()
-                        .keySet()
-                        .containsAll(replica.getDamagedTables().tableIds())
                 || replica.getEpoch() != request.epoch()
                 || replica.getAppliedIndex() < request.minIndex()) {
             return null;
         }
-        return new Source(receiverId, request, replica);
+        Set<Integer> damagedTableIds = replica.getDamagedTables().tableIds();
+        if (request.keptDigests().keySet().containsAll(damagedTableIds)) {
+            return new Source(receiverId, request, replica, Set.of());
+        }
+        return request.acceptsDamage() && mayCopyDamage(replica, receiverId)
+                ? new Source(receiverId, request, replica, damagedTableIds)
+                : null;
+    }
+
+    /** The intact tables of a range need its further replicas. Such a copy replaces no replica, and no other has the damaged tables. */
+    private boolean mayCopyDamage(BaseReplica replica, long receiverId) {
+        RangePlacement placement = environment.getMetadata().ranges().get(replica.getRange());
+        ReplicaMove move = placement.move();
+        Map<Long, DamagedTables> peerDamage = replica.getVerifier().getPeerDamage();
+        return move != null
+                && move.reason() == ReplicaMove.Reason.GROW
+                && move.targetId() == receiverId
+                && placement.replicas().stream()
+                        .filter(nodeId -> nodeId != environment.runtime().nodeId())
+                        .allMatch(nodeId -> peerDamage
+                                .getOrDefault(nodeId, DamagedTables.NONE)
+                                .tableIds()
+                                .containsAll(replica.getDamagedTables().tableIds()));
     }
 
     void handleTick() {
@@ -68,12 +90,14 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
     private final class Source implements ChunkSource {
         private final long receiverId;
         private final BaseReplica replica;
+        private final Set<Integer> sentDamagedTableIds;
         private SnapshotRequest request;
         private @Nullable RangeScan scan;
         private @Nullable SnapshotChunker chunker;
 
-        Source(long receiverId, SnapshotRequest request, BaseReplica replica) {
+        Source(long receiverId, SnapshotRequest request, BaseReplica replica, Set<Integer> sentDamagedTableIds) {
             this.receiverId = receiverId;
+            this.sentDamagedTableIds = sentDamagedTableIds;
             this.request = request;
             this.replica = replica;
         }
@@ -196,6 +220,7 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
                 chunker = new SnapshotChunker(
                         openedScan,
                         request,
+                        sentDamagedTableIds,
                         environment.faults().getChunkSize(CHUNK_BYTES),
                         environment.queueBytes() / SNAPSHOTS_PER_QUEUE);
             }

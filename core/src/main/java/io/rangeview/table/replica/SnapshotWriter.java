@@ -253,6 +253,9 @@ final class SnapshotWriter {
             pendingState = new PendingState(state, new RowDigestCheck(store, state));
         } else if (state != null) {
             addState(store, state, writes);
+            if (chunk.mode() == SnapshotChunk.Mode.DAMAGED) {
+                new StoredRange(marker.epoch(), state.getPosition(), null).writeRestoreMarker(keyspace, writes);
+            }
         }
     }
 
@@ -273,7 +276,7 @@ final class SnapshotWriter {
     }
 
     private void discardOldRange(SnapshotChunk chunk, WriteSet writes) {
-        if (chunk.mode() == SnapshotChunk.Mode.FULL) {
+        if (chunk.mode() == SnapshotChunk.Mode.FULL || chunk.mode() == SnapshotChunk.Mode.DAMAGED) {
             writes.addAll(StoredRange.planTableDeletion(store, keyspace, tableId -> !keptTableIds.contains(tableId)));
         }
         boolean keepsChangeLog = chunk.mode() == SnapshotChunk.Mode.INCREMENTAL;

@@ -1,5 +1,6 @@
 package io.rangeview.table.snapshot;
 
+import io.rangeview.codec.DecodingException;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
@@ -35,6 +36,7 @@ public final class RangeScan implements AutoCloseable {
     private final ArrayDeque<Integer> remainingTableIds;
     private @Nullable RowScanner rows;
     private byte[] startKey = new byte[0];
+    private Set<Integer> damagedTableIds = Set.of();
     private long tableDigest;
     private long scannedBytes;
     private long nextChangeLogIndex;
@@ -106,7 +108,14 @@ public final class RangeScan implements AutoCloseable {
                 rows = new RowScanner(snapshot, keys.intersect(keys.withStart(startKey)), true);
             }
             while (rows.next()) {
-                checkRow(rows, visitor);
+                try {
+                    checkRow(rows, visitor);
+                } catch (DriftException | DecodingException damage) {
+                    if (!damagedTableIds.contains(tableId)) {
+                        throw damage;
+                    }
+                    scannedBytes += rows.getKey().length + rows.getRecord().length;
+                }
                 if (scannedBytes >= endBytes) {
                     return true;
                 }
@@ -138,6 +147,11 @@ public final class RangeScan implements AutoCloseable {
         startKey = key;
         remainingTableIds.removeIf(tableId ->
                 state.getKeyspace().getRowKeys(tableId).withStart(key).isEmpty());
+    }
+
+    /** Makes the scan skip the unreadable rows and the digests of {@code tableIds}. */
+    void tolerateDamage(Set<Integer> tableIds) {
+        damagedTableIds = tableIds;
     }
 
     public boolean hasRemainingTables() {
@@ -195,7 +209,7 @@ public final class RangeScan implements AutoCloseable {
         boolean isWhole = Arrays.compareUnsigned(
                         startKey, state.getKeyspace().getRowKeys(tableId).start())
                 <= 0;
-        if (isWhole && tableDigest != state.getTableDigest(tableId)) {
+        if (isWhole && !damagedTableIds.contains(tableId) && tableDigest != state.getTableDigest(tableId)) {
             throw new DriftException("the stored rows of table " + tableId + " do not match their digest at index "
                     + state.getPosition().index());
         }

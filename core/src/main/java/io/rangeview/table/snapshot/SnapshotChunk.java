@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Part of a base range. A transfer has the rows that the receiver lacks, then the change log, then the changed rows among
  * those that it has. The last chunk, and no other, has the range's state: a {@code checkpoint} and a {@code encodedSchema}.
  *
- * @param progress what a receiver holds that has installed the chunks up to this one; null in an incremental transfer
+ * @param progress what a receiver holds that has installed the chunks up to this one; null in an incremental or damaged transfer
  */
 public record SnapshotChunk(
         Mode mode,
@@ -37,7 +37,9 @@ public record SnapshotChunk(
         /** The rows and the change log of an intact replica. */
         INCREMENTAL,
         /** The rows of interrupted transfers. No source has seen all rows, so the receiver checks them. */
-        RESUMED
+        RESUMED,
+        /** Nothing. Some tables have only the readable rows of a damaged replica, so the receiver keeps its restore marker. */
+        DAMAGED
     }
 
     public long countBytes() {

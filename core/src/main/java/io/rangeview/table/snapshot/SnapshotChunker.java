@@ -57,20 +57,30 @@ public final class SnapshotChunker {
         LAST_CHANGED_ROWS
     }
 
+    public SnapshotChunker(RangeScan scan, SnapshotRequest request, int chunkBytes, long maxChangedRowBytes) {
+        this(scan, request, Set.of(), chunkBytes, maxChangedRowBytes);
+    }
+
     /**
      * It blocks on the disk.
      *
+     * @param damagedTableIds the tables of which the readable rows are sent, whatever their digests
      * @param maxChangedRowBytes the memory in which the changes of rows are merged before any is sent. The keys of one
      *     chunk of the change log can exceed it
      */
-    public SnapshotChunker(RangeScan scan, SnapshotRequest request, int chunkBytes, long maxChangedRowBytes) {
+    public SnapshotChunker(
+            RangeScan scan,
+            SnapshotRequest request,
+            Set<Integer> damagedTableIds,
+            int chunkBytes,
+            long maxChangedRowBytes) {
         this.scan = scan;
         this.chunkBytes = chunkBytes;
         this.maxChangedRowBytes = maxChangedRowBytes;
-        this.base = isContinuable(scan, request.base()) ? request.base() : null;
+        this.base = damagedTableIds.isEmpty() && isContinuable(scan, request.base()) ? request.base() : null;
         this.keptTableIds = request.keptDigests().keySet();
         if (base == null) {
-            mode = SnapshotChunk.Mode.FULL;
+            mode = damagedTableIds.isEmpty() ? SnapshotChunk.Mode.FULL : SnapshotChunk.Mode.DAMAGED;
         } else {
             mode = base.nextKey() == null ? SnapshotChunk.Mode.INCREMENTAL : SnapshotChunk.Mode.RESUMED;
         }
@@ -81,6 +91,7 @@ public final class SnapshotChunker {
             pendingCheck = request.isCheckedFirst() ? null : new RowDigestCheck(scan.getSnapshot(), scan.getState());
         }
         scan.rewind(keptTableIds);
+        scan.tolerateDamage(damagedTableIds);
         stage = request.isCheckedFirst() ? Stage.CHECKING : startSending();
     }
 
@@ -116,10 +127,12 @@ public final class SnapshotChunker {
     private @Nullable SnapshotBase getProgress() {
         RangeState state = scan.getState();
         long index = state.getPosition().index();
-        if (base == null) {
+        if (mode == SnapshotChunk.Mode.FULL) {
             return new SnapshotBase(index, state.getChain(), index, nextKey);
         }
-        return mode == SnapshotChunk.Mode.RESUMED ? new SnapshotBase(base.index(), base.chain(), index, nextKey) : null;
+        return base != null && mode == SnapshotChunk.Mode.RESUMED
+                ? new SnapshotBase(base.index(), base.chain(), index, nextKey)
+                : null;
     }
 
     private void checkRows() {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     drifted receiver never gives up its rows for those of another drifted replica
  * @param base what the receiver holds, or null if it needs all rows
  * @param keptDigests by table id, the digests of the tables that a receiver without a {@code base} keeps. The source sends none of their rows
+ * @param acceptsDamage the receiver has never had a state of the range, so a damaged copy replaces nothing
  */
 public record SnapshotRequest(
         int range,
@@ -23,14 +24,15 @@ public record SnapshotRequest(
         long minIndex,
         boolean isCheckedFirst,
         @Nullable SnapshotBase base,
-        Map<Integer, Long> keptDigests)
+        Map<Integer, Long> keptDigests,
+        boolean acceptsDamage)
         implements Encodable {
     public SnapshotRequest(int range, int epoch, long minIndex, boolean isCheckedFirst, @Nullable SnapshotBase base) {
-        this(range, epoch, minIndex, isCheckedFirst, base, Map.of());
+        this(range, epoch, minIndex, isCheckedFirst, base, Map.of(), false);
     }
 
     public SnapshotRequest withInitialCheck() {
-        return new SnapshotRequest(range, epoch, minIndex, true, base, keptDigests);
+        return new SnapshotRequest(range, epoch, minIndex, true, base, keptDigests, acceptsDamage);
     }
 
     /** Returns whether the kept tables have the rows that {@code state} describes. */
@@ -45,6 +47,7 @@ public record SnapshotRequest(
         writer.writeList(
                 List.copyOf(new TreeMap<>(keptDigests).entrySet()),
                 (kept, output) -> output.writeVarLong(kept.getKey()).writeLong(kept.getValue()));
+        writer.writeBoolean(acceptsDamage);
     }
 
     public static SnapshotRequest readFrom(ByteReader reader) {
@@ -54,7 +57,8 @@ public record SnapshotRequest(
                 reader.readVarLong(),
                 reader.readBoolean(),
                 SnapshotBase.readNullable(reader),
-                readDigests(reader));
+                readDigests(reader),
+                reader.readBoolean());
     }
 
     private static Map<Integer, Long> readDigests(ByteReader reader) {

@@ -6,12 +6,32 @@ import io.rangeview.schema.Table;
 import io.rangeview.simulation.model.Shipments;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two nodes cannot reach each other, and both lead ranges. */
 final class BrokenLinkTest {
     private static final int ROW_COUNT = 60;
+
+    @Test
+    void rangesElectLeadersAfterTheThirdNodeRestarts() {
+        ShipmentCluster cluster = new ShipmentCluster(1, 3, 16);
+        cluster.getCluster()
+                .getNetwork()
+                .partition(
+                        List.of(cluster.getMachine(0).getAddress()),
+                        List.of(cluster.getMachine(1).getAddress()));
+        cluster.runFor(Duration.ofSeconds(20));
+        cluster.getMachine(2).getProcess().kill();
+        cluster.getMachine(2).start();
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(ClusterFixtures.listFailedReads(cluster, cluster.getMachine(2), Shipments.TABLE)
+                        .size())
+                .as("failed reads")
+                .isZero();
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {3, 5})

@@ -9,14 +9,15 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.MetadataCommand;
-import io.rangeview.repair.DriftInjector;
-import io.rangeview.repair.DriftKind;
+import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.ReplicaMove;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.testing.ExpectedFailure;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.WriteSet;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
@@ -25,9 +26,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ranges with one replica, in a cluster of several nodes. */
 final class SingleReplicaTest {
+    private static final Table OTHER_TABLE = Shipments.createTable(9);
+
     @Test
     void overriddenRangeRefusesWritesUntilItHasASecondReplica() {
         ShipmentCluster cluster = new ShipmentCluster(1, 3, 1);
@@ -155,7 +159,7 @@ final class SingleReplicaTest {
     @Test
     void founderAcceptsWritesOnceASecondNodeWithSomeRangesIsRemoved() {
         int rowCount = 40;
-        ScriptedCluster cluster = addNodeBesideDamagedTable(rowCount / 2);
+        ScriptedCluster cluster = addNodesThatCannotCopyOneRange(rowCount / 2, 1);
         Machine founder = cluster.getMachine(0);
         Machine added = cluster.getMachine(1);
 
@@ -179,19 +183,43 @@ final class SingleReplicaTest {
         IntStream.range(0, rowCount).forEach(id -> writeRow(cluster, id));
     }
 
-    @Test
-    @ExpectedFailure(message = "[writes to the intact table]")
-    void aDamagedTableDoesNotBlockWritesDuringGrowth() {
-        ScriptedCluster cluster = addNodeBesideDamagedTable(0);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aDamagedTableDoesNotBlockWritesDuringGrowth(int addedNodeCount) {
+        ScriptedCluster cluster = addNodesBesideDamagedTable(addedNodeCount);
 
         assertThatCode(() -> IntStream.range(0, 40).forEach(id -> writeRow(cluster, id)))
                 .as("writes to the intact table")
                 .doesNotThrowAnyException();
+        assertThat(cluster.getMachine(0).getMetadata().ranges())
+                .allMatch(placement -> placement.replicas().size() == 1 + addedNodeCount && placement.move() == null);
+        assertThat(countAllRows(cluster, ShipmentCluster.DRIVER_VIEW)).isEqualTo(40);
+        assertOtherTableIsRefused(cluster);
+    }
+
+    @Test
+    void copyOfADamagedTableStaysRefusedAfterARestartAndHasAllReadableRows() {
+        ScriptedCluster cluster = addNodesBesideDamagedTable(1);
+        Machine added = cluster.getMachine(1);
+        added.getProcess().cutPower();
+        cluster.startMachine(added);
+        cluster.runFor(Duration.ofSeconds(60));
+        assertOtherTableIsRefused(cluster);
+
+        for (int range = 0; range < 4; range++) {
+            var override = new MetadataCommand.OverrideRange(range, 0, getNodeId(added), true);
+            assertThat(cluster.callNode(0, node -> node.getMetadataService().submit(override))
+                            .isAccepted())
+                    .isTrue();
+        }
+        cluster.runFor(Duration.ofSeconds(60));
+
+        assertThat(countAllRows(cluster, OTHER_TABLE)).isEqualTo(3);
     }
 
     @Test
     void founderAcceptsWritesOnceTwoNodesWithSomeRangesAreRemoved() {
-        ScriptedCluster cluster = addNodesBesideDamagedTable(20, 2);
+        ScriptedCluster cluster = addNodesThatCannotCopyOneRange(20, 2);
 
         for (int index = 2; index > 0; index--) {
             var removal = new MetadataCommand.RemoveNode(getNodeId(cluster.getMachine(index)));
@@ -268,13 +296,38 @@ final class SingleReplicaTest {
     @ParameterizedTest
     @CsvSource({"2, 1", "1, 2"})
     void rangesWithThreeReplicasShrinkBesideADeadNode(int firstRemovedIndex, int secondRemovedIndex) {
-        ScriptedCluster cluster = addNodesBesideDamagedTable(20, 2);
+        ScriptedCluster cluster = addNodesThatCannotCopyOneRange(20, 2);
         cluster.getMachine(1).getProcess().kill();
         cluster.runFor(Duration.ofSeconds(10));
 
         removeNode(cluster, firstRemovedIndex);
         assertThat(countAllRows(cluster, Shipments.TABLE)).isEqualTo(20);
         removeNode(cluster, secondRemovedIndex);
+
+        assertFounderServesAlone(cluster, 20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "1, 5", "1, 10", "1, 50", "1, 100", "2, 0", "2, 5", "2, 10", "2, 50", "2, 100"})
+    void shrinkEndsAfterTheFounderRestartsDuringIt(int addedNodeCount, int delayMillis) {
+        ScriptedCluster cluster = addNodesThatCannotCopyOneRange(20, addedNodeCount);
+        Machine founder = cluster.getMachine(0);
+        if (addedNodeCount == 2) {
+            removeNode(cluster, 2);
+        }
+        var removal = new MetadataCommand.RemoveNode(getNodeId(cluster.getMachine(1)));
+        cluster.callNode(0, node -> node.getMetadataService().submit(removal));
+        cluster.waitUntil(
+                "a range changes its voters",
+                Duration.ofSeconds(60),
+                () -> founder.getMetadata().ranges().stream()
+                        .map(RangePlacement::move)
+                        .anyMatch(move -> move != null && move.step() == ReplicaMove.Step.PROMOTING));
+        cluster.runFor(Duration.ofMillis(delayMillis));
+
+        founder.getProcess().kill();
+        cluster.startMachine(founder);
+        cluster.runFor(Duration.ofSeconds(60));
 
         assertFounderServesAlone(cluster, 20);
     }
@@ -330,25 +383,48 @@ final class SingleReplicaTest {
         return added;
     }
 
-    private static ScriptedCluster addNodeBesideDamagedTable(int intactRowCount) {
-        return addNodesBesideDamagedTable(intactRowCount, 1);
+    private static ScriptedCluster startFounder() {
+        return new ScriptedCluster(
+                1, 4, Duration.ofDays(1), List.of(Shipments.TABLE, ShipmentCluster.DRIVER_VIEW, OTHER_TABLE));
     }
 
-    private static ScriptedCluster addNodesBesideDamagedTable(int intactRowCount, int addedNodeCount) {
-        Table damagedTable = Shipments.createTable(9);
-        ScriptedCluster cluster = new ScriptedCluster(
-                1, 4, Duration.ofDays(1), List.of(Shipments.TABLE, ShipmentCluster.DRIVER_VIEW, damagedTable));
-        Machine founder = cluster.getMachine(0);
-        IntStream.range(0, intactRowCount).forEach(id -> writeRow(cluster, id));
-        cluster.write(damagedTable, List.of(Values.encodeInt(0)), List.of(ShipmentCluster.createUpsert(0, 1, 10)));
+    /** Of five rows in one partition of {@link #OTHER_TABLE}, the second is malformed and the fourth is missing. */
+    private static ScriptedCluster addNodesBesideDamagedTable(int addedNodeCount) {
+        ScriptedCluster cluster = startFounder();
+        List<byte[]> partitionKey = List.of(Values.encodeInt(0));
+        cluster.write(
+                OTHER_TABLE,
+                partitionKey,
+                IntStream.range(0, 5)
+                        .mapToObj(stop -> ShipmentCluster.createUpsert(stop, 1, 2_000))
+                        .toList());
         cluster.allowDrift();
-        DriftInjector.injectDrift(
-                founder.getDisk().getBaseStore(),
-                founder.getDisk().getViewStore(),
-                founder.getMetadata(),
-                damagedTable,
-                DriftKind.MISSING,
-                1);
+        WriteSet damage = new WriteSet();
+        damage.put(
+                Family.ROWS,
+                RowKeys.encodeRowKey(OTHER_TABLE, partitionKey, List.of(Values.encodeInt(1))),
+                new byte[] {-1, -1, -1});
+        damage.delete(Family.ROWS, RowKeys.encodeRowKey(OTHER_TABLE, partitionKey, List.of(Values.encodeInt(3))));
+        cluster.getMachine(0).getDisk().getBaseStore().write(damage);
+        IntStream.range(0, addedNodeCount).forEach(_ -> cluster.addMachine());
+        cluster.runFor(Duration.ofSeconds(60));
+        return cluster;
+    }
+
+    private static void assertOtherTableIsRefused(ScriptedCluster cluster) {
+        assertThatCode(() -> countAllRows(cluster, OTHER_TABLE)).hasMessageContaining("are damaged");
+    }
+
+    private static ScriptedCluster addNodesThatCannotCopyOneRange(int rowCount, int addedNodeCount) {
+        int droppedBytes = 100_000;
+        ScriptedCluster cluster = startFounder();
+        Machine founder = cluster.getMachine(0);
+        IntStream.range(0, rowCount).forEach(id -> writeRow(cluster, id));
+        cluster.write(
+                OTHER_TABLE, List.of(Values.encodeInt(0)), List.of(ShipmentCluster.createUpsert(0, 1, droppedBytes)));
+        cluster.getCluster()
+                .getNetwork()
+                .setFilter((_, _, channel, bytes) -> channel == Channel.SNAPSHOT && bytes.length > droppedBytes);
         IntStream.range(0, addedNodeCount).forEach(_ -> cluster.addMachine());
         cluster.runFor(Duration.ofSeconds(60));
         int nodeCount = 1 + addedNodeCount;
