@@ -31,9 +31,6 @@ final class ClientClock {
     /** Covers the error of the cluster time, and is less than a commit and the two hops to and from a client. */
     private static final int MIN_UNCERTAINTY_MICROS = 500;
 
-    /** A range may have forgotten the resend of a request that was delayed for longer. */
-    private static final long MAX_KNOWN_DELAY_MICROS = TimeUnit.MINUTES.toMicros(1);
-
     private Window currentWindow = new Window();
     private Window previousWindow = new Window();
     private long nextSampleMicros = Long.MIN_VALUE;
@@ -68,11 +65,18 @@ final class ClientClock {
         currentWindow.maxAnsweredTimestampMicros = Math.max(currentWindow.maxAnsweredTimestampMicros, timestampMicros);
     }
 
+    /** Returns the apparent delay of the request that was just added. */
+    long estimateDelayMicros(long timestampMicros, long monotonicMicros) {
+        return monotonicMicros
+                - timestampMicros
+                - Math.min(currentWindow.minOffsetMicros, previousWindow.minOffsetMicros);
+    }
+
     /** Returns the issue time of the request that was just added, which arrived at {@code clusterMicros}. */
     IssueTime estimateIssueTime(long timestampMicros, long monotonicMicros, long clusterMicros) {
-        long offsetMicros = Math.min(currentWindow.minOffsetMicros, previousWindow.minOffsetMicros);
-        long delayMicros = monotonicMicros - timestampMicros - offsetMicros;
-        if (delayMicros > MAX_KNOWN_DELAY_MICROS && timestampMicros < clusterMicros - MAX_KNOWN_DELAY_MICROS) {
+        long delayMicros = estimateDelayMicros(timestampMicros, monotonicMicros);
+        if (delayMicros > LateRequestDetector.MAX_DELAY_MICROS
+                && timestampMicros < clusterMicros - LateRequestDetector.MAX_DELAY_MICROS) {
             return IssueTime.UNKNOWN;
         }
         boolean hasFallen = timestampMicros

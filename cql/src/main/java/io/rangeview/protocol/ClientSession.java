@@ -83,7 +83,7 @@ final class ClientSession {
         this.server = server;
         this.channel = channel;
         this.loop = channel.eventLoop();
-        this.requests = new RequestTracker(server.database());
+        this.requests = new RequestTracker(server.database(), server.lateRequests());
         String address = channel.remoteAddress() instanceof InetSocketAddress socketAddress
                 ? socketAddress.getAddress().getHostAddress()
                 : "-";

@@ -14,7 +14,9 @@ import io.rangeview.coordinator.Database;
 import io.rangeview.metrics.RefusalCause;
 import io.rangeview.protocol.codec.FrameCompression;
 import io.rangeview.query.QueryProcessor;
+import io.rangeview.query.api.IssueSchema;
 import io.rangeview.query.system.SystemTables;
+import io.rangeview.schema.Schema;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -75,6 +77,7 @@ public final class CqlServer implements AutoCloseable {
                 processor.getAuditLog(),
                 new ConnectionRegistry(),
                 new ClientOffsetCache(),
+                new LateRequestDetector(),
                 InFlightUsage.createForNode(options.limits()),
                 new ErrorCounters(),
                 new RequestDecoder(),
@@ -106,7 +109,7 @@ public final class CqlServer implements AutoCloseable {
         serverChannel = channel;
         NodeStatusMonitor monitor = new NodeStatusMonitor(context.database());
         statusTimer = firstLoop.scheduleWithFixedDelay(
-                () -> publishEvents(monitor.pollEvents()), 0, STATUS_POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                () -> handleTick(monitor), 0, STATUS_POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         return (InetSocketAddress) channel.localAddress();
     }
 
@@ -166,7 +169,21 @@ public final class CqlServer implements AutoCloseable {
         }
     }
 
+    private void handleTick(NodeStatusMonitor monitor) {
+        recordTick();
+        publishEvents(monitor.pollEvents());
+    }
+
+    private void recordTick() {
+        Schema schema = context.database().getMetadata().schema();
+        context.lateRequests()
+                .recordTick(
+                        TimeUnit.NANOSECONDS.toMicros(System.nanoTime()),
+                        new IssueSchema(schema.version(), schema.nextTableId()));
+    }
+
     private void publishMetadata(ClusterMetadata metadata) {
+        recordTick();
         ClusterMetadata previous = publishedMetadata;
         publishedMetadata = metadata;
         if (previous == null) {

@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.rangeview.coordinator.Database;
 import io.rangeview.query.api.ClientState;
+import io.rangeview.query.api.IssueSchema;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.api.RequestOrigin;
 import io.rangeview.request.IssueTime;
@@ -18,11 +19,13 @@ import org.jspecify.annotations.Nullable;
 /** Finds the {@link RequestOrigin} of each statement of one connection. Confined to the connection's event loop. */
 final class RequestTracker {
     private final Database database;
+    private final LateRequestDetector lateRequests;
     private final ClientClock clientClock = new ClientClock();
     private final long connectionMicros;
     private boolean doesDriverResend;
 
-    RequestTracker(Database database) {
+    RequestTracker(Database database, LateRequestDetector lateRequests) {
+        this.lateRequests = lateRequests;
         this.database = database;
         this.connectionMicros = database.findClusterTimeMicros().orElse(0);
     }
@@ -49,8 +52,13 @@ final class RequestTracker {
         IssueTime issueTime = clusterMicros.isPresent()
                 ? clientClock.estimateIssueTime(timestampMicros, monotonicMicros, clusterMicros.getAsLong())
                 : IssueTime.UNKNOWN;
-        return client.withOrigin(
-                new RequestOrigin(issueTime, doesDriverResend ? hashRequest(request) : 0, connectionMicros));
+        long nowMicros = clusterMicros.orElseGet(() -> TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
+        IssueSchema issueSchema = lateRequests.findIssueSchema(
+                monotonicMicros,
+                nowMicros - timestampMicros,
+                clientClock.estimateDelayMicros(timestampMicros, monotonicMicros));
+        return client.withOrigin(new RequestOrigin(
+                issueTime, doesDriverResend ? hashRequest(request) : 0, connectionMicros, 0, issueSchema));
     }
 
     void finishRequest(Message request) {

@@ -13,6 +13,7 @@ record ServerContext(
         AuditLog auditLog,
         ConnectionRegistry connections,
         ClientOffsetCache clientOffsets,
+        LateRequestDetector lateRequests,
         InFlightUsage nodeUsage,
         ErrorCounters errors,
         RequestDecoder decoder,

@@ -2,11 +2,13 @@ package io.rangeview.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.query.api.IssueSchema;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.api.RequestOrigin;
 import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
+import io.rangeview.schema.Schema;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +70,32 @@ class ResendGuardTest {
                 .hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TRUNCATE t",
+                "DROP TABLE t;CREATE TABLE t (id uuid PRIMARY KEY, event timeuuid)",
+                "ALTER TABLE t DROP event;ALTER TABLE t ADD event timeuuid"
+            })
+    void lateAttemptIsNotAppliedAfterItsValuesWereRemovedByTheSchema(String statements) {
+        Schema schema = fixture.database.getMetadata().schema();
+        IssueSchema issueSchema = new IssueSchema(schema.version(), schema.nextTableId());
+        fixture.executeQuery("CREATE TABLE u (id int PRIMARY KEY)");
+        sendLateInsert(issueSchema);
+        List.of(statements.split(";", -1)).forEach(fixture::executeQuery);
+
+        QueryFixture.assertRefused(
+                () -> sendLateInsert(issueSchema), QueryException.Kind.WRITE_TIMEOUT, "truncated, dropped or altered");
+        assertThat(fixture.selectValues("SELECT count(event) FROM t")).containsExactly(0L);
+    }
+
+    @Test
+    void attemptThatIsOverAMinuteLateIsNotApplied() {
+        QueryFixture.assertRefused(
+                () -> sendLateInsert(IssueSchema.EXPIRED), QueryException.Kind.WRITE_TIMEOUT, "over a minute");
+        assertThat(fixture.selectRows("SELECT * FROM t")).isEmpty();
+    }
+
     @Test
     void lateAttemptChangesNoPartitionAfterAnotherOneWasRefused() {
         String condition = " WHERE id IN (" + KEY + ", " + OTHER_KEY + ")";
@@ -89,6 +117,11 @@ class ResendGuardTest {
                 .extracting(PartitionWrite::resendHash)
                 .hasSize(4)
                 .endsWith(0L, 0L);
+    }
+
+    private void sendLateInsert(IssueSchema issueSchema) {
+        fixture.client = QueryFixture.SUPERUSER.withOrigin(new RequestOrigin(IssueTime.UNKNOWN, 0, 0, 0, issueSchema));
+        fixture.executeQuery("INSERT INTO t (id, event) VALUES (" + KEY + ", now())");
     }
 
     private void sendRequest(String statement, long requestHash) {

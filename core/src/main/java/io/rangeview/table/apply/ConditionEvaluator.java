@@ -86,14 +86,6 @@ final class ConditionEvaluator {
         return new ReadResult(resultRows.size(), output.toByteArray(), null, List.of());
     }
 
-    /** A condition on static columns alone depends on the existence of any row. */
-    boolean areAllRowsLive(Conditions conditions) {
-        return conditions.conditions().stream()
-                .map(Condition::clustering)
-                .allMatch(clustering -> !table.isStaticClustering(clustering)
-                        && getRow(clustering).isLive());
-    }
-
     private boolean isMet(Condition condition) {
         VisibleRow row = getRow(condition.clustering());
         return switch (condition) {

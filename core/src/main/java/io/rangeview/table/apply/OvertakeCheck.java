@@ -130,7 +130,7 @@ final class OvertakeCheck {
             return List.of();
         }
         RecentWrite reads = incoming.withEffect(
-                incoming.proposalMicros(), false, RowAccessCollector.collectFailure(table, conditions, false));
+                incoming.proposalMicros(), false, RowAccessCollector.collectReads(table, conditions));
         return parts.stream()
                 .filter(part -> incoming.mayConflictWith(part) || reads.mayBeInvalidatedBy(part))
                 .filter(part -> isEarlierOwnPart(part) || belongsBeforeStoredWrite(part))
@@ -290,9 +290,8 @@ final class OvertakeCheck {
     }
 
     @Nullable
-    RecentWrite recordFailedConditions(boolean areAllRowsLive) {
-        return createRecord(
-                RowAccessCollector.collectFailure(table, requireNonNull(write.conditions()), areAllRowsLive));
+    RecentWrite recordFailedConditions() {
+        return createRecord(RowAccessCollector.collectFailure(table, requireNonNull(write.conditions())));
     }
 
     private @Nullable RecentWrite createRecord(List<RowAccess> rows) {

@@ -45,19 +45,22 @@ final class RowAccessCollector {
         boolean isExplicit = write.timestamp().source() == WriteTimestamp.Source.EXPLICIT;
         write.operations().forEach(operation -> collector.addAccess(collector.createAccess(operation, isExplicit)));
         if (write.conditions() != null) {
-            write.conditions().conditions().forEach(collector::addMetCondition);
+            write.conditions().conditions().forEach(condition -> collector.addCondition(condition, true));
         }
         return List.copyOf(collector.rows);
     }
 
-    /**
-     * Returns the accesses of a write whose {@code conditions} failed, and so returned their rows.
-     *
-     * @param areAllRowsLive false if that is unknown
-     */
-    static List<RowAccess> collectFailure(BaseTable table, Conditions conditions, boolean areAllRowsLive) {
+    /** Returns the accesses of a write whose {@code conditions} failed: what could have made them hold. */
+    static List<RowAccess> collectFailure(BaseTable table, Conditions conditions) {
         RowAccessCollector collector = new RowAccessCollector(table);
-        long readMask = REMOVAL_BIT | (areAllRowsLive ? 0 : CREATION_BIT);
+        conditions.conditions().forEach(condition -> collector.addCondition(condition, false));
+        return List.copyOf(collector.rows);
+    }
+
+    /** Returns all that {@code conditions} may test or return. */
+    static List<RowAccess> collectReads(BaseTable table, Conditions conditions) {
+        RowAccessCollector collector = new RowAccessCollector(table);
+        long readMask = REMOVAL_BIT | CREATION_BIT;
         for (int columnId : conditions.resultColumnIds()) {
             readMask |= RowAccess.getColumnBit(columnId);
         }
@@ -202,10 +205,11 @@ final class RowAccessCollector {
         return 1L << Math.floorMod(Hashes.hashBytes(key), Long.SIZE);
     }
 
-    private void addMetCondition(Condition condition) {
+    private void addCondition(Condition condition, boolean isMet) {
         long rowHash = hashRow(condition.clustering());
         switch (condition) {
-            case Condition.RowExists exists -> addRead(rowHash, exists.isExpected() ? REMOVAL_BIT : CREATION_BIT);
+            case Condition.RowExists exists ->
+                addRead(rowHash, exists.isExpected() == isMet ? REMOVAL_BIT : CREATION_BIT);
             case Condition.ColumnMatches matches -> {
                 Column column = table.findColumn(matches.columnId());
                 boolean isStatic = column != null && column.isStatic();

@@ -216,7 +216,7 @@ final class WriteApplier {
                     buffer, table, partitionPrefix, command.leaderTimeMicros(), state.getEntryFormat(), deleteMask);
             ReadResult currentRows = evaluator.findFailure(write.conditions());
             if (currentRows != null) {
-                recentWrite = overtakes.recordFailedConditions(evaluator.areAllRowsLive(write.conditions()));
+                recentWrite = overtakes.recordFailedConditions();
                 return new WriteOutcome(command.id(), null, currentRows);
             }
             budget.releaseBytes(budget.getUsedBytes() - startBytes);

@@ -254,6 +254,17 @@ class OvertakenWriteTest {
     }
 
     @Test
+    void failedInsertDoesNotRefuseAWriteOfAColumnThatItOnlyReturns() {
+        write(createPipelined(2), update(1, DEPOT, "south"));
+        Conditions conditions = new Conditions(List.of(NOT_EXISTS), List.of(DEPOT, NOTE));
+        apply(WriteKind.CONDITIONAL, createWrite(createPipelined(3), insert(1)).withConditions(conditions));
+
+        assertThat(write(createPipelined(1), update(1, DEPOT, "north"), update(1, NOTE, "new")))
+                .isNull();
+        assertThat(range.readRows(DEPOT, NOTE)).containsExactly("south new");
+    }
+
+    @Test
     void laterStepsOfARecentDeleteRemoveNewerRowsOfOtherWriters() {
         assertThat(deleteAfterOtherWriter(Duration.ofSeconds(1), false)).isNull();
         assertThat(range.readRows(DEPOT)).isEmpty();

@@ -9,15 +9,20 @@ import io.rangeview.request.IssueTime;
  * @param connectionMicros the cluster time at which the connection was opened, or 0 if that is unknown
  * @param suspectedPauseMicros how far the driver timestamp is ahead of this node's time while no peer confirms that time, or 0
  */
-public record RequestOrigin(IssueTime issueTime, long requestHash, long connectionMicros, long suspectedPauseMicros) {
+public record RequestOrigin(
+        IssueTime issueTime,
+        long requestHash,
+        long connectionMicros,
+        long suspectedPauseMicros,
+        IssueSchema issueSchema) {
     /** The origin of a request without a driver timestamp. */
     public static final RequestOrigin UNKNOWN = new RequestOrigin(IssueTime.UNKNOWN, 0, 0);
 
     public RequestOrigin(IssueTime issueTime, long requestHash, long connectionMicros) {
-        this(issueTime, requestHash, connectionMicros, 0);
+        this(issueTime, requestHash, connectionMicros, 0, IssueSchema.NOT_LATE);
     }
 
     public RequestOrigin withSuspectedPause(long pauseMicros) {
-        return new RequestOrigin(issueTime, requestHash, connectionMicros, pauseMicros);
+        return new RequestOrigin(issueTime, requestHash, connectionMicros, pauseMicros, issueSchema);
     }
 }

@@ -2,6 +2,7 @@ package io.rangeview.query.write;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.rangeview.query.api.IssueSchema;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.plan.Execution;
@@ -12,6 +13,8 @@ import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.ResendHash;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,6 +50,7 @@ record ResendGuard(
     /** Passes the {@code writes} of the statements to {@code sender}, unchanged for a driver that does not resend. */
     CompletableFuture<QueryResult> sendWrites(
             List<PartitionWrite> writes, Function<List<PartitionWrite>, CompletableFuture<QueryResult>> sender) {
+        checkDelay();
         if (getRequestHash() == 0 || writes.isEmpty()) {
             return sender.apply(writes);
         }
@@ -58,6 +62,28 @@ record ResendGuard(
                 ? sender.apply(hashedWrites)
                 : execution.database().write(claim).thenCompose(_ -> sender.apply(hashedWrites));
         return writes.size() == 1 ? result : result.exceptionallyCompose(failure -> confirmRefusal(failure, writes));
+    }
+
+    /** Times out a late request if no range could tell whether the driver's retry of it was applied. */
+    private void checkDelay() {
+        IssueSchema issueSchema = execution.client().origin().issueSchema();
+        if (issueSchema.equals(IssueSchema.NOT_LATE)) {
+            return;
+        }
+        Schema schema = execution.database().getMetadata().schema();
+        for (CompiledWrite statement : statements) {
+            Table table = statement.table();
+            if (issueSchema.precedesChange(schema, table)) {
+                String cause = issueSchema.equals(IssueSchema.EXPIRED)
+                        ? "by over a minute"
+                        : "while table " + table.getQualifiedName() + " may have been truncated, dropped or altered";
+                throw new QueryException(
+                        QueryException.Kind.WRITE_TIMEOUT,
+                        "This attempt of the write with timestamp "
+                                + execution.options().timestampMicros() + " was not applied, because it was delayed "
+                                + cause + ". Another attempt may have been");
+            }
+        }
     }
 
     /** The checks of a write to several partitions can fail because its first attempt was applied. */

@@ -1,0 +1,25 @@
+# A paused node repeated a write over later values, or after a `TRUNCATE`
+
+Found by an independent model tester (history). The Node driver retried writes that a paused node held, and they were acknowledged. After a pause of 270 s, the first
+attempts of batches replaced another client's later values. After 13 s, they restored values that a `TRUNCATE` or drop had removed.
+
+## Cause
+
+A range forgets a write after two to four minutes, and never refuses one to several partitions for its age. A new table or column has no trace of the retry.
+
+## Fix
+
+`LateRequestDetector` notices the node's own pauses, and keeps its schema versions of the last minute. A write gets `WriteTimeout` without effect if a pause has
+delayed it by over a minute. So does one that a pause or its connection shows to be 2 s late, if its table has changed since.
+
+**Still open.** A delay of minutes in the network. The connection shows it, but a retry with a fixed timestamp, as `import` sends, looks the same, and would never succeed.
+An attempt that is under 2 s late, as after a speculative execution, can also follow a `TRUNCATE`.
+
+## Test
+
+`LateRequestDetectorTest`, and in `ResendGuardTest` `lateAttemptIsNotAppliedAfterItsValuesWereRemovedByTheSchema` and `attemptThatIsOverAMinuteLateIsNotApplied`.
+`detectsTheDelaysThatOnlyTheDriverKnows` is expected to fail.
+
+## Cost
+
+After a change of its table, a retry with an earlier timestamp can time out for up to a minute. So can a slow clock's writes for 10 s after a pause.
