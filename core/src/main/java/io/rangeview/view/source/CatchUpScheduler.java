@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.runtime.CoalescedTask;
+import io.rangeview.runtime.WorkerPool;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.row.RowMutation;
@@ -39,6 +40,12 @@ final class CatchUpScheduler {
     /** A smaller chunk needs too little memory to count as running while it waits for the other voters. */
     private static final long SMALL_CHUNK_BYTES = 32 << 10;
 
+    /** Only a row of several MiB makes a chunk this large. Each view has that row, and each stream queues all its running chunks. */
+    private static final long OVERSIZED_CHUNK_BYTES = 6 << 20;
+
+    /** For this long after an oversized chunk, only one chunk runs. */
+    private static final long SERIAL_READ_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     /** About 10 s of a busy range: a feed that is further behind has stopped serving reads anyway. */
     private static final int MAX_FOREGROUND_ENTRIES = 2048;
 
@@ -57,6 +64,8 @@ final class CatchUpScheduler {
     private final CoalescedTask dispatcher;
     private int runningChunkCount;
     private long arrivalCount;
+    private long oversizedChunkCount;
+    private long lastOversizedChunkNanos;
 
     private record Priority(long missingEntryCount, long arrivalNumber) {}
 
@@ -102,7 +111,7 @@ final class CatchUpScheduler {
 
     private void startReads() {
         Iterator<OutgoingFeed> feeds = waitingFeeds.values().iterator();
-        while (runningChunkCount < MAX_RUNNING_CHUNKS && feeds.hasNext()) {
+        while (runningChunkCount < getMaxRunningChunkCount() && feeds.hasNext()) {
             OutgoingFeed feed = feeds.next();
             if (feed.hasCredit() && (readersByFeed.containsKey(feed) || reserveReader(feed))) {
                 feeds.remove();
@@ -110,6 +119,13 @@ final class CatchUpScheduler {
                 startRead(feed);
             }
         }
+    }
+
+    private int getMaxRunningChunkCount() {
+        return oversizedChunkCount > 0
+                        && environment.runtime().getNowNanos() - lastOversizedChunkNanos < SERIAL_READ_NANOS
+                ? 1
+                : MAX_RUNNING_CHUNKS;
     }
 
     /** At the limit, discards the reader of a feed that is stalled or far more behind, so that it delays no other. */
@@ -127,6 +143,8 @@ final class CatchUpScheduler {
 
     private void startRead(OutgoingFeed feed) {
         BaseReplica replica = feed.getReplica();
+        boolean isFirstRead = !readersByFeed.containsKey(feed);
+        long initialOversizedCount = oversizedChunkCount;
         CatchUpReader reader = getOrCreateReader(feed);
         int tableId =
                 requireNonNull(replica.getSchema().findView(feed.getViewId())).getBaseTableId();
@@ -137,17 +155,27 @@ final class CatchUpScheduler {
             return view == null ? CatchUpReader.NoChunk.VIEW_DROPPED : reader.readChunk(snapshot, view, largeColumnIds);
         };
         long cursor = feed.getPosition().cursor();
-        if (countMissingEntries(feed) <= MAX_FOREGROUND_ENTRIES) {
-            replica.readSnapshot(
-                    replica.limitChangeLogReads(environment.runtime().foregroundWorkers(), cursor),
-                    read,
-                    result -> handleResult(feed, result));
-        } else {
-            replica.readSnapshot(
-                    replica.limitChangeLogReads(environment.runtime().backgroundWorkers(), cursor),
-                    read,
-                    result -> paceResult(feed, result));
-        }
+        boolean isForeground = countMissingEntries(feed) <= MAX_FOREGROUND_ENTRIES;
+        WorkerPool workers = isForeground
+                ? environment.runtime().foregroundWorkers()
+                : environment.runtime().backgroundWorkers();
+        replica.readSnapshot(replica.limitChangeLogReads(workers, cursor), read, result -> {
+            if (result instanceof CatchUpReader.Chunk chunk && countBytes(chunk.mutations()) > OVERSIZED_CHUNK_BYTES) {
+                // Of concurrent reads, only one keeps its chunk. A new reader loses no progress by starting again.
+                if (isFirstRead && oversizedChunkCount != initialOversizedCount) {
+                    readersByFeed.remove(feed);
+                    handleResult(feed, CatchUpReader.NoChunk.SCANNING);
+                    return;
+                }
+                oversizedChunkCount++;
+                lastOversizedChunkNanos = environment.runtime().getNowNanos();
+            }
+            if (isForeground) {
+                handleResult(feed, result);
+            } else {
+                paceResult(feed, result);
+            }
+        });
     }
 
     private void paceResult(OutgoingFeed feed, CatchUpReader.@Nullable Result result) {

@@ -2,8 +2,11 @@ package io.rangeview.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.metrics.Counters.Counter;
+import io.rangeview.simulation.RetainedBytes;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.transport.Channel;
+import io.rangeview.view.stream.StreamEvent;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,6 +39,28 @@ final class CatchUpTest {
         cluster.waitUntil(
                 "the node can serve all views",
                 () -> countReadableRanges(lagging) == VIEW_COUNT * ShipmentCluster.RANGE_COUNT);
+    }
+
+    /** The deltas of the write exceed what live frames carry, so every feed catches up over the row. */
+    @Test
+    void queuesOneOversizedRowForEachStream() {
+        ShipmentCluster largeCluster = new ShipmentCluster(1, 3, 1, 16 << 20, ShipmentCluster.LARGE_LOG_OPTIONS);
+        IntStream.range(0, 8).forEach(index -> largeCluster.createView(Shipments.createDriverView(2 + index)));
+        largeCluster
+                .getMachines()
+                .forEach(machine ->
+                        machine.getDisk().setLatencyNanos(Duration.ofMillis(20).toNanos()));
+        largeCluster.writeRows(largeCluster.getMachine(0), 1, 1, 7 << 20);
+
+        long maxFrameCount = 0;
+        for (int sampleCount = 0; sampleCount < 20; sampleCount++) {
+            largeCluster.runFor(Duration.ofMillis(10));
+            maxFrameCount = Math.max(
+                    maxFrameCount, RetainedBytes.countInstances(largeCluster.getMachines(), StreamEvent.Frame.class));
+        }
+        assertThat(maxFrameCount).as("queued frames of the three streams").isLessThanOrEqualTo(3);
+        largeCluster.assertConvergence(1);
+        assertThat(largeCluster.sumCounter(Counter.CATCH_UP_ROWS)).isPositive();
     }
 
     private void writeRepeatedly(int number) {
