@@ -139,7 +139,7 @@ public final class ByteWriter {
         return length == array.length ? array : toByteArray();
     }
 
-    private void ensureCapacity(int additionalBytes) {
+    public void ensureCapacity(int additionalBytes) {
         if (array.length - length < additionalBytes) {
             array = Arrays.copyOf(array, Math.max(Math.addExact(length, additionalBytes), array.length * 2));
         }

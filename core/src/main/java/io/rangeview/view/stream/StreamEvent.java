@@ -50,6 +50,10 @@ public sealed interface StreamEvent extends Encodable {
 
         @Override
         public void writeTo(ByteWriter writer) {
+            if (kind != FrameKind.LIVE) {
+                // Doubling would take three times the size of a large row. The margin is for the headers of its cells.
+                writer.ensureCapacity(Math.toIntExact(getByteCount() * 65 / 64));
+            }
             position.writeTo(writer.writeByte(FRAME_TAG)
                     .writeVarLong(feedNumber)
                     .writeEnum(kind)
