@@ -10,7 +10,9 @@ stream could queue four of them. The dump of the smaller heap had three in one q
 
 **Fix.** For 3 s after a chunk of over 6 MiB, `CatchUpScheduler` runs one chunk at a time. If reads that had already started also return such chunks, they are
 discarded and repeated. Only a reader's first chunk is discarded: a reader that is partway through an entry would lose its progress, and feeds could do that to each other without end.
+Second, a copy or catch-up frame sizes its buffer before it is encoded.
 
-**Tests.** `CatchUpTest.queuesOneOversizedRowForEachStream` sees nine queued frames without the fix. With it, the heap of 160 MiB survived the first write and two changes of the key with a restart each. One node still exited in the third, so the margin of a `512m` node with such a row is under 54 MiB.
+**Tests.** `CatchUpTest.queuesOneOversizedRowForEachStream` sees nine queued frames without the fix. With the first change alone, the heap of 160 MiB still ran out in the third change of the key, as a frame's buffer doubled from 15 MiB.
+With both it survived all three, in one run. The buffer's size has no test of its own.
 
 **Cost.** Up to three reads are repeated, and the shard's other catch-ups also run one at a time in those 3 s. Four reads can still hold their rows at the same moment.
