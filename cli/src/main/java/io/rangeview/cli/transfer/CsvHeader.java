@@ -44,6 +44,7 @@ record CsvHeader(char separator, long lineNumber, List<Field> fields, List<Integ
                 ? findHeaderRecord(sample, separators, matcher)
                 : createHeader(findSeparator(sample, separators, options), 0, givenFields, matcher);
         header.checkColumns(table, options, sample);
+        header.checkTitles(table, sample, matcher);
         return header;
     }
 
@@ -163,14 +164,31 @@ record CsvHeader(char separator, long lineNumber, List<Field> fields, List<Integ
                         location + "column " + table.columns().get(columnIndex).name() + " is named twice");
             }
         }
-        List<TableColumn> missingKeys = IntStream.range(0, table.columns().size())
+        List<TableColumn> missingKeys = listMissingKeys(table);
+        if (!missingKeys.isEmpty()) {
+            throw new TransferException(
+                    location + "the key column " + TableLayout.joinNames(missingKeys) + " is missing");
+        }
+    }
+
+    private List<TableColumn> listMissingKeys(TableLayout table) {
+        return IntStream.range(0, table.columns().size())
                 .filter(index -> !columnIndexes.contains(index))
                 .mapToObj(table.columns()::get)
                 .filter(TableColumn::isKey)
                 .toList();
-        if (!missingKeys.isEmpty()) {
-            throw new TransferException(
-                    location + "the key column " + TableLayout.joinNames(missingKeys) + " is missing");
+    }
+
+    /** Refuses titles that are a concatenated file with fewer columns. One name alone may be a real title. */
+    private void checkTitles(TableLayout table, String sample, NameMatcher matcher) {
+        for (CsvRecord record : readFirstRecords(sample, separator)) {
+            CsvHeader title = createHeader(separator, record.lineNumber(), record.fields(), matcher);
+            if (title.lineNumber < lineNumber - 1
+                    && title.countMatches() > 1
+                    && title.listMissingKeys(table).isEmpty()) {
+                throw new TransferException("lines " + title.lineNumber + " and " + lineNumber
+                        + " look like different headers; import each file by itself");
+            }
         }
     }
 

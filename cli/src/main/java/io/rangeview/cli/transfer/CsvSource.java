@@ -5,6 +5,7 @@ import io.rangeview.cli.console.FailureMessages;
 import io.rangeview.cli.transfer.CsvRecords.CsvRecord;
 import io.rangeview.cli.transfer.CsvRecords.Field;
 import io.rangeview.cli.transfer.TableLayout.TableColumn;
+import io.rangeview.cli.value.NumberFinder;
 import io.rangeview.cli.value.ValueParser;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -35,6 +36,7 @@ final class CsvSource implements RowSource {
     private final int requiredFieldCount;
     private final ValueParser decimalCommaParser;
     private final DecimalCommaDetector decimalCommas;
+    private final PrintWriter log;
     private Dialect currentDialect;
     private long lastLineNumber;
 
@@ -51,12 +53,13 @@ final class CsvSource implements RowSource {
         String sample = new String(buffer, 0, IOUtils.read(reader, buffer));
         this.table = table;
         this.options = options;
+        this.log = log;
         this.header = CsvHeader.findHeader(sample, table, options);
         this.repeatedHeaders = new RepeatedHeaderDetector(header, table);
         this.currentDialect = new Dialect(header);
         this.valueParser = new ValueParser(options.notation());
         this.decimalCommaParser = new ValueParser(options.notation().withLikelyDecimalComma());
-        this.decimalCommas = new DecimalCommaDetector(sample, header, table);
+        this.decimalCommas = new DecimalCommaDetector(sample, header, table, new NumberFinder(options.notation()));
         this.records = CsvRecords.readRecords(
                 new SequenceReader(new StringReader(sample), reader, new StringReader("\n" + END_MARKER)),
                 header.separator(),
@@ -79,6 +82,10 @@ final class CsvSource implements RowSource {
                 continue;
             }
             if (repeatedHeaders.isHeader(record)) {
+                if (header.lineNumber() == 0) {
+                    log.println(
+                            "Line " + record.lineNumber() + " has the names of --columns, and is skipped as a header.");
+                }
                 currentDialect = new Dialect(header.createRepetition(record));
                 continue;
             }

@@ -1,36 +1,47 @@
 package io.rangeview.cli.transfer;
 
+import com.datastax.oss.driver.api.core.type.DataType;
+import com.datastax.oss.driver.api.core.type.DataTypes;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import io.rangeview.cli.transfer.CsvRecords.CsvRecord;
+import io.rangeview.cli.value.NumberFinder;
 import io.rangeview.cli.value.NumberParser;
 import io.rangeview.cli.value.ValueTypes;
 import java.io.StringReader;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Decides from the numbers of a file, and from its separator in CSV, whether the point in {@code 1.250} may separate thousands. */
 final class DecimalCommaDetector {
-    private final int[] numberFieldIndexes;
+    private final Map<Integer, DataType> typesByFieldIndex = new HashMap<>();
+    private final NumberFinder numberFinder;
     private boolean isDecimalCommaLikely;
 
     /** The first line in which such a point was read as a decimal point, or 0. */
     private long ambiguousLineNumber;
 
     /** For a file whose numbers the caller extracts. {@code sampleNumbers} are those of its start. */
-    DecimalCommaDetector(Stream<String> sampleNumbers) {
-        this.numberFieldIndexes = new int[0];
+    DecimalCommaDetector(Stream<String> sampleNumbers, NumberFinder numberFinder) {
+        this.numberFinder = numberFinder;
         this.isDecimalCommaLikely = sampleNumbers.anyMatch(NumberParser::requiresDecimalComma);
     }
 
     /** {@code sample} is the start of a CSV file. */
-    DecimalCommaDetector(String sample, CsvHeader header, TableLayout table) {
-        this.numberFieldIndexes = IntStream.range(0, header.fields().size())
-                .filter(index -> header.columnIndexes().get(index) >= 0)
-                .filter(index -> ValueTypes.isNumber(
-                        table.columns().get(header.columnIndexes().get(index)).type()))
-                .toArray();
+    DecimalCommaDetector(String sample, CsvHeader header, TableLayout table, NumberFinder numberFinder) {
+        this.numberFinder = numberFinder;
+        for (int index = 0; index < header.fields().size(); index++) {
+            int columnIndex = header.columnIndexes().get(index);
+            DataType type = columnIndex < 0
+                    ? DataTypes.TEXT
+                    : table.columns().get(columnIndex).type();
+            if (ValueTypes.isNumber(type) || ValueTypes.isComposite(type)) {
+                typesByFieldIndex.put(index, type);
+            }
+        }
         this.isDecimalCommaLikely = header.separator() == ';';
         Iterator<CsvRecord> records = CsvRecords.readRecords(
                 new StringReader(removeIncompleteLine(sample)), header.separator(), header.isPadded());
@@ -38,7 +49,7 @@ final class DecimalCommaDetector {
             while (!isDecimalCommaLikely && records.hasNext()) {
                 CsvRecord record = records.next();
                 isDecimalCommaLikely = record.lineNumber() > header.lineNumber()
-                        && hasNumber(record, NumberParser::requiresDecimalComma);
+                        && listNumbers(record).stream().anyMatch(NumberParser::requiresDecimalComma);
             }
         } catch (CsvParseException _) {
             // The import reports it when it reaches that line.
@@ -58,33 +69,38 @@ final class DecimalCommaDetector {
 
     /** @throws TransferException if {@code record} shows that an earlier line may have been misread */
     void inspectRecord(CsvRecord record) {
-        inspectLine(record.lineNumber(), condition -> hasNumber(record, condition));
+        if (!isDecimalCommaLikely) {
+            inspectLine(record.lineNumber(), listNumbers(record));
+        }
     }
 
-    /** As {@link #inspectRecord}. {@code hasNumber} tells whether any number of the line meets a condition. */
-    void inspectLine(long lineNumber, Predicate<Predicate<String>> hasNumber) {
+    /** As {@link #inspectRecord}, for a line with {@code numbers}. */
+    void inspectLine(long lineNumber, List<String> numbers) {
         if (isDecimalCommaLikely) {
             return;
         }
-        isDecimalCommaLikely = hasNumber.test(NumberParser::requiresDecimalComma);
+        isDecimalCommaLikely = numbers.stream().anyMatch(NumberParser::requiresDecimalComma);
         if (isDecimalCommaLikely && ambiguousLineNumber > 0) {
             throw new TransferException("line " + lineNumber + " implies a decimal comma, but a point in line "
                     + ambiguousLineNumber + " was read as a decimal point; import the whole file again with"
                     + " --decimal-separator . or --decimal-separator ,");
         }
-        if (ambiguousLineNumber == 0 && hasNumber.test(NumberParser::hasAmbiguousPoint)) {
+        if (ambiguousLineNumber == 0 && numbers.stream().anyMatch(NumberParser::hasAmbiguousPoint)) {
             ambiguousLineNumber = lineNumber;
         }
     }
 
-    private boolean hasNumber(CsvRecord record, Predicate<String> isIncluded) {
-        for (int index : numberFieldIndexes) {
-            if (index < record.fields().size()
-                    && isIncluded.test(
-                            ValueTypes.stripSpaces(record.fields().get(index).text()))) {
-                return true;
+    private List<String> listNumbers(CsvRecord record) {
+        List<String> numbers = new ArrayList<>();
+        typesByFieldIndex.forEach((index, type) -> {
+            String text =
+                    index < record.fields().size() ? record.fields().get(index).text() : "";
+            if (ValueTypes.isNumber(type)) {
+                numbers.add(ValueTypes.stripSpaces(text));
+            } else {
+                numbers.addAll(numberFinder.listNumbers(text, type));
             }
-        }
-        return false;
+        });
+        return numbers;
     }
 }

@@ -1,10 +1,13 @@
 package io.rangeview.cli.transfer;
 
+import com.datastax.oss.driver.api.core.type.DataType;
+import com.datastax.oss.driver.api.core.type.DataTypes;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import io.rangeview.cli.transfer.TableLayout.TableColumn;
 import io.rangeview.cli.value.NameMatcher;
+import io.rangeview.cli.value.NumberFinder;
 import io.rangeview.cli.value.ValueParser;
 import io.rangeview.cli.value.ValueTypes;
 import java.io.BufferedReader;
@@ -16,8 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.ProxyReader;
 import org.apache.commons.io.input.SequenceReader;
@@ -27,15 +28,13 @@ import org.jspecify.annotations.Nullable;
 final class JsonLinesSource implements RowSource {
     private static final int MAX_CACHED_NAME_COUNT = 4096;
 
-    /** The start of a string value that may be a number with a point or a comma. Other lines are parsed only once. */
-    private static final Pattern QUOTED_NUMBER_PREFIX = Pattern.compile(":\\s*+\"[^\".,:]{0,64}+[.,][\\d\"]");
-
     private final TableLayout table;
     private final InputOptions options;
     private final BufferedReader reader;
     private final ValueParser valueParser;
     private final ValueParser decimalCommaParser;
     private final DecimalCommaDetector decimalCommas;
+    private final NumberFinder numberFinder;
     private final NameMatcher matcher;
     private final Map<String, Integer> columnIndexes = new ConcurrentHashMap<>();
     private long lineNumber;
@@ -46,6 +45,7 @@ final class JsonLinesSource implements RowSource {
         this.table = table;
         this.options = options;
         this.valueParser = new ValueParser(options.notation());
+        this.numberFinder = new NumberFinder(options.notation());
         this.matcher = table.createMatcher();
         this.decimalCommaParser = new ValueParser(options.notation().withLikelyDecimalComma());
         char[] buffer = new char[CsvHeader.SAMPLE_LENGTH];
@@ -62,9 +62,11 @@ final class JsonLinesSource implements RowSource {
                     }
                 },
                 1 << 16);
-        this.decimalCommas = new DecimalCommaDetector(DecimalCommaDetector.removeIncompleteLine(sample)
-                .lines()
-                .flatMap(line -> listQuotedNumbers(line).stream()));
+        this.decimalCommas = new DecimalCommaDetector(
+                DecimalCommaDetector.removeIncompleteLine(sample)
+                        .lines()
+                        .flatMap(line -> listQuotedNumbers(line).stream()),
+                numberFinder);
     }
 
     @Override
@@ -82,9 +84,7 @@ final class JsonLinesSource implements RowSource {
             }
             hasRecords = true;
             if (options.notation().decimalSeparator() == null && !decimalCommas.isDecimalCommaLikely()) {
-                List<String> numbers = listQuotedNumbers(line);
-                decimalCommas.inspectLine(
-                        lineNumber, condition -> numbers.stream().anyMatch(condition));
+                decimalCommas.inspectLine(lineNumber, listQuotedNumbers(line));
             }
             if (lineNumber >= firstLineNumber) {
                 return toUnparsedRow(line);
@@ -93,9 +93,9 @@ final class JsonLinesSource implements RowSource {
         return null;
     }
 
-    /** Returns the strings that {@code line} has for number columns. A JSON number is never ambiguous. */
+    /** Returns the strings that {@code line} has for numbers. A JSON number is never ambiguous. */
     private List<String> listQuotedNumbers(String line) {
-        if (!mayHaveQuotedNumber(line)) {
+        if (!NumberFinder.mayHaveQuotedNumber(line)) {
             return List.of();
         }
         List<String> numbers = new ArrayList<>();
@@ -103,27 +103,20 @@ final class JsonLinesSource implements RowSource {
             parser.nextToken();
             for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
                 int columnIndex = findColumnIndex(name);
-                if (parser.nextToken() == JsonToken.VALUE_STRING
-                        && columnIndex >= 0
-                        && ValueTypes.isNumber(table.columns().get(columnIndex).type())) {
+                DataType type = columnIndex < 0
+                        ? DataTypes.TEXT
+                        : table.columns().get(columnIndex).type();
+                if (parser.nextToken() == JsonToken.VALUE_STRING && ValueTypes.isNumber(type)) {
                     numbers.add(ValueTypes.stripSpaces(parser.getText()));
+                } else if (ValueTypes.isComposite(type)) {
+                    numbers.addAll(numberFinder.readNumbers(parser, type));
                 }
                 parser.skipChildren();
             }
-        } catch (IOException _) {
+        } catch (IOException | IllegalArgumentException _) {
             // convertLine rejects this line.
         }
         return List.copyOf(numbers);
-    }
-
-    private static boolean mayHaveQuotedNumber(String line) {
-        Matcher prefix = QUOTED_NUMBER_PREFIX.matcher(line);
-        for (int index = line.indexOf(':'); index >= 0; index = line.indexOf(':', index + 1)) {
-            if (prefix.region(index, line.length()).lookingAt()) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private UnparsedRow toUnparsedRow(String line) {

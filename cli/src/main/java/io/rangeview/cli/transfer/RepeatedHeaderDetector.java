@@ -18,9 +18,11 @@ final class RepeatedHeaderDetector {
     private final Set<String> knownNames;
     private final List<String> keyNames = new ArrayList<>();
     private final boolean isPossiblyExport;
+    private boolean hasHeaderLine;
 
     RepeatedHeaderDetector(CsvHeader header, TableLayout table) {
         this.header = header;
+        this.hasHeaderLine = header.lineNumber() > 0;
         this.headerNames = normalizeNames(header.fields());
         this.knownNames = new HashSet<>(headerNames);
         this.isPossiblyExport = !header.isPossiblyFromCqlsh() && !header.isQuoted();
@@ -37,7 +39,9 @@ final class RepeatedHeaderDetector {
     boolean isHeader(CsvRecord record) {
         List<Field> fields = record.fields();
         if (fields.equals(header.fields())) {
-            return true;
+            // In a list without a header, one value may equal the name of its column.
+            hasHeaderLine |= record.lineNumber() == 1;
+            return hasHeaderLine || fields.size() > 1;
         }
         String firstText = fields.getFirst().text();
         if (header.lineNumber() == 0

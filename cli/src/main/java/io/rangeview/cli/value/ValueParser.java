@@ -3,6 +3,7 @@ package io.rangeview.cli.value;
 import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.type.ContainerType;
 import com.datastax.oss.driver.api.core.type.DataType;
+import com.datastax.oss.driver.api.core.type.DataTypes;
 import com.datastax.oss.driver.api.core.type.ListType;
 import com.datastax.oss.driver.api.core.type.MapType;
 import com.datastax.oss.driver.api.core.type.SetType;
@@ -23,6 +24,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ValueParser {
     private static final Set<String> NULL_TEXTS = Set.of("", "null", "NULL", "Null", "\\N");
+    private static final Set<DataType> FRACTION_TYPES = Set.of(DataTypes.DECIMAL, DataTypes.FLOAT, DataTypes.DOUBLE);
     private static final int MAX_NULL_TEXT_LENGTH = 16;
 
     private final JsonFactory jsonFactory = JsonFactory.builder()
@@ -44,15 +47,22 @@ public final class ValueParser {
             .build();
     private final ScalarParser scalars;
     private final ScalarParser nestedScalars;
+    private final Consumer<String> numberListener;
 
     /** Null if this is the parser of keys. */
     private final @Nullable ValueParser keyParser;
 
     public ValueParser(Notation notation) {
-        this(notation, new ValueParser(notation, null));
+        this(notation, _ -> {});
     }
 
-    private ValueParser(Notation notation, @Nullable ValueParser keyParser) {
+    /** {@code numberListener} gets each number that is read by {@code notation}, which excludes JSON numbers. */
+    ValueParser(Notation notation, Consumer<String> numberListener) {
+        this(notation, numberListener, new ValueParser(notation, numberListener, null));
+    }
+
+    private ValueParser(Notation notation, Consumer<String> numberListener, @Nullable ValueParser keyParser) {
+        this.numberListener = numberListener;
         boolean truncatesTimestamps = keyParser != null || notation.truncatesKeyTimestamps();
         this.keyParser = keyParser;
         this.scalars = new ScalarParser(notation, keyParser == null, truncatesTimestamps);
@@ -78,7 +88,20 @@ public final class ValueParser {
                 && NULL_TEXTS.contains(ValueTypes.stripSpaces(text))) {
             return null;
         }
-        return ValueTypes.isComposite(type) ? parseComposite(text, type) : scalars.parseScalar(text, type);
+        return ValueTypes.isComposite(type) ? parseComposite(text, type) : parseByNotation(text, type);
+    }
+
+    private byte[] parseByNotation(String text, DataType type) {
+        if (ValueTypes.isNumber(type)) {
+            numberListener.accept(text);
+        }
+        return scalars.parseScalar(text, type);
+    }
+
+    /** A key is a string even in an export, but that has no comma, and no point in an integer. */
+    private byte[] parseMapKey(String text, DataType type) {
+        boolean usesNotation = ValueTypes.isNumber(type) && (text.contains(",") || !FRACTION_TYPES.contains(type));
+        return usesNotation ? parseByNotation(text, type) : nestedScalars.parseScalar(text, type);
     }
 
     /** Reads the value that starts at the parser's current token. */
@@ -164,7 +187,7 @@ public final class ValueParser {
             keysAndValues.add(requireElement(
                     ValueTypes.isComposite(keyType)
                             ? keys.parseComposite(key, keyType)
-                            : keys.nestedScalars.parseScalar(key, keyType)));
+                            : keys.parseMapKey(key, keyType)));
             parser.nextToken();
             keysAndValues.add(requireElement(readJson(parser, type.getValueType())));
         }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.data.ByteUtils;
+import com.datastax.oss.driver.api.core.type.DataType;
 import com.datastax.oss.driver.api.core.type.DataTypes;
 import io.rangeview.cli.transfer.TableLayout.ColumnKind;
 import io.rangeview.cli.transfer.TableLayout.TableColumn;
@@ -23,6 +24,7 @@ import java.io.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
@@ -277,6 +279,55 @@ class RowSourceTest {
             assertThat(parser.readRow().getValue(0).getInt(0)).isEqualTo(id);
         }
         assertThatThrownBy(parser::readRow).hasMessageStartingWith("line " + (rowCount + 2));
+    }
+
+    @Test
+    void refusesAShortFileAboveOneWithMoreColumns() {
+        assertThatThrownBy(() -> readRows("id,weight\n1,2\nid,driver_name,weight\n2,a,3\n", FileFormat.CSV))
+                .hasMessageContaining("lines 1 and 3 look like different headers");
+    }
+
+    @Test
+    void keepsAValueThatEqualsTheOnlyColumnName() throws IOException {
+        var options = new InputOptions(FileFormat.CSV, UTF_8, null, List.of("v"), null, false, false, Notation.DEFAULT);
+
+        assertThat(listRejections("u\nv\nw\n", DataTypes.TEXT, options))
+                .hasSize(3)
+                .containsOnlyNulls();
+        assertThat(listRejections("v\nu\nv\nw\n", DataTypes.TEXT, options)).hasSize(2);
+    }
+
+    @Test
+    void rejectsAnAmbiguousPointInACollectionOnlyBesideADecimalComma() throws IOException {
+        DataType type = DataTypes.frozenListOf(DataTypes.DECIMAL);
+        String jsonLine = "{\"v\":[\"1.250\"]}\n";
+        String csvLines = "v\n\"[\"\"1.250\"\"]\"\n";
+
+        for (var sample :
+                Map.of(FileFormat.JSONL, jsonLine, FileFormat.CSV, csvLines).entrySet()) {
+            String text = sample.getValue();
+            InputOptions options = createOptions(sample.getKey());
+            assertThat(listRejections(text, type, options)).containsOnlyNulls();
+            assertThat(listRejections(text + text.replace("1.250", "1.234,5"), type, options)
+                            .getFirst())
+                    .contains("--decimal-separator");
+        }
+    }
+
+    /** Returns the rejection or null for each row, in a table whose only column {@code v} has {@code type}. */
+    private static List<String> listRejections(String text, DataType type, InputOptions options) throws IOException {
+        var table = new TableLayout(
+                "k.t",
+                "1",
+                List.of(new TableColumn(CqlIdentifier.fromCql("v"), type, ColumnKind.PARTITION_KEY)),
+                false);
+        RowSource source = RowSource.openSource(
+                new ByteArrayInputStream(text.getBytes(UTF_8)), table, options, new PrintWriter(Writer.nullWriter()));
+        List<String> rejections = new ArrayList<>();
+        for (var row = source.readRow(1); row != null; row = source.readRow(1)) {
+            rejections.add(row.parser().get().getRejection());
+        }
+        return rejections;
     }
 
     private static ByteArrayOutputStream encodeRows(RowEncoder encoder, List<List<byte[]>> rows) throws IOException {

@@ -287,6 +287,18 @@ class ValueParserTest {
     }
 
     @Test
+    void readsMapKeysByTheDecimalSeparator() {
+        var commaParser = new ValueParser(new Notation(null, ZoneOffset.UTC, ',', false));
+        DataType decimalMap = DataTypes.mapOf(DataTypes.DECIMAL, DataTypes.INT);
+
+        assertThat(convertText(commaParser, "{\"1,500\":1}", decimalMap)).isEqualTo("{\"1.500\":1}");
+        assertThat(convertText(commaParser, "{\"2.000\":1}", DataTypes.mapOf(DataTypes.INT, DataTypes.INT)))
+                .isEqualTo("{\"2000\":1}");
+        assertThatThrownBy(() -> parser.parseText("{\"1,500\":1}", decimalMap))
+                .hasMessageContaining("--decimal-separator");
+    }
+
+    @Test
     void restoresTheMinimumDuration() {
         byte[] value = new DurationValue(Integer.MIN_VALUE, Integer.MIN_VALUE, Long.MIN_VALUE).encodeValue();
 
