@@ -53,6 +53,13 @@ final class CachedStatement {
         return new PreparedStatement(id, plan.getVariables(), plan.getPartitionKeyIndexes(), plan.getResultColumns());
     }
 
+    void discardPlanBefore(long schemaVersion) {
+        VersionedPlan versionedPlan = latestPlan;
+        if (versionedPlan != null && versionedPlan.schemaVersion() < schemaVersion) {
+            latestPlan = null;
+        }
+    }
+
     private VersionedPlan getVersionedPlan(Schema schema, Planner planner) {
         VersionedPlan versionedPlan = latestPlan;
         if (versionedPlan == null || versionedPlan.schemaVersion() != schema.version()) {

@@ -38,16 +38,16 @@ final class PreparedIds {
 
     private final byte[] markerId;
     private final byte[] fullId;
+    private final byte[] fieldsId;
     private final boolean hasUserTypeMarker;
 
     PreparedIds(UUID textHash, Plan plan, Schema schema) {
         ByteWriter metadata = new ByteWriter();
         plan.getVariables().forEach(variable -> writeEncoding(variable.type(), schema, metadata));
         this.markerId = encodeId(textHash, false, metadata);
-        for (List<ColumnSpecification> columns : List.of(plan.getVariables(), plan.getResultColumns())) {
-            metadata.writeList(
-                    columns, (column, output) -> writeDefinition(column.type(), output.writeString(column.name())));
-        }
+        writeColumns(plan.getVariables(), metadata);
+        this.fieldsId = encodeId(textHash, false, metadata);
+        writeColumns(plan.getResultColumns(), metadata);
         this.fullId = encodeId(textHash, true, metadata);
         this.hasUserTypeMarker = plan.getVariables().stream().anyMatch(variable -> hasUserType(variable.type()));
     }
@@ -55,7 +55,7 @@ final class PreparedIds {
     /** Returns what identifies the fields of the markers' user types, or null if they have none. */
     @Nullable
     ByteBuffer findFieldsId() {
-        return hasUserTypeMarker ? ByteBuffer.wrap(fullId) : null;
+        return hasUserTypeMarker ? ByteBuffer.wrap(fieldsId) : null;
     }
 
     private static boolean hasUserType(CqlType type) {
@@ -100,6 +100,11 @@ final class PreparedIds {
             writer.writeString(getKindName(type))
                     .writeList(type.getSubtypes(), (subtype, output) -> writeEncoding(subtype, schema, output));
         }
+    }
+
+    private static void writeColumns(List<ColumnSpecification> columns, ByteWriter writer) {
+        writer.writeList(
+                columns, (column, output) -> writeDefinition(column.type(), output.writeString(column.name())));
     }
 
     private static void writeDefinition(CqlType type, ByteWriter writer) {

@@ -171,6 +171,7 @@ public final class QueryProcessor {
         PreparedStatement description =
                 statement.describeStatement(metadata.schema(), planner, client.readsResultMetadata());
         cache.addPrepared(textHash, text, statement, description.resultColumns().size());
+        cache.discardOutdatedPlans(metadata.schema());
         cache.addPreparation(client.writerId(), statement.findFieldsId(metadata.schema(), planner));
         return CompletableFuture.completedFuture(description);
     }

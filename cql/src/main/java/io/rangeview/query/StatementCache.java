@@ -9,6 +9,7 @@ import io.rangeview.query.plan.Plan;
 import io.rangeview.schema.Schema;
 import java.nio.ByteBuffer;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,17 @@ final class StatementCache {
             .executor(Runnable::run)
             .maximumSize(MAX_PREPARATION_COUNT)
             .build();
+
+    private volatile long newestSchemaVersion;
+
+    /** A plan retains the tables of its schema, which the weight of its entry omits. */
+    void discardOutdatedPlans(Schema schema) {
+        if (schema.version() > newestSchemaVersion) {
+            newestSchemaVersion = schema.version();
+            Stream.concat(preparedStatements.asMap().values().stream(), unpreparedStatements.asMap().values().stream())
+                    .forEach(entry -> entry.statement().discardPlanBefore(schema.version()));
+        }
+    }
 
     /** Parses {@code text} unless it is cached. Only text with markers is likely to recur, so only that is stored. */
     CachedStatement getUnprepared(String text, @Nullable String clientKeyspace, boolean hasValues) {
@@ -83,6 +95,7 @@ final class StatementCache {
     /** As {@link CachedStatement#getPlan}. A client that may not know an added field, and would omit it, must prepare again. */
     Plan getPlan(
             CachedStatement statement, Schema schema, Planner planner, byte @Nullable [] preparedId, long writerId) {
+        discardOutdatedPlans(schema);
         Plan plan = statement.getPlan(schema, planner, preparedId);
         ByteBuffer fieldsId = preparedId == null ? null : statement.findFieldsId(schema, planner);
         if (fieldsId != null && preparations.getIfPresent(new Preparation(writerId, fieldsId)) == null) {

@@ -7,6 +7,7 @@ import io.rangeview.query.api.ClientState;
 import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryException.Kind;
+import io.rangeview.query.api.QueryResult;
 import io.rangeview.schema.Values;
 import io.rangeview.testing.ExpectedFailure;
 import java.util.List;
@@ -47,6 +48,15 @@ class AlteredMarkerTypeTest {
         assertThat(fixture.prepareStatement(UPDATE).id()).isEqualTo(statement.id());
         fixture.executePrepared(statement, SIZE);
         assertThat(fixture.selectValues("SELECT size.width FROM books")).containsExactly(5);
+    }
+
+    @Test
+    void keepsAStatementPreparedAfterAResultColumnWasAdded() {
+        PreparedStatement select = fixture.prepareStatement("SELECT * FROM books WHERE size = ? ALLOW FILTERING");
+        fixture.executePrepared(statement, SIZE);
+        fixture.executeQuery("ALTER TABLE books ADD title text");
+
+        assertThat(fixture.executePrepared(select, SIZE)).isInstanceOf(QueryResult.Rows.class);
     }
 
     /** The Python driver prepares again, but keeps its old fields, and so omits one that the application has set. */

@@ -39,6 +39,9 @@ class ExpressionTest {
             (duration) 1ms2µs              | duration  | "1ms2us"
             map_values(stock)[1]           | int       | 20
             abs(weight)                    | float     | 2.5
+            round((float) 3e9)             | float     | 3.0E9
+            round((double) -1e19)          | double    | -1.0E19
+            round(weight)                  | float     | -2.0
             round(price)                   | decimal   | 2
             stock[2]                       | int       | 20
             stock[2..]                     | map<int, int> | {"2": 20, "3": 35}
@@ -130,6 +133,27 @@ class ExpressionTest {
             """)
     void refusesSelector(String selector, String expectedText) {
         fixture.assertInvalid("SELECT " + selector + " FROM t", expectedText);
+    }
+
+    @Test
+    void evaluatesAFunctionOperandInTheTypeOfItsColumn() {
+        fixture.executeQuery("UPDATE t SET price = exp(1) * 100, weight = exp(1) * 100 WHERE id = 7");
+
+        assertThat(fixture.selectRows("SELECT cast(price AS int), cast(weight AS int) FROM t")
+                        .getFirst())
+                .containsExactly(271, 271);
+    }
+
+    @Test
+    void averagesAllDecimals() {
+        fixture.executeQuery("CREATE TABLE prices (id int, day int, price decimal, PRIMARY KEY (id, day))");
+        for (int day = 0; day < 100; day++) {
+            fixture.executeQuery("INSERT INTO prices (id, day, price) VALUES (1, %d, %s)"
+                    .formatted(day, day < 25 ? "10.0" : "10.4"));
+        }
+
+        assertThat(fixture.selectValues("SELECT toJson(avg(price)) FROM prices"))
+                .containsExactly("10.3");
     }
 
     @Test

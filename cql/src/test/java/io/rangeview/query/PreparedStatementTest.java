@@ -13,6 +13,7 @@ import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryException.Kind;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.request.RequestException;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,19 @@ class PreparedStatementTest {
     private static final String INSERT = "INSERT INTO copies (city, branch, copy) VALUES ('a', 1, ?)";
 
     private final QueryFixture fixture = new QueryFixture(CREATE_TABLE);
+
+    @Test
+    void releasesADroppedTable() {
+        fixture.executeQuery("CREATE TABLE dropped (id int PRIMARY KEY)");
+        fixture.prepareStatement("INSERT INTO dropped (id) VALUES (?)");
+        var table = new WeakReference<>(fixture.getTable("dropped"));
+
+        fixture.executeQuery("DROP TABLE dropped");
+        fixture.executeQuery("CREATE TABLE replacement (id int PRIMARY KEY)");
+        System.gc();
+
+        assertThat(table.get()).isNull();
+    }
 
     @Test
     void describesVariablesInMarkerOrderWithPartitionKeyIndexes() {

@@ -137,10 +137,7 @@ record Aggregate(Kind kind, Term argument, int resultIndex) {
         private final boolean isAverage;
         private final DoubleSummaryStatistics floatingPointSum = new DoubleSummaryStatistics();
         private BigInteger integerSum = BigInteger.ZERO;
-
-        /** The sum, or the running average, which Cassandra rounds to the scale of the values at each step. */
-        private BigDecimal decimalResult = BigDecimal.ZERO;
-
+        private BigDecimal decimalSum = BigDecimal.ZERO;
         private long count;
 
         Sum(ScalarType type, boolean isAverage) {
@@ -157,7 +154,7 @@ record Aggregate(Kind kind, Term argument, int resultIndex) {
             switch (Numbers.decodeNumber(type, value)) {
                 case Long integer -> integerSum = integerSum.add(BigInteger.valueOf(integer));
                 case BigInteger integer -> integerSum = integerSum.add(integer);
-                case BigDecimal decimal -> addDecimal(Numbers.checkScale(decimal));
+                case BigDecimal decimal -> decimalSum = decimalSum.add(Numbers.checkScale(decimal));
                 case Number number -> floatingPointSum.accept(number.doubleValue());
             }
         }
@@ -166,17 +163,13 @@ record Aggregate(Kind kind, Term argument, int resultIndex) {
         public byte[] computeResult() {
             Number result = switch (type) {
                 case FLOAT, DOUBLE -> isAverage ? floatingPointSum.getAverage() : floatingPointSum.getSum();
-                case DECIMAL -> decimalResult;
+                case DECIMAL ->
+                    isAverage && count > 0
+                            ? decimalSum.divide(BigDecimal.valueOf(count), RoundingMode.HALF_EVEN)
+                            : decimalSum;
                 default -> isAverage && count > 0 ? integerSum.divide(BigInteger.valueOf(count)) : integerSum;
             };
             return Numbers.encodeNumber(type, result);
-        }
-
-        private void addDecimal(BigDecimal decimal) {
-            BigDecimal increment = isAverage
-                    ? decimal.subtract(decimalResult).divide(BigDecimal.valueOf(count), RoundingMode.HALF_EVEN)
-                    : decimal;
-            decimalResult = decimalResult.add(increment);
         }
     }
 }

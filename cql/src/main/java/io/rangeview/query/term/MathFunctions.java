@@ -39,10 +39,11 @@ final class MathFunctions {
         };
     }
 
+    /** {@link Math#round} saturates at the limits of its integer result. Values beyond those have no fraction. */
     private static Number roundNumber(Number number) {
         return switch (number) {
-            case Float value -> Math.round(value);
-            case Double value -> Math.round(value);
+            case Float value when Math.abs(value) < 0x1p31 -> Math.round(value);
+            case Double value when Math.abs(value) < 0x1p63 -> Math.round(value);
             case BigDecimal value -> Numbers.checkScale(value).setScale(0, RoundingMode.HALF_UP);
             default -> number;
         };

@@ -81,7 +81,9 @@ record OperatorCompiler(TermCompiler compiler, @Nullable CqlType expectedType, S
             case Expression.Negation negation -> compileNegation(negation.value());
             case Expression.Literal _ when expectedType != null -> compiler.compileTerm(operand, expectedType, subject);
             case Expression.FunctionCall _
-            when expectedType == ScalarType.DOUBLE -> compiler.compileOperation(operand, expectedType, subject);
+            when expectedType == ScalarType.DOUBLE
+                    || expectedType == ScalarType.FLOAT
+                    || expectedType == ScalarType.DECIMAL -> compiler.compileOperation(operand, expectedType, subject);
             case Expression expression
             when type != null && isUntyped(expression) -> compiler.compileTerm(operand, type, subject);
             default -> compiler.compileOperand(operand, subject);
